@@ -1,0 +1,15 @@
+.PHONY: build test lint tools
+
+build:
+	cargo build --release --locked
+
+test: tools lint
+	cargo test --workspace --locked
+
+lint:
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# Installs what the tests need beyond Rust, a C compiler and make, or says how to.
+tools:
+	@scripts/require rustfmt clippy etcd

@@ -1,0 +1,46 @@
+//! How structured values become bytes, on the wire and on disk.
+//!
+//! The encoding names no fields, so a type may only gain enum variants at its end. Any other change
+//! needs a new version of the format that holds it.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Error, Result};
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut impl std::io::Write) {
+    postcard::to_io(value, out).expect("every value can be encoded into memory");
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let what = std::any::type_name::<T>();
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        Ok((_, rest)) => Err(Error::Malformed(format!("{} bytes follow a {what}", rest.len()))),
+        Err(error) => Err(Error::Malformed(format!("not a {what}: {error}"))),
+    }
+}
+
+/// Encodes a value that will outlive the process, behind the version of its format.
+pub fn encode_versioned<T: Serialize + ?Sized>(version: u8, value: &T) -> Vec<u8> {
+    let mut bytes = vec![version];
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+pub fn decode_versioned<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T> {
+    match bytes.split_first() {
+        Some((&found, rest)) if found == version => decode(rest),
+        Some((&found, _)) => Err(Error::WrongVersion {
+            what: std::any::type_name::<T>().into(),
+            found: found.into(),
+            supported: version.into(),
+        }),
+        None => Err(Error::Malformed("an empty value".into())),
+    }
+}

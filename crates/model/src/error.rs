@@ -1,0 +1,92 @@
+//! Every way in which a request can fail, and what each means for the caller.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, ClusterId, ContainerId, Offset, SegmentId, StreamName};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// Nothing happened, and the same request may succeed later.
+    NotApplied,
+    /// Nothing happened, and the same request will never succeed.
+    Refused,
+    /// The request may or may not have taken effect.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("cannot reach {address} ({reason}); check that it is running, then try again")]
+    Unreachable { address: Address, reason: String },
+    #[error("{0}; try again")]
+    Unavailable(String),
+    #[error("this controller does not lead; try another")]
+    NotLeader,
+    #[error("container {0} is not served here at present; try again")]
+    NotOwner(ContainerId),
+
+    #[error("lost the connection to {address} ({reason}); the request may have taken effect")]
+    ConnectionLost { address: Address, reason: String },
+    #[error("{0}; the request may have taken effect")]
+    Interrupted(String),
+
+    #[error("{0}")]
+    Invalid(String),
+    #[error("malformed data: {0}")]
+    Malformed(String),
+    #[error("damaged data: {0}")]
+    Damaged(String),
+    #[error("{what} of {bytes} bytes is over the limit of {limit_bytes}")]
+    TooLarge { what: String, bytes: u64, limit_bytes: u64 },
+    #[error("{what} has version {found}, but this build supports version {supported}; run matching releases")]
+    WrongVersion { what: String, found: u32, supported: u32 },
+    #[error("{what} belongs to cluster {found}, not to cluster {expected}; check its path or address")]
+    WrongCluster { what: String, found: ClusterId, expected: ClusterId },
+    #[error("{0} does not exist")]
+    NotFound(String),
+    #[error("there is no stream named {0}; create it first")]
+    UnknownStream(StreamName),
+    #[error("a stream named {0} exists already")]
+    StreamExists(StreamName),
+    #[error("segment {segment} has been truncated at offset {head}; read from the stream's head instead")]
+    Truncated { segment: SegmentId, head: Offset },
+}
+
+impl Error {
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Unreachable { .. } | Self::Unavailable(_) | Self::NotLeader | Self::NotOwner(_) => {
+                ErrorKind::NotApplied
+            }
+            Self::ConnectionLost { .. } | Self::Interrupted(_) => ErrorKind::Unknown,
+            Self::Invalid(_)
+            | Self::Malformed(_)
+            | Self::Damaged(_)
+            | Self::TooLarge { .. }
+            | Self::WrongVersion { .. }
+            | Self::WrongCluster { .. }
+            | Self::NotFound(_)
+            | Self::UnknownStream(_)
+            | Self::StreamExists(_)
+            | Self::Truncated { .. } => ErrorKind::Refused,
+        }
+    }
+
+    /// Whether trying again is pointless.
+    pub fn is_refusal(&self) -> bool {
+        self.kind() == ErrorKind::Refused
+    }
+
+    pub fn require_size(what: &str, bytes: usize, limit_bytes: usize) -> Result<()> {
+        if bytes > limit_bytes {
+            return Err(Self::TooLarge {
+                what: what.into(),
+                bytes: bytes as u64,
+                limit_bytes: limit_bytes as u64,
+            });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,20 @@
+//! The words that every part of Anabranch shares. Nothing here does I/O.
+
+mod checksum;
+pub mod codec;
+mod error;
+mod event;
+mod ids;
+mod keys;
+mod names;
+mod stream;
+mod time;
+
+pub use checksum::Checksum;
+pub use error::{Error, ErrorKind, Result};
+pub use event::{Event, EventHeader, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
+pub use ids::*;
+pub use keys::{KeyHash, KeyRange};
+pub use names::{Address, GroupName, Machine, MemberName, NodeName, StreamName};
+pub use stream::{Autoscale, Cut, Place, Position, Retention, Segment, StreamMap, StreamSettings};
+pub use time::Timestamp;

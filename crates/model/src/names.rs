@@ -1,0 +1,95 @@
+//! Names that people choose. Each is checked where it is made, so holding one proves it valid.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+const MAX_NAME_BYTES: usize = 200;
+
+macro_rules! name {
+    ($(#[$doc:meta])* $name:ident, $what:literal, $check:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(try_from = "String")]
+        pub struct $name(Arc<str>);
+
+        impl $name {
+            pub fn as_str(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = Error;
+            fn from_str(text: &str) -> Result<Self> {
+                $check(text).map_err(|rule| Error::Invalid(format!("{text:?} is not a valid {}: {rule}", $what)))?;
+                Ok(Self(text.into()))
+            }
+        }
+
+        impl TryFrom<String> for $name {
+            type Error = Error;
+            fn try_from(text: String) -> Result<Self> {
+                text.parse()
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+name!(StreamName, "stream name", check_name);
+name!(GroupName, "group name", check_name);
+name!(
+    /// A member that joins a group under a name already in it replaces the earlier one.
+    MemberName,
+    "member name",
+    check_name
+);
+name!(
+    /// Unique among the nodes of one role, and kept across restarts.
+    NodeName,
+    "node name",
+    check_name
+);
+name!(
+    /// What fails together. No two copies of a ledger share a machine.
+    Machine,
+    "machine name",
+    check_name
+);
+name!(
+    /// `host:port`.
+    Address,
+    "address",
+    check_address
+);
+
+fn check_name(text: &str) -> Result<(), &'static str> {
+    let valid = text.len() <= MAX_NAME_BYTES
+        && text.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && text.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    valid
+        .then_some(())
+        .ok_or("use 1 to 200 letters, digits, '.', '_' or '-', starting with a letter or a digit")
+}
+
+fn check_address(text: &str) -> Result<(), &'static str> {
+    let valid =
+        text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    valid.then_some(()).ok_or("write it as host:port")
+}

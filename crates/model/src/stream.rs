@@ -1,0 +1,79 @@
+//! A stream's shape, and places in it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ContainerId, Epoch, KeyHash, KeyRange, Offset, SegmentId, StreamId};
+
+/// A segment stays in one container, and covers one key range, for life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub id: SegmentId,
+    pub container: ContainerId,
+    pub range: KeyRange,
+}
+
+/// A stream's segments in one epoch. They are in key order, and cover every key once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamMap {
+    pub stream: StreamId,
+    pub epoch: Epoch,
+    pub segments: Vec<Segment>,
+}
+
+impl StreamMap {
+    pub fn segment_for(&self, hash: KeyHash) -> &Segment {
+        &self.segments[self.segments.partition_point(|segment| segment.range.end() <= hash.0.into())]
+    }
+
+    pub fn overlapping(&self, range: KeyRange) -> &[Segment] {
+        let first = self.segments.partition_point(|segment| segment.range.end() <= range.start());
+        let end = self.segments.partition_point(|segment| segment.range.start() < range.end());
+        &self.segments[first..end]
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StreamSettings {
+    pub retention: Retention,
+    pub autoscale: Option<Autoscale>,
+}
+
+/// Events may go once either limit is passed. With neither, they stay for ever.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub age: Option<Duration>,
+    pub bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Autoscale {
+    pub min_segments: u32,
+    pub max_segments: u32,
+    /// What one segment should take.
+    pub events_per_s: f64,
+}
+
+/// The next event for the keys in `range` is at or after `offset` in `segment`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// All or part of the segment's range.
+    pub range: KeyRange,
+    pub segment: Segment,
+    pub offset: Offset,
+}
+
+/// How far some or all of a stream's keys have been read. It means the same after any scale.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub stream: StreamId,
+    /// In key order, and not overlapping.
+    pub places: Vec<Place>,
+}
+
+/// A position over all the keys of one stream or several, which splits no transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    pub positions: Vec<Position>,
+}

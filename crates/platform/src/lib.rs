@@ -1,0 +1,18 @@
+//! The seam between Anabranch and the machine it runs on.
+//!
+//! Every node gets its time, chance, tasks and sockets from an [`Env`]. In production that is tokio and the
+//! operating system. In the simulator it is one thread and one seed. The code above is the same in both.
+//!
+//! Three habits keep a simulated run repeatable: `tokio::select!` is always `biased`, hash maps have a fixed
+//! hasher, and of tokio only `sync`, `select!`, `yield_now` and the I/O traits are used directly.
+
+mod backoff;
+mod env;
+mod net;
+mod real;
+mod task;
+
+pub use backoff::Backoff;
+pub use env::{Env, Platform};
+pub use net::{Listener, Socket};
+pub use task::Task;

@@ -1,0 +1,20 @@
+//! Ordered byte streams between nodes.
+
+use std::io;
+
+use anabranch_model::Address;
+use async_trait::async_trait;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub struct Socket {
+    pub reader: Box<dyn AsyncRead + Send + Unpin>,
+    pub writer: Box<dyn AsyncWrite + Send + Unpin>,
+}
+
+#[async_trait]
+pub trait Listener: Send {
+    /// Where it listens, with the port filled in if 0 was asked for.
+    fn address(&self) -> Address;
+
+    async fn accept(&mut self) -> io::Result<Socket>;
+}

@@ -1,0 +1,222 @@
+//! What a log's owner asks of a log server.
+//!
+//! A server tells only of entries that are on its disk. It never says that it lacks one: it says what it holds
+//! and who it is, and the owner judges what that is worth.
+
+use std::ops::Range;
+
+use anabranch_model::{BootId, Checksum, Error, LedgerNumber, Lineage, LogId, Lsn, OwnerEpoch, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+crate::service! {
+    LogServerCall = 2 {
+        1: Append -> Stored,
+        2: WriteBack -> Stored,
+        3: Fence -> Result<Tail, Superseded>,
+        4: Read -> Vec<EntryInfo>,
+        5: Survey -> Holdings,
+    }
+}
+
+/// The most that an entry's head and body may come to.
+pub const MAX_ENTRY_BYTES: usize = 12 << 20;
+
+/// Describes an entry. Its owner makes the checksums, and whoever receives or reads the bytes checks them.
+///
+/// An entry has two parts so that a takeover can replay the heads without reading the bodies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryInfo {
+    pub lsn: Lsn,
+    pub head_bytes: u32,
+    pub body_bytes: u32,
+    pub head_checksum: Checksum,
+    pub body_checksum: Checksum,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub info: EntryInfo,
+    pub head: Bytes,
+    /// Empty, whatever `info` says, if only [`Parts::Heads`] were read.
+    pub body: Bytes,
+}
+
+impl Entry {
+    pub fn new(lsn: Lsn, head: Bytes, body: Bytes) -> Self {
+        assert!(head.len() + body.len() <= MAX_ENTRY_BYTES, "an entry is over the limit");
+        let info = EntryInfo {
+            lsn,
+            head_bytes: head.len() as u32,
+            body_bytes: body.len() as u32,
+            head_checksum: Checksum::of(&head),
+            body_checksum: Checksum::of(&body),
+        };
+        Self { info, head, body }
+    }
+
+    /// Takes the entry that `info` describes off the front of `bytes`, if it is intact.
+    pub fn split_from(info: EntryInfo, parts: Parts, bytes: &mut Bytes) -> Result<Self> {
+        Error::require_size(
+            "an entry",
+            info.head_bytes as usize + info.body_bytes as usize,
+            MAX_ENTRY_BYTES,
+        )?;
+        let mut take = |length: u32, checksum| match bytes.get(..length as usize) {
+            Some(part) if Checksum::of(part) == checksum => Ok(bytes.split_to(length as usize)),
+            _ => Err(Error::Damaged(format!("entry {} does not match its checksum", info.lsn))),
+        };
+        let head = take(info.head_bytes, info.head_checksum)?;
+        let body = match parts {
+            Parts::Heads => Bytes::new(),
+            Parts::Whole => take(info.body_bytes, info.body_checksum)?,
+        };
+        Ok(Self { info, head, body })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.head.len() + self.body.len()
+    }
+}
+
+/// How deep into a server's disk budget a write may go. Nothing that frees room waits for room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// Events, and repairs. These stay out of the reserve.
+    Data,
+    /// Merges, seals and the controller's records. These may use half of the reserve.
+    Control,
+    /// What lets a log be truncated: tiering's records, snapshots and a takeover's copies. These may use it all.
+    Relief,
+}
+
+/// A server's room for [`Urgency::Data`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub boot: BootId,
+    pub lineage: Lineage,
+}
+
+/// Adds the next entry to an open ledger. The call's body is the entry's head, then its body.
+///
+/// A server takes it only if it has every earlier entry of the ledger, so storing one vouches for them all.
+/// A repeat is answered like the first. Like [`Fence`], it fences all lower epochs of the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub log: LogId,
+    pub owner: OwnerEpoch,
+    pub ledger: LedgerNumber,
+    /// The boot that the ledger is bound to.
+    pub boot: BootId,
+    /// The ledger's first entry.
+    pub first: Lsn,
+    /// Every entry before this has been acknowledged. Kept with the entry.
+    pub acknowledged: Lsn,
+    pub urgency: Urgency,
+    pub entry: EntryInfo,
+}
+
+/// Gives a server copies of entries, for a takeover or a repair. The call's body is each one's head and body.
+///
+/// It needs no binding and may leave gaps. Like [`Fence`], it fences all lower epochs of the log. Entries that
+/// are held already, or truncated, are skipped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteBack {
+    pub log: LogId,
+    pub owner: OwnerEpoch,
+    pub ledger: LedgerNumber,
+    /// As in [`Append`].
+    pub acknowledged: Lsn,
+    pub urgency: Urgency,
+    pub entries: Vec<EntryInfo>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stored {
+    /// Synced to disk.
+    Durable(Room),
+    /// The log has a later owner.
+    Fenced,
+    /// The ledger is bound to another boot of this server.
+    Restarted,
+    /// An earlier entry is missing.
+    Gap,
+    /// There is no room at this urgency.
+    Full(Room),
+}
+
+/// Refuses all writes to `log` by epochs below `owner`, to any ledger, for the rest of the server's boot.
+///
+/// The reply waits until every write that was accepted before it is durable, and counts them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fence {
+    pub log: LogId,
+    pub owner: OwnerEpoch,
+    pub ledger: LedgerNumber,
+}
+
+/// A still later owner has fenced the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Superseded;
+
+/// What a server has of a fenced ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tail {
+    pub identity: Identity,
+    /// The server found damage when it started, so it may have had entries that it knows nothing of.
+    pub damaged: bool,
+    /// The entries that it can deliver, in order.
+    pub held: Vec<Range<Lsn>>,
+    /// It knows of no entry from here on. Damage and truncation shrink `held`, but never lower this.
+    pub end: Lsn,
+    /// The highest `acknowledged` that came with any entry.
+    pub acknowledged: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Parts {
+    Heads,
+    Whole,
+}
+
+/// Reads consecutive entries from the start of `entries`. The reply's body is their `parts`, in order.
+///
+/// The reply stops before an entry that is not held intact, so it may be empty, and after the entry that takes
+/// it to `max_bytes`. An entry that proves damaged is no longer held, so that a repair will replace it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub log: LogId,
+    pub ledger: LedgerNumber,
+    pub entries: Range<Lsn>,
+    pub parts: Parts,
+    pub max_bytes: u32,
+}
+
+/// Where a log now starts. Earlier ledgers, and earlier entries of any ledger, will never be read again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogStart {
+    pub ledger: LedgerNumber,
+    pub lsn: Lsn,
+}
+
+/// Tells a server where a log starts, as the registry has it, and asks how it is doing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub log: LogId,
+    pub start: LogStart,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub identity: Identity,
+    pub room: Room,
+    pub held: Vec<(LedgerNumber, Range<Lsn>)>,
+    /// The log keeps old journal files from being reused. Truncating it at this entry would release them.
+    pub pinned_before: Option<Lsn>,
+}

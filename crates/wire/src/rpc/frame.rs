@@ -1,0 +1,132 @@
+//! One message on a connection.
+//!
+//! ```text
+//! checksum u32 | kind u8 | service u8 | call u8 | 0 u8 | id u64 | credit u32 | head bytes u32 | body bytes u32
+//! head | body
+//! ```
+//!
+//! The checksum covers the rest of the header, and the head. Bodies carry checksums of their own, made where
+//! the bytes were born.
+
+use anabranch_model::{Checksum, Error, Result};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+use super::Method;
+
+pub const MAX_HEAD_BYTES: usize = 32 << 20;
+pub const MAX_BODY_BYTES: usize = 64 << 20;
+pub(super) const HEADER_BYTES: usize = 28;
+const CHECKSUM_BYTES: usize = 4;
+
+/// Chosen by the caller, and unique on its connection.
+pub(super) type CallId = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// Starts a call. With credit, the caller expects a stream of replies.
+    Request,
+    /// Lets a stream send more.
+    Credit,
+    /// The caller has left a stream.
+    Cancel,
+    /// A call's only reply, or one of a stream's.
+    Reply,
+    /// A stream has no more replies.
+    End,
+    /// The call failed. The head is an [`Error`].
+    Failure,
+    Heartbeat,
+    /// The server is closing the connection. The head is an [`Error`].
+    Goodbye,
+}
+
+impl Kind {
+    const ALL: [Self; 8] = [
+        Self::Request,
+        Self::Credit,
+        Self::Cancel,
+        Self::Reply,
+        Self::End,
+        Self::Failure,
+        Self::Heartbeat,
+        Self::Goodbye,
+    ];
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Header {
+    pub kind: Kind,
+    pub method: Method,
+    pub id: CallId,
+    pub credit_bytes: u32,
+}
+
+impl Header {
+    pub fn new(kind: Kind, id: CallId) -> Self {
+        Self { kind, method: Method::default(), id, credit_bytes: 0 }
+    }
+
+    /// Fills in the first [`HEADER_BYTES`] of `frame`, the rest of which is the head.
+    pub fn write(&self, frame: &mut [u8], body_bytes: usize) {
+        let head_bytes = frame.len() - HEADER_BYTES;
+        let mut fields = &mut frame[CHECKSUM_BYTES..];
+        fields.put_slice(&[self.kind as u8, self.method.service, self.method.call, 0]);
+        fields.put_u64_le(self.id);
+        fields.put_u32_le(self.credit_bytes);
+        fields.put_u32_le(head_bytes as u32);
+        fields.put_u32_le(body_bytes as u32);
+        let checksum = Checksum::of(&frame[CHECKSUM_BYTES..]);
+        frame[..CHECKSUM_BYTES].copy_from_slice(&checksum.0.to_le_bytes());
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Frame {
+    pub header: Header,
+    pub head: Bytes,
+    pub body: Bytes,
+}
+
+pub(super) enum Decoded {
+    Frame(Frame),
+    Incomplete { missing_bytes: usize },
+}
+
+impl Frame {
+    /// Takes the first frame off `buffer`.
+    pub fn decode(buffer: &mut BytesMut) -> Result<Decoded> {
+        let Some(mut fields) = buffer.get(..HEADER_BYTES) else {
+            return Ok(Decoded::Incomplete { missing_bytes: HEADER_BYTES - buffer.len() });
+        };
+        let checksum = Checksum(fields.get_u32_le());
+        let [kind, service, call, _] = fields.get_u32_le().to_le_bytes();
+        let kind = *Kind::ALL
+            .get(usize::from(kind))
+            .ok_or_else(|| Error::Malformed(format!("a frame of kind {kind}")))?;
+        let method = Method { service, call };
+        let header = Header { kind, method, id: fields.get_u64_le(), credit_bytes: fields.get_u32_le() };
+        let (head_bytes, body_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
+        check_sizes(head_bytes, body_bytes)?;
+
+        let head_end = HEADER_BYTES + head_bytes;
+        if buffer.len() < head_end + body_bytes {
+            return Ok(Decoded::Incomplete { missing_bytes: head_end + body_bytes - buffer.len() });
+        }
+        if Checksum::of(&buffer[CHECKSUM_BYTES..head_end]) != checksum {
+            return Err(Error::Malformed("a frame does not match its checksum".into()));
+        }
+        buffer.advance(HEADER_BYTES);
+        let mut body = buffer.split_to(head_bytes + body_bytes).freeze();
+        Ok(Decoded::Frame(Self { header, head: body.split_to(head_bytes), body }))
+    }
+
+    /// What the frame counts for against credit and other limits.
+    pub fn bytes(&self) -> usize {
+        HEADER_BYTES + self.head.len() + self.body.len()
+    }
+}
+
+pub(super) fn check_sizes(head_bytes: usize, body_bytes: usize) -> Result<()> {
+    Error::require_size("a frame's head", head_bytes, MAX_HEAD_BYTES)?;
+    Error::require_size("a frame's body", body_bytes, MAX_BODY_BYTES)
+}

@@ -1,0 +1,51 @@
+//! The first bytes in each direction, which keep strangers, other versions and other clusters out.
+//!
+//! ```text
+//! "anabrnch" | version u32 | heartbeat interval in ms u32 | cluster u64, or 0 for any
+//! ```
+
+use std::time::Duration;
+
+use anabranch_model::{ClusterId, Error, Result};
+use bytes::{Buf, BufMut};
+
+pub const PROTOCOL_VERSION: u32 = 1;
+const MAGIC: &[u8; 8] = b"anabrnch";
+
+pub(super) struct Hello {
+    /// How often the caller wants to hear from a server that owes it an answer.
+    pub heartbeat: Duration,
+    pub cluster: Option<ClusterId>,
+}
+
+impl Hello {
+    pub const BYTES: usize = 24;
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = MAGIC.to_vec();
+        bytes.put_u32_le(PROTOCOL_VERSION);
+        bytes.put_u32_le(self.heartbeat.as_millis().try_into().unwrap_or(u32::MAX));
+        bytes.put_u64_le(self.cluster.map_or(0, |cluster| cluster.0));
+        bytes
+    }
+
+    /// Decodes the other side's hello, and checks that a node of `our_cluster` may talk to it.
+    pub fn accept(bytes: &[u8], our_cluster: Option<ClusterId>) -> Result<Self> {
+        let what = || "the other end of the connection".into();
+        let mut bytes = bytes
+            .strip_prefix(MAGIC)
+            .ok_or_else(|| Error::Malformed("the other end does not speak Anabranch's protocol".into()))?;
+        let version = bytes.get_u32_le();
+        if version != PROTOCOL_VERSION {
+            return Err(Error::WrongVersion { what: what(), found: version, supported: PROTOCOL_VERSION });
+        }
+        let heartbeat = Duration::from_millis(bytes.get_u32_le().into());
+        let cluster = Some(ClusterId(bytes.get_u64_le())).filter(|cluster| cluster.0 != 0);
+        match (cluster, our_cluster) {
+            (Some(found), Some(expected)) if found != expected => {
+                Err(Error::WrongCluster { what: what(), found, expected })
+            }
+            _ => Ok(Self { heartbeat, cluster }),
+        }
+    }
+}

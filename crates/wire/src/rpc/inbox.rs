@@ -1,0 +1,84 @@
+//! Reads frames from a socket, with a buffer that suits the traffic: small for a terminal, large for a log.
+
+use std::io;
+
+use anabranch_model::Error;
+use bytes::{Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use super::frame::{Decoded, Frame};
+
+const MIN_READ_BYTES: usize = 4 << 10;
+const MAX_READ_BYTES: usize = 256 << 10;
+
+/// Why a connection ended.
+#[derive(Debug)]
+pub(super) enum Broken {
+    Io(io::Error),
+    Protocol(Error),
+}
+
+impl From<io::Error> for Broken {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}
+
+impl From<Error> for Broken {
+    fn from(error: Error) -> Self {
+        Self::Protocol(error)
+    }
+}
+
+pub(super) struct Inbox {
+    reader: Box<dyn AsyncRead + Send + Unpin>,
+    buffer: BytesMut,
+    read_bytes: usize,
+    bytes_since_yield: usize,
+}
+
+impl Inbox {
+    pub fn new(reader: Box<dyn AsyncRead + Send + Unpin>) -> Self {
+        Self { reader, buffer: BytesMut::new(), read_bytes: MIN_READ_BYTES, bytes_since_yield: 0 }
+    }
+
+    pub async fn take(&mut self, bytes: usize) -> io::Result<Bytes> {
+        while self.buffer.len() < bytes {
+            self.fill(bytes - self.buffer.len()).await?;
+        }
+        Ok(self.buffer.split_to(bytes).freeze())
+    }
+
+    /// Calls `heard` whenever bytes arrive, because a large frame on a slow link is no sign of death.
+    pub async fn next(&mut self, heard: impl Fn()) -> Result<Frame, Broken> {
+        loop {
+            match Frame::decode(&mut self.buffer)? {
+                Decoded::Frame(frame) => return Ok(frame),
+                Decoded::Incomplete { missing_bytes } => self.fill(missing_bytes).await?,
+            }
+            heard();
+        }
+    }
+
+    async fn fill(&mut self, missing_bytes: usize) -> io::Result<()> {
+        // A busy connection must not keep the thread from the quiet ones.
+        if self.bytes_since_yield >= MAX_READ_BYTES {
+            self.bytes_since_yield = 0;
+            tokio::task::yield_now().await;
+        }
+        // Making room moves what has arrived of the frame, so it is made once, for all of it.
+        let spare_bytes = self.buffer.capacity() - self.buffer.len();
+        if self.buffer.is_empty() {
+            self.buffer.reserve(self.read_bytes);
+        } else if spare_bytes < missing_bytes {
+            self.buffer.reserve(missing_bytes + MIN_READ_BYTES);
+        }
+        let read = self.reader.read_buf(&mut self.buffer).await?;
+        if read == 0 {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "closed by the other end"));
+        }
+        self.bytes_since_yield += read;
+        self.read_bytes = (2 * read).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+        Ok(())
+    }
+}

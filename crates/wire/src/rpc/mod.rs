@@ -1,0 +1,25 @@
+//! Calls over connections.
+//!
+//! A [`Peer`] makes calls and a [`Server`] answers them. Many calls share a connection, and reach the server in
+//! the order in which they were made. A message is a small encoded *head* and a *body* of bytes, which is never
+//! parsed here and, unless small, never copied. A call gets one reply, or a stream of them paced by the caller.
+//!
+//! A server sends heartbeats while it owes an answer. So a call may wait as long as the server needs, yet fails
+//! within the caller's patience if the server freezes or is cut off.
+
+mod frame;
+mod hello;
+mod inbox;
+mod outbox;
+mod peer;
+mod responder;
+mod server;
+mod service;
+mod session;
+
+pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
+pub use hello::PROTOCOL_VERSION;
+pub use peer::{Peer, PeerSettings, Peers, Replies, Reply};
+pub use responder::{Inbound, Responder, Unparsed};
+pub use server::Server;
+pub use service::{Call, Method, Service};

@@ -1,0 +1,187 @@
+//! Frames waiting for a socket. All that is queued while the thread is busy leaves in one system call.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+
+use anabranch_model::{Error, Result, codec};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+
+use super::frame::{HEADER_BYTES, Header, Kind, check_sizes};
+
+/// Below this, copying a part of a body is cheaper than giving it to the kernel separately.
+const COPY_BELOW_BYTES: usize = 2048;
+const MAX_PARTS_PER_WRITE: usize = 256;
+const MAX_BYTES_BEFORE_YIELD: usize = 512 << 10;
+
+/// What a frame says ahead of its body.
+pub(super) trait Head {
+    fn put(self, out: &mut BytesMut);
+}
+
+impl<T: Serialize> Head for &T {
+    fn put(self, out: &mut BytesMut) {
+        codec::encode_into(self, &mut out.writer());
+    }
+}
+
+/// A head that is passed on as it came.
+impl Head for Bytes {
+    fn put(self, out: &mut BytesMut) {
+        out.put_slice(&self);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    queue: Mutex<Queue>,
+    filled: Notify,
+    drained: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    parts: VecDeque<Bytes>,
+    /// Small things that follow `parts`, gathered into one.
+    gathered: BytesMut,
+    unsent_bytes: usize,
+    closed: bool,
+}
+
+impl Queue {
+    fn cut(&mut self) {
+        if !self.gathered.is_empty() {
+            self.parts.push_back(self.gathered.split().freeze());
+        }
+    }
+}
+
+impl Outbox {
+    pub fn starting_with(hello: &[u8]) -> Self {
+        let queue = Queue { gathered: hello.into(), unsent_bytes: hello.len(), ..Queue::default() };
+        Self { queue: Mutex::new(queue), ..Self::default() }
+    }
+
+    /// Queues a frame and gives its size. Fails, with nothing queued, only if it is too large.
+    pub fn push(&self, header: Header, head: impl Head, body: &[Bytes]) -> Result<usize> {
+        let body_bytes = body.iter().map(Bytes::len).sum();
+        let mut queue = self.queue.lock();
+        if queue.closed {
+            return Ok(0);
+        }
+        let start = queue.gathered.len();
+        queue.gathered.put_bytes(0, HEADER_BYTES);
+        head.put(&mut queue.gathered);
+        let head_bytes = queue.gathered.len() - start - HEADER_BYTES;
+        check_sizes(head_bytes, body_bytes).inspect_err(|_| queue.gathered.truncate(start))?;
+        header.write(&mut queue.gathered[start..], body_bytes);
+        for part in body {
+            if part.len() < COPY_BELOW_BYTES {
+                queue.gathered.put_slice(part);
+            } else {
+                queue.cut();
+                queue.parts.push_back(part.clone());
+            }
+        }
+        let frame_bytes = HEADER_BYTES + head_bytes + body_bytes;
+        queue.unsent_bytes += frame_bytes;
+        self.filled.notify_one();
+        Ok(frame_bytes)
+    }
+
+    pub fn push_signal(&self, header: Header) {
+        self.push(header, &(), &[]).expect("an empty frame is not too large");
+    }
+
+    pub fn push_error(&self, header: Header, error: &Error) {
+        // Only an error that quotes a huge request can be too large, and then the reason is enough.
+        if let Err(too_large) = self.push(header, error, &[]) {
+            self.push_error(header, &too_large);
+        }
+    }
+
+    pub fn push_heartbeat(&self) {
+        if self.queue.lock().unsent_bytes == 0 {
+            self.push_signal(Header::new(Kind::Heartbeat, 0));
+        }
+    }
+
+    /// Waits until no more than `bytes` are unsent, or nothing more will be sent.
+    pub async fn drained_to(&self, bytes: usize) {
+        while self.queue.lock().unsent_bytes > bytes {
+            let drained = self.drained.notified();
+            if self.queue.lock().unsent_bytes > bytes {
+                drained.await;
+            }
+        }
+    }
+
+    /// Drops what is queued now or later.
+    pub fn close(&self) {
+        *self.queue.lock() = Queue { closed: true, ..Queue::default() };
+        self.drained.notify_waiters();
+    }
+
+    /// Writes whatever is queued, calling `wrote` as it goes, until the socket fails.
+    pub async fn write_to(&self, mut writer: impl AsyncWrite + Unpin, wrote: impl Fn()) -> io::Error {
+        let mut parts = VecDeque::new();
+        let mut bytes_since_yield = 0;
+        loop {
+            if parts.is_empty() {
+                let mut queue = self.queue.lock();
+                queue.cut();
+                std::mem::swap(&mut parts, &mut queue.parts);
+            }
+            if parts.is_empty() {
+                bytes_since_yield = 0;
+                self.filled.notified().await;
+                continue;
+            }
+            let written = match write_some(&mut writer, &mut parts).await {
+                Ok(written) => written,
+                Err(error) => return error,
+            };
+            self.note_written(written);
+            wrote();
+            bytes_since_yield += written;
+            if bytes_since_yield >= MAX_BYTES_BEFORE_YIELD {
+                bytes_since_yield = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn note_written(&self, bytes: usize) {
+        let mut queue = self.queue.lock();
+        queue.unsent_bytes = queue.unsent_bytes.saturating_sub(bytes);
+        self.drained.notify_waiters();
+    }
+}
+
+async fn write_some(
+    writer: &mut (impl AsyncWrite + Unpin),
+    parts: &mut VecDeque<Bytes>,
+) -> io::Result<usize> {
+    let written = if parts.len() == 1 {
+        writer.write(&parts[0]).await?
+    } else {
+        let slices: Vec<_> = parts.iter().take(MAX_PARTS_PER_WRITE).map(|part| IoSlice::new(part)).collect();
+        writer.write_vectored(&slices).await?
+    };
+    if written == 0 {
+        return Err(io::ErrorKind::WriteZero.into());
+    }
+    let mut left = written;
+    while let Some(part) = parts.front_mut().filter(|_| left > 0) {
+        let taken = left.min(part.len());
+        part.advance(taken);
+        left -= taken;
+        if part.is_empty() {
+            parts.pop_front();
+        }
+    }
+    Ok(written)
+}

@@ -1,0 +1,172 @@
+//! A call as a server sees it. Every call is answered: one that is dropped tells its caller so.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use anabranch_model::{Error, Result, codec};
+use bytes::Bytes;
+
+use super::frame::{CallId, Frame, Header, Kind};
+use super::outbox::Head;
+use super::session::{Credit, MAX_UNSENT_BYTES, Session};
+use super::{Call, Method, Peer};
+
+/// Roughly what keeping a call costs beyond its own bytes.
+const CALL_OVERHEAD_BYTES: usize = 512;
+
+pub struct Inbound<C> {
+    pub request: C,
+    /// Shares the connection's read buffer. Copy what must be kept for long.
+    pub body: Bytes,
+    pub responder: Responder<C>,
+}
+
+pub struct Responder<C> {
+    debt: Debt,
+    call: PhantomData<fn(C)>,
+}
+
+impl<C: Call> Responder<C> {
+    pub fn reply(self, reply: &C::Reply) {
+        self.reply_with(reply, &[]);
+    }
+
+    pub fn reply_with(self, reply: &C::Reply, body: &[Bytes]) {
+        self.debt.settle(reply, body);
+    }
+
+    pub fn fail(self, error: &Error) {
+        self.debt.fail(error);
+    }
+
+    pub fn finish(self, result: Result<C::Reply>) {
+        match result {
+            Ok(reply) => self.reply(&reply),
+            Err(error) => self.fail(&error),
+        }
+    }
+
+    /// Waits until a stream may be sent another reply. Gives `false` if its caller has left.
+    pub async fn ready(&self) -> bool {
+        self.debt.session.outbox.drained_to(MAX_UNSENT_BYTES).await;
+        self.credit_when(|left| left > 0).await.is_some()
+    }
+
+    /// Waits until a stream's caller has left.
+    pub async fn left(&self) {
+        self.credit_when(|_| false).await;
+    }
+
+    /// Sends one reply of a stream. Call [`Responder::ready`] first.
+    pub fn push(&self, reply: &C::Reply, body: &[Bytes]) -> Result<()> {
+        let Debt { session, id, .. } = &self.debt;
+        let bytes = session.outbox.push(Header::new(Kind::Reply, *id), reply, body)?;
+        session.add_credit(*id, -(bytes as i64));
+        Ok(())
+    }
+
+    /// Ends a stream without an error.
+    pub fn end(self) {
+        self.debt.end();
+    }
+
+    async fn credit_when(&self, enough: impl Fn(i64) -> bool) -> Option<i64> {
+        let mut credit = self.debt.credit.as_ref()?.subscribe();
+        *credit.wait_for(|credit| credit.is_none_or(&enough)).await.ok()?
+    }
+}
+
+/// A call whose request has not been decoded.
+pub struct Unparsed {
+    frame: Frame,
+    debt: Debt,
+}
+
+impl Unparsed {
+    pub(super) fn new(session: &Arc<Session>, frame: Frame) -> Self {
+        let Header { id, credit_bytes, .. } = frame.header;
+        let bytes = frame.bytes() + CALL_OVERHEAD_BYTES;
+        let credit = session.begin_call(id, bytes, credit_bytes);
+        Self { frame, debt: Debt { session: session.clone(), id, bytes, credit, settled: false } }
+    }
+
+    pub fn method(&self) -> Method {
+        self.frame.header.method
+    }
+
+    /// Gives `None`, having told the caller why, if the request is malformed.
+    pub fn parse<C: Call>(self) -> Option<Inbound<C>> {
+        match codec::decode(&self.frame.head) {
+            Ok(request) => {
+                let responder = Responder { debt: self.debt, call: PhantomData };
+                Some(Inbound { request, body: self.frame.body, responder })
+            }
+            Err(error) => {
+                self.fail(&error);
+                None
+            }
+        }
+    }
+
+    pub fn fail(self, error: &Error) {
+        self.debt.fail(error);
+    }
+
+    pub fn refuse_as_unknown(self) {
+        let Method { service, call } = self.method();
+        let advice = "check that the address is of the right kind of node, and that the releases match";
+        self.fail(&Error::Invalid(format!("this node does not serve call {service}.{call}; {advice}")));
+    }
+
+    /// Passes a call with one reply on to `peer`, and the reply back. An error is left for the caller to act
+    /// on: it may try another peer, or [`Unparsed::fail`].
+    pub async fn forward(self, peer: &Peer) -> Result<(), (Self, Error)> {
+        let body = std::slice::from_ref(&self.frame.body);
+        match peer.call_unparsed(self.method(), self.frame.head.clone(), body).await {
+            Ok(reply) => {
+                self.debt.settle(reply.head, &[reply.body]);
+                Ok(())
+            }
+            Err(error) => Err((self, error)),
+        }
+    }
+}
+
+/// The last frame that a call is owed.
+struct Debt {
+    session: Arc<Session>,
+    id: CallId,
+    bytes: usize,
+    credit: Option<Credit>,
+    settled: bool,
+}
+
+impl Debt {
+    fn settle(mut self, head: impl Head, body: &[Bytes]) {
+        match self.session.outbox.push(Header::new(Kind::Reply, self.id), head, body) {
+            Ok(_) if self.credit.is_some() => self.end(),
+            Ok(_) => self.settled = true,
+            Err(error) => self.fail(&Error::Interrupted(format!("the reply could not be sent ({error})"))),
+        }
+    }
+
+    fn end(mut self) {
+        self.session.outbox.push_signal(Header::new(Kind::End, self.id));
+        self.settled = true;
+    }
+
+    fn fail(mut self, error: &Error) {
+        self.session.outbox.push_error(Header::new(Kind::Failure, self.id), error);
+        self.settled = true;
+    }
+}
+
+impl Drop for Debt {
+    fn drop(&mut self) {
+        if !self.settled {
+            let error = Error::Interrupted("the server gave up on the request".into());
+            self.session.outbox.push_error(Header::new(Kind::Failure, self.id), &error);
+        }
+        self.session.end_call(self.id, self.bytes);
+    }
+}

@@ -1,0 +1,54 @@
+//! Ties each request to its number on the wire and to the type of its reply.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::Unparsed;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Method {
+    pub service: u8,
+    pub call: u8,
+}
+
+pub trait Call: Serialize + DeserializeOwned + Send + 'static {
+    const METHOD: Method;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// An enum with one variant for each call that a server answers. Made by `service!`.
+pub trait Service: Sized + 'static {
+    const NUMBER: u8;
+
+    /// Gives `None`, having told the caller why, if the call is unknown or malformed.
+    fn parse(call: Unparsed) -> Option<Self>;
+}
+
+/// Declares a service. Numbers are part of the protocol: never change one, or use one again.
+#[macro_export]
+macro_rules! service {
+    ($(#[$doc:meta])* $service:ident = $number:literal { $($call_number:literal: $call:ident -> $reply:ty,)* }) => {
+        $(#[$doc])*
+        pub enum $service {
+            $($call($crate::rpc::Inbound<$call>),)*
+        }
+
+        $(impl $crate::rpc::Call for $call {
+            const METHOD: $crate::rpc::Method = $crate::rpc::Method { service: $number, call: $call_number };
+            type Reply = $reply;
+        })*
+
+        impl $crate::rpc::Service for $service {
+            const NUMBER: u8 = $number;
+
+            fn parse(call: $crate::rpc::Unparsed) -> Option<Self> {
+                match call.method().call {
+                    $($call_number => call.parse().map(Self::$call),)*
+                    _ => {
+                        call.refuse_as_unknown();
+                        None
+                    }
+                }
+            }
+        }
+    };
+}

@@ -1,0 +1,114 @@
+//! A server's account of one connection: what it owes the caller, and how much each stream may still send.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anabranch_platform::Env;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, watch};
+
+use super::frame::CallId;
+use super::outbox::Outbox;
+
+/// With this much unanswered, or unsent, a connection's further requests stay in the socket.
+const MAX_UNANSWERED_BYTES: usize = 64 << 20;
+pub(super) const MAX_UNSENT_BYTES: usize = 4 << 20;
+
+/// How many more bytes a stream may send. It may overshoot by one reply. `None` once its caller has left.
+pub(super) type Credit = Arc<watch::Sender<Option<i64>>>;
+
+pub(super) struct Session {
+    pub outbox: Outbox,
+    debts: Mutex<Debts>,
+    answered: Notify,
+    heard: Notify,
+    wrote: AtomicBool,
+}
+
+#[derive(Default)]
+struct Debts {
+    unanswered_bytes: usize,
+    streams: FxHashMap<CallId, Credit>,
+}
+
+impl Session {
+    pub fn new(outbox: Outbox) -> Self {
+        Self {
+            outbox,
+            debts: Mutex::default(),
+            answered: Notify::new(),
+            heard: Notify::new(),
+            wrote: false.into(),
+        }
+    }
+
+    /// Gives the call's credit if it is a stream.
+    pub fn begin_call(&self, id: CallId, bytes: usize, credit_bytes: u32) -> Option<Credit> {
+        let mut debts = self.debts.lock();
+        debts.unanswered_bytes += bytes;
+        let credit = (credit_bytes > 0).then(|| Arc::new(watch::Sender::new(Some(credit_bytes.into()))))?;
+        if let Some(displaced) = debts.streams.insert(id, credit.clone()) {
+            displaced.send_replace(None);
+        }
+        Some(credit)
+    }
+
+    pub fn end_call(&self, id: CallId, bytes: usize) {
+        let mut debts = self.debts.lock();
+        debts.unanswered_bytes -= bytes;
+        debts.streams.remove(&id);
+        self.answered.notify_one();
+    }
+
+    pub fn add_credit(&self, id: CallId, bytes: i64) {
+        if let Some(credit) = self.debts.lock().streams.get(&id) {
+            credit.send_modify(|credit| *credit = credit.map(|left| left.saturating_add(bytes)));
+        }
+    }
+
+    pub fn cancel(&self, id: CallId) {
+        if let Some(credit) = self.debts.lock().streams.remove(&id) {
+            credit.send_replace(None);
+        }
+    }
+
+    pub fn close(&self) {
+        self.outbox.close();
+        for (_, credit) in self.debts.lock().streams.drain() {
+            credit.send_replace(None);
+        }
+    }
+
+    pub async fn room_for_request(&self) {
+        self.outbox.drained_to(2 * MAX_UNSENT_BYTES).await;
+        while self.debts.lock().unanswered_bytes > MAX_UNANSWERED_BYTES {
+            self.answered.notified().await;
+        }
+    }
+
+    pub fn note_heard(&self) {
+        self.heard.notify_one();
+    }
+
+    pub fn note_wrote(&self) {
+        self.wrote.store(true, Relaxed);
+    }
+
+    /// Fills silences while the caller may be waiting. An idle connection has no timer.
+    pub async fn send_heartbeats(&self, env: &Env, interval: Duration) -> Infallible {
+        loop {
+            if self.debts.lock().unanswered_bytes == 0 {
+                self.heard.notified().await;
+            }
+            env.sleep(interval).await;
+            if !self.wrote.swap(false, Relaxed) {
+                self.outbox.push_heartbeat();
+                self.outbox.drained_to(0).await;
+                self.wrote.store(false, Relaxed);
+            }
+        }
+    }
+}
