@@ -1,0 +1,91 @@
+//! What the registry holds.
+
+use anabranch_model::{Address, BootId, ClusterId, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch};
+use anabranch_wire::calls::log_server::{Identity, LogStart};
+use serde::{Deserialize, Serialize};
+
+use crate::Record;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cluster {
+    pub id: ClusterId,
+}
+
+impl Cluster {
+    pub const KEY: &str = "id";
+}
+
+impl Record for Cluster {
+    const FOLDER: &str = "cluster/";
+    const VERSION: u8 = 1;
+    type Key = str;
+}
+
+/// Written by a log server each time that it starts, before it answers anyone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogServerRecord {
+    pub name: NodeName,
+    pub machine: Machine,
+    pub address: Address,
+    pub identity: Identity,
+}
+
+impl Record for LogServerRecord {
+    const FOLDER: &str = "log-servers/";
+    const VERSION: u8 = 1;
+    type Key = NodeName;
+}
+
+/// A log. Only the owner named here writes it, except to become the owner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRecord {
+    pub owner: Owner,
+    /// Entries before this are truncated.
+    pub start: Lsn,
+    /// Where a takeover starts to replay.
+    pub checkpoint: Lsn,
+    /// Oldest first. Each ends where the next begins, and the last is open. Empty only in a new log.
+    pub ledgers: Vec<Ledger>,
+}
+
+impl LogRecord {
+    pub fn log_start(&self) -> LogStart {
+        LogStart {
+            ledger: self.ledgers.first().map(|ledger| ledger.number).unwrap_or_default(),
+            lsn: self.start,
+        }
+    }
+}
+
+impl Record for LogRecord {
+    const FOLDER: &str = "logs/";
+    const VERSION: u8 = 1;
+    type Key = LogId;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub epoch: OwnerEpoch,
+    /// Drawn for each takeover, so that two who claim the same epoch can tell which of them got it.
+    pub claim: BootId,
+    pub node: NodeName,
+    pub address: Address,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub number: LedgerNumber,
+    pub first: Lsn,
+    /// 3 or 5. With fewer members than this, the rest are unbound.
+    pub copies: usize,
+    /// The servers that it was opened on.
+    pub members: Vec<Member>,
+    /// Other servers that a takeover or a repair has given copies to.
+    pub stand_ins: Vec<NodeName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub server: NodeName,
+    pub identity: Identity,
+}

@@ -1,0 +1,112 @@
+//! Typed records, and writes whose outcome is always known.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use anabranch_model::{ClusterId, Result, codec};
+use anabranch_platform::{Backoff, Env};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::records::Cluster;
+use crate::{Backend, Listing, Revision, Swap, Versioned};
+
+/// A kind of value, kept under `FOLDER` by its key.
+pub trait Record: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const FOLDER: &str;
+    const VERSION: u8;
+    type Key: Display + Sync + ?Sized;
+}
+
+#[derive(Clone)]
+pub struct Registry {
+    env: Env,
+    backend: Arc<dyn Backend>,
+}
+
+impl Registry {
+    pub fn new(env: &Env, backend: Arc<dyn Backend>) -> Self {
+        Self { env: env.clone(), backend }
+    }
+
+    /// The cluster's id, which the first caller draws. Waits for the registry for as long as it takes.
+    pub async fn cluster(&self) -> Result<ClusterId> {
+        let drawn = Cluster { id: ClusterId(self.env.random().max(1)) };
+        Ok(match self.swap(Cluster::KEY, None, &drawn).await? {
+            Swap::Conflict(Some(existing)) => existing.value.id,
+            Swap::Written(_) | Swap::Conflict(None) => drawn.id,
+        })
+    }
+
+    pub async fn get<R: Record>(&self, key: &R::Key) -> Result<Option<Versioned<R>>> {
+        self.backend.get(&path::<R>(key)).await?.map(decode).transpose()
+    }
+
+    /// As [`Registry::get`], but waits for the registry for as long as it takes.
+    pub async fn get_patiently<R: Record>(&self, key: &R::Key) -> Result<Option<Versioned<R>>> {
+        self.persevere(|| self.get(key)).await
+    }
+
+    /// Every record of one kind. The listing's keys lack the folder.
+    pub async fn list<R: Record>(&self) -> Result<Listing<R>> {
+        let Listing { entries, revision } = self.backend.list(R::FOLDER).await?;
+        let entries =
+            entries.into_iter().map(|(key, value)| Ok((key[R::FOLDER.len()..].into(), decode(value)?)));
+        Ok(Listing { entries: entries.collect::<Result<_>>()?, revision })
+    }
+
+    /// Compares and sets, trying for as long as it takes to learn the outcome.
+    ///
+    /// Finding `value` already in place counts as having written it, because the reply to an earlier try may
+    /// have been lost. So two writers must never offer equal values: put something random in them.
+    pub async fn swap<R: Record>(
+        &self,
+        key: &R::Key,
+        expected: Option<Revision>,
+        value: &R,
+    ) -> Result<Swap<R>> {
+        let (path, bytes) = (path::<R>(key), Bytes::from(codec::encode_versioned(R::VERSION, value)));
+        Ok(match self.persevere(|| self.backend.swap(&path, expected, Some(bytes.clone()))).await? {
+            Swap::Written(revision) => Swap::Written(revision),
+            Swap::Conflict(Some(found)) if found.value == bytes => {
+                self.env.count("registry_write_found_in_place");
+                Swap::Written(found.revision)
+            }
+            Swap::Conflict(found) => Swap::Conflict(found.map(decode).transpose()?),
+        })
+    }
+
+    /// Waits until some record of this kind has changed since `revision`. It may return early.
+    pub async fn watch<R: Record>(&self, revision: Revision) -> Result<()> {
+        self.backend.watch(R::FOLDER, revision).await
+    }
+
+    /// Waits until this record has changed since `revision`. It may return early.
+    pub async fn watch_one<R: Record>(&self, key: &R::Key, revision: Revision) -> Result<()> {
+        self.backend.watch(&path::<R>(key), revision).await
+    }
+
+    async fn persevere<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        let mut backoff = Backoff::default();
+        let mut warned = false;
+        loop {
+            match attempt().await {
+                Err(error) if !error.is_refusal() => {
+                    if !std::mem::replace(&mut warned, true) {
+                        tracing::warn!(%error, "waiting for the registry");
+                    }
+                    backoff.wait(&self.env).await;
+                }
+                settled => return settled,
+            }
+        }
+    }
+}
+
+fn path<R: Record>(key: &R::Key) -> String {
+    format!("{}{key}", R::FOLDER)
+}
+
+fn decode<R: Record>(stored: Versioned<Bytes>) -> Result<Versioned<R>> {
+    Ok(Versioned { value: codec::decode_versioned(R::VERSION, &stored.value)?, revision: stored.revision })
+}
