@@ -1,0 +1,154 @@
+//! One machine with one process on it, and the ways in which they fail.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+use anabranch_model::{Address, Timestamp};
+use anabranch_platform::{Env, Listener, Platform, Socket};
+use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::clock::{Sleep, micros};
+use crate::executor::Work;
+use crate::state::{NodeId, Process, State};
+use crate::{World, socket};
+
+/// What every wall clock shows when the world begins: a day in 2027.
+const WALL_CLOCK_START: u64 = 1_800_000_000_000_000;
+
+#[derive(Clone)]
+pub struct Node {
+    pub(crate) world: World,
+    pub(crate) id: NodeId,
+    pub(crate) name: Arc<str>,
+}
+
+impl Node {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn address(&self, port: u16) -> Address {
+        format!("{}:{port}", self.name).parse().expect("a node's name is a host name")
+    }
+
+    /// The machine as its present process sees it. After a crash that `Env` is dead, and this gives the next
+    /// process's. It switches the machine on if it was off.
+    pub fn env(&self) -> Env {
+        let node = &mut self.world.state().nodes[self.id.0];
+        node.powered = true;
+        Env::new(Simulated { world: self.world.clone(), process: Process { node: self.id, life: node.life } })
+    }
+
+    /// Runs `program` on this node until it ends or the node crashes.
+    pub fn start<F: Future<Output = ()> + Send + 'static>(&self, program: impl FnOnce(Env) -> F) {
+        let env = self.env();
+        env.spawn(program(env.clone())).detach();
+    }
+
+    /// Freezes the process. Its machine still takes connections and fills its sockets' buffers.
+    pub fn pause(&self) {
+        tracing::info!("{self} paused");
+        self.world.state().nodes[self.id.0].paused = true;
+    }
+
+    pub fn resume(&self) {
+        tracing::info!("{self} resumed");
+        let mut state = self.world.state();
+        state.nodes[self.id.0].paused = false;
+        state.executor.release_held();
+    }
+
+    /// Kills the process. Its connections are reset, and new ones refused.
+    pub fn crash(&self) {
+        tracing::info!("{self} crashed");
+        let tasks = self.world.state().end_process(self.id);
+        drop(tasks);
+    }
+
+    /// Kills the machine without a word. Its peers hear nothing until it is on again and they send to it.
+    pub fn lose_power(&self) {
+        tracing::info!("{self} lost power");
+        self.world.state().nodes[self.id.0].powered = false;
+        let tasks = self.world.state().end_process(self.id);
+        drop(tasks);
+    }
+
+    pub fn jump_clock_forward(&self, span: Duration) {
+        self.world.state().nodes[self.id.0].wall_offset += micros(span) as i64;
+    }
+
+    pub fn jump_clock_back(&self, span: Duration) {
+        self.world.state().nodes[self.id.0].wall_offset -= micros(span) as i64;
+    }
+}
+
+impl PartialEq for Node {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.name)
+    }
+}
+
+impl State {
+    /// The sockets go first, so that nothing that the tasks' destructors do reaches the network.
+    pub(crate) fn end_process(&mut self, id: NodeId) -> Vec<Work> {
+        self.nodes[id.0].life += 1;
+        self.nodes[id.0].paused = false;
+        self.disconnect(id);
+        self.executor.evict(id)
+    }
+}
+
+struct Simulated {
+    world: World,
+    process: Process,
+}
+
+#[async_trait]
+impl Platform for Simulated {
+    fn now(&self) -> Instant {
+        self.world.began + self.world.elapsed()
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        let state = self.world.state();
+        let offset = state.nodes[self.process.node.0].wall_offset;
+        Timestamp((WALL_CLOCK_START + state.clock.now).saturating_add_signed(offset))
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Sleep::until(self.world.clone(), micros(deadline.saturating_duration_since(self.world.began))).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        let mut state = self.world.state();
+        if state.is_alive(self.process) {
+            state.executor.spawn(self.process.node, task);
+        }
+    }
+
+    fn random(&self) -> u64 {
+        self.world.state().rng.u64(..)
+    }
+
+    fn count(&self, event: &'static str) {
+        tracing::debug!(event);
+        *self.world.state().counts.entry(event).or_default() += 1;
+    }
+
+    async fn connect(&self, address: &Address) -> io::Result<Socket> {
+        socket::connect(&self.world, self.process, address).await
+    }
+
+    async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        socket::listen(&self.world, self.process, address)
+    }
+}

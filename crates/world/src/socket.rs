@@ -1,0 +1,172 @@
+//! The simulated network, in the shape of sockets.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use anabranch_model::Address;
+use anabranch_platform::{Listener, Socket};
+use async_trait::async_trait;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::World;
+use crate::network::{EndId, Port};
+use crate::state::Process;
+
+const FIRST_EPHEMERAL_PORT: u16 = 32768;
+
+/// As in Linux, an unanswered attempt to connect is repeated after 1 s, 2 s, 4 s and so on.
+const CONNECT_ATTEMPTS: u32 = 7;
+
+fn split(address: &Address) -> (&str, u16) {
+    let (host, port) = address.as_str().rsplit_once(':').expect("an address is host:port");
+    (host, port.parse().expect("an address has a port"))
+}
+
+fn dead_process() -> io::Error {
+    io::Error::other("this process has crashed")
+}
+
+pub(crate) async fn connect(world: &World, process: Process, address: &Address) -> io::Result<Socket> {
+    let (host, port) = split(address);
+    let from = process.node;
+    for attempt in 0..CONNECT_ATTEMPTS {
+        let round_trip = {
+            let state = &mut *world.state();
+            2 * state.network.conditions.delay(&mut state.rng)
+        };
+        world.sleep(Duration::from_micros(round_trip)).await;
+        {
+            let mut state = world.state();
+            if !state.is_alive(process) {
+                return Err(dead_process());
+            }
+            let to = state.find(host).ok_or(io::ErrorKind::ConnectionRefused)?;
+            let cuts = &state.network.cuts;
+            if state.nodes[to.0].powered && !cuts.contains(&(from, to)) && !cuts.contains(&(to, from)) {
+                let end = state.network.connect(from, to, port).ok_or(io::ErrorKind::ConnectionRefused)?;
+                return Ok(socket(world, end));
+            }
+        }
+        world.sleep(Duration::from_secs(1 << attempt)).await;
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}
+
+/// Listens under the node's own name, whatever host the address names.
+pub(crate) fn listen(world: &World, process: Process, address: &Address) -> io::Result<Box<dyn Listener>> {
+    let mut state = world.state();
+    if !state.is_alive(process) {
+        return Err(dead_process());
+    }
+    let mut wanted = match split(address).1 {
+        0 => FIRST_EPHEMERAL_PORT..=u16::MAX,
+        port => port..=port,
+    };
+    let ports = &mut state.network.ports;
+    let port =
+        wanted.find(|&port| !ports.contains_key(&(process.node, port))).ok_or(io::ErrorKind::AddrInUse)?;
+    ports.insert((process.node, port), Port::default());
+    Ok(Box::new(Listening { world: world.clone(), process, port }))
+}
+
+struct Listening {
+    world: World,
+    process: Process,
+    port: u16,
+}
+
+#[async_trait]
+impl Listener for Listening {
+    fn address(&self) -> Address {
+        let name = self.world.state().nodes[self.process.node.0].name.clone();
+        self.world.node(&name).address(self.port)
+    }
+
+    async fn accept(&mut self) -> io::Result<Socket> {
+        poll_fn(|cx| {
+            let mut state = self.world.state();
+            if !state.is_alive(self.process) {
+                return Poll::Pending;
+            }
+            let port = state.network.ports.get_mut(&(self.process.node, self.port)).expect("it listens");
+            port.acceptor = Some(cx.waker().clone());
+            port.backlog.pop_front().map_or(Poll::Pending, |end| Poll::Ready(Ok(socket(&self.world, end))))
+        })
+        .await
+    }
+}
+
+impl Drop for Listening {
+    fn drop(&mut self) {
+        let mut state = self.world.state();
+        if state.is_alive(self.process) {
+            let port = state.network.ports.remove(&(self.process.node, self.port)).expect("it listens");
+            port.backlog.into_iter().for_each(|end| state.close(end));
+        }
+    }
+}
+
+fn socket(world: &World, end: EndId) -> Socket {
+    let reader = Box::new(Reader { world: world.clone(), end });
+    Socket { reader, writer: Box::new(Writer { world: world.clone(), end }) }
+}
+
+struct Reader {
+    world: World,
+    end: EndId,
+}
+
+impl AsyncRead for Reader {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        self.world.state().read(self.end, cx.waker(), out)
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        self.world.state().close_half(self.end);
+    }
+}
+
+struct Writer {
+    world: World,
+    end: EndId,
+}
+
+impl AsyncWrite for Writer {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        parts: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.world.state().write(self.end, cx.waker(), parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.world.state().shut_down(self.end);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        let mut state = self.world.state();
+        state.shut_down(self.end);
+        state.close_half(self.end);
+    }
+}

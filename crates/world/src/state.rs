@@ -1,0 +1,102 @@
+//! All that a world is, behind its one lock. No task runs and none is dropped while that is held.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use rustc_hash::FxHashMap;
+
+use crate::clock::{Clock, Micros};
+use crate::executor::{Executor, TaskId, Work};
+use crate::network::Network;
+
+/// No honest work runs this long without every task waiting at once.
+const MAX_POLLS_WITHOUT_REST: u64 = 5_000_000;
+const DEFAULT_TIME_LIMIT: Micros = 24 * 3600 * 1_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct NodeId(pub usize);
+
+/// One run of a node, from its start to its crash.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Process {
+    pub node: NodeId,
+    pub life: u32,
+}
+
+pub(crate) struct NodeState {
+    pub name: Arc<str>,
+    pub life: u32,
+    pub paused: bool,
+    pub powered: bool,
+    pub wall_offset: i64,
+}
+
+pub(crate) struct State {
+    pub rng: Rng,
+    pub clock: Clock,
+    pub executor: Executor,
+    pub network: Network,
+    pub nodes: Vec<NodeState>,
+    pub counts: FxHashMap<&'static str, u64>,
+    pub trace: u64,
+    pub polls: u64,
+    pub running: NodeId,
+    pub time_limit: Micros,
+    pub longest_poll: Micros,
+    rested_at_poll: u64,
+}
+
+impl State {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            rng: Rng::with_seed(seed),
+            clock: Clock::default(),
+            executor: Executor::default(),
+            network: Network::default(),
+            nodes: Vec::new(),
+            counts: FxHashMap::default(),
+            trace: 0,
+            polls: 0,
+            running: NodeId(0),
+            time_limit: DEFAULT_TIME_LIMIT,
+            longest_poll: 0,
+            rested_at_poll: 0,
+        }
+    }
+
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        self.nodes.iter().position(|node| &*node.name == name).map(NodeId)
+    }
+
+    pub fn is_alive(&self, process: Process) -> bool {
+        self.nodes[process.node.0].life == process.life
+    }
+
+    pub fn record(&mut self, value: u64) {
+        self.trace = (self.trace.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+
+    /// The next task to run, letting time pass until there is one.
+    pub fn next_task(&mut self) -> (TaskId, Work) {
+        if self.longest_poll > 0 && self.rng.u8(..8) == 0 {
+            self.clock.advance_to(self.clock.now + self.rng.u64(..=self.longest_poll));
+        }
+        loop {
+            if let Some((id, node, work)) =
+                self.executor.pick(&mut self.rng, |node| self.nodes[node.0].paused)
+            {
+                self.running = node;
+                self.polls += 1;
+                self.record(id.serial ^ self.clock.now.rotate_left(24));
+                let spinning = self.polls - self.rested_at_poll > MAX_POLLS_WITHOUT_REST;
+                assert!(!spinning, "a task on {} spins without waiting", self.nodes[node.0].name);
+                return (id, work);
+            }
+            let due =
+                self.clock.next_due().expect("the scenario is stuck: every task waits, and no timer is set");
+            assert!(due <= self.time_limit, "the scenario is stuck: it ran into the world's time limit");
+            self.clock.advance_to(due);
+            self.rested_at_poll = self.polls;
+        }
+    }
+}

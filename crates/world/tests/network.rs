@@ -1,0 +1,106 @@
+//! What each end of a connection sees, when all is well and when it is not.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use anabranch_platform::Socket;
+use anabranch_world::{Conditions, Node, World};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+async fn connected(world: &World) -> (Node, Socket, Node, Socket) {
+    let (a, b) = (world.node("a"), world.node("b"));
+    let mut listener = b.env().listen(&b.address(0)).await.unwrap();
+    let at_a = a.env().connect(&listener.address()).await.unwrap();
+    (a, at_a, b, listener.accept().await.unwrap())
+}
+
+#[test]
+fn bytes_arrive_whole_and_in_order_through_a_small_and_erratic_pipe() {
+    for seed in 0..50 {
+        World::run(seed, |world| async move {
+            let erratic = Conditions { spike_chance: 0.1, longest_spike: MINUTE, ..Conditions::default() };
+            world.set_conditions(Conditions { partial_chance: 0.5, buffer_bytes: 100, ..erratic });
+            let (a, mut at_a, _, mut at_b) = connected(&world).await;
+            let sent: Vec<u8> = (0..=255).cycle().take(5000).collect();
+            let (copy, mut received) = (sent.clone(), Vec::new());
+            a.start(|_| async move { at_a.writer.write_all(&copy).await.unwrap() });
+            at_b.reader.read_to_end(&mut received).await.unwrap();
+            assert_eq!(received, sent);
+        });
+    }
+}
+
+#[test]
+fn a_sender_waits_while_nobody_reads() {
+    World::run(0, |world| async move {
+        let (_, mut at_a, _, _at_b) = connected(&world).await;
+        assert!(world.env().timeout(MINUTE, at_a.writer.write_all(&vec![0; 2 << 20])).await.is_none());
+    });
+}
+
+#[test]
+fn a_one_way_cut_stalls_one_direction_until_it_is_mended() {
+    World::run(0, |world| async move {
+        let (a, mut at_a, b, mut at_b) = connected(&world).await;
+        world.cut_one_way(&a, &b);
+        at_a.writer.write_u8(1).await.unwrap();
+        at_b.writer.write_u8(2).await.unwrap();
+        assert_eq!(at_a.reader.read_u8().await.unwrap(), 2);
+        let mut reading = b.env().spawn(async move { at_b.reader.read_u8().await.unwrap() });
+        assert_eq!(world.env().timeout(MINUTE, &mut reading).await, None);
+        assert!(world.env().timeout(MINUTE, b.env().connect(&a.address(1))).await.is_none());
+        world.mend(&a, &b);
+        assert_eq!(reading.await, 1);
+    });
+}
+
+#[test]
+fn a_reset_loses_a_suffix_of_what_is_in_flight() {
+    let lengths = (0..50).map(|seed| {
+        World::run(seed, |world| async move {
+            let (a, mut at_a, b, mut at_b) = connected(&world).await;
+            for byte in 0..3 {
+                at_a.writer.write_u8(byte).await.unwrap();
+            }
+            world.reset(&a, &b);
+            at_a.writer.write_u8(9).await.unwrap();
+            let mut received = Vec::new();
+            let error = at_b.reader.read_to_end(&mut received).await.unwrap_err();
+            assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+            assert!([0, 1, 2].starts_with(&received));
+            received.len()
+        })
+    });
+    assert_eq!(lengths.collect::<std::collections::BTreeSet<_>>().len(), 4);
+}
+
+#[test]
+fn a_crash_resets_and_what_destructors_do_is_not_heard() {
+    World::run(0, |world| async move {
+        let (a, at_a, _, mut at_b) = connected(&world).await;
+        a.start(|_| async move {
+            let _closed_politely_when_dropped = at_a;
+            std::future::pending().await
+        });
+        a.crash();
+        assert_eq!(at_b.reader.read_u8().await.unwrap_err().kind(), ErrorKind::ConnectionReset);
+        assert!(world.elapsed() < MINUTE);
+    });
+}
+
+#[test]
+fn power_loss_is_silent_until_the_machine_is_back_and_is_sent_to() {
+    World::run(0, |world| async move {
+        let (a, _at_a, _, mut at_b) = connected(&world).await;
+        a.lose_power();
+        at_b.writer.write_u8(1).await.unwrap();
+        assert!(world.env().timeout(MINUTE, at_b.reader.read_u8()).await.is_none());
+        a.env();
+        assert!(world.env().timeout(MINUTE, at_b.reader.read_u8()).await.is_none());
+        at_b.writer.write_u8(1).await.unwrap();
+        let read = world.env().timeout(MINUTE, at_b.reader.read_u8()).await;
+        assert_eq!(read.unwrap().unwrap_err().kind(), ErrorKind::ConnectionReset);
+    });
+}
