@@ -1,35 +1,12 @@
 //! What a store must offer to serve as the registry.
 
-use anabranch_model::Result;
+use anabranch_model::{Error, Result};
+use anabranch_wire::calls::registry::{Listing, Revision, Swap, Versioned};
 use async_trait::async_trait;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-/// Counts the writes to the whole registry. It never goes back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Revision(pub u64);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Versioned<T> {
-    pub value: T,
-    /// When it was last written.
-    pub revision: Revision,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listing<T> {
-    /// In key order.
-    pub entries: Vec<(String, Versioned<T>)>,
-    /// When it was taken.
-    pub revision: Revision,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Swap<T> {
-    Written(Revision),
-    /// Nothing was written, because the key holds this instead.
-    Conflict(Option<Versioned<T>>),
-}
+/// Well within what etcd takes in one request.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
 
 /// Every operation is linearizable, and fails within a few seconds if the store cannot answer.
 #[async_trait]
@@ -45,4 +22,8 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Waits until a key under `prefix` has been written or deleted later than `since`. It may return early.
     async fn watch(&self, prefix: &str, since: Revision) -> Result<()>;
+}
+
+pub(crate) fn check_size(value: Option<&Bytes>) -> Result<()> {
+    Error::require_size("a registry value", value.map_or(0, Bytes::len), MAX_VALUE_BYTES)
 }

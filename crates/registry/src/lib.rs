@@ -3,8 +3,12 @@
 //! It is on no append's or commit's path. A [`Backend`] holds bytes, and [`Registry`] gives them types.
 
 mod backend;
+pub mod embedded;
+mod location;
 pub mod records;
 mod registry;
 
-pub use backend::{Backend, Listing, Revision, Swap, Versioned};
+pub use anabranch_wire::calls::registry::{Listing, Revision, Swap, Versioned};
+pub use backend::{Backend, MAX_VALUE_BYTES};
+pub use location::Location;
 pub use registry::{Record, Registry};

@@ -1,0 +1,55 @@
+//! Calls the embedded registry.
+
+use std::time::Duration;
+
+use anabranch_model::{Address, Error, Result};
+use anabranch_platform::Env;
+use anabranch_wire::calls::registry::{CompareAndSet, Get, List, Watch};
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+
+use crate::backend::check_size;
+use crate::{Backend, Listing, Revision, Swap, Versioned};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A registry whose disk hangs still sends heartbeats, so patience alone would wait for ever.
+const WRITE_WITHIN: Duration = Duration::from_secs(5);
+
+pub struct Client {
+    env: Env,
+    peer: Peer,
+}
+
+impl Client {
+    pub fn new(env: &Env, address: Address) -> Self {
+        let settings = PeerSettings { cluster: None, patience: PATIENCE };
+        Self { env: env.clone(), peer: Peer::new(env, address, settings) }
+    }
+}
+
+#[async_trait]
+impl Backend for Client {
+    async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {
+        self.peer.call(&Get { key: key.into() }).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
+        self.peer.call(&List { prefix: prefix.into() }).await
+    }
+
+    async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
+        check_size(value.as_ref())?;
+        let outcome = self.peer.call(&CompareAndSet { key: key.into(), expected, value });
+        let too_slow =
+            || Err(Error::Interrupted(format!("the registry took over {WRITE_WITHIN:?} to write")));
+        self.env.timeout(WRITE_WITHIN, outcome).await.unwrap_or_else(too_slow)
+    }
+
+    async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
+        let mut replies = self.peer.subscribe(&Watch { prefix: prefix.into(), since }, u32::MAX);
+        replies.next().await.transpose().map(drop)
+    }
+}
