@@ -1,15 +1,59 @@
-//! The `anabranch` command: one subcommand for each role, and one for each thing that a user does.
+//! Runs one subcommand, and says what went wrong if it fails.
 
+use std::io::{IsTerminal, stderr};
+use std::process::ExitCode;
+
+use anabranch_cli::commands::Command;
+use anabranch_cli::settings;
+use anyhow::{Context, Result};
 use clap::Parser;
+use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A stream store for events that must never be lost, repeated or reordered.
+///
+/// Any flag, such as --data-dir, can also be given in the environment (ANABRANCH_DATA_DIR) or in the file that
+/// --config names (data-dir = "..."). A flag overrides the environment, which overrides the file.
 #[derive(Parser)]
 #[command(name = "anabranch", version)]
-struct Cli {}
+struct Cli {
+    /// What to log to stderr: a level, or a filter such as "warn,anabranch_registry=debug"
+    #[arg(long, global = true, default_value = "info", value_name = "FILTER")]
+    log: String,
 
-fn main() {
-    Cli::parse();
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    abort_on_panic();
+    match run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run() -> Result<()> {
+    let cli: Cli = settings::parse()?;
+    let filter = EnvFilter::try_new(&cli.log).context("--log is not a valid filter")?;
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(stderr)
+        .with_ansi(stderr().is_terminal())
+        .init();
+    cli.command.run()
+}
+
+/// A panic is a broken invariant. A node that limped on without the task might break a promise.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }

@@ -1,0 +1,6 @@
+//! The `anabranch` command: one subcommand for each role, and one for each thing that a user does.
+
+pub mod commands;
+pub mod node;
+pub mod settings;
+pub mod units;

@@ -1,0 +1,91 @@
+//! What every role has in common: a runtime, a listener, and a way to stop.
+
+use std::io::Write;
+use std::num::NonZeroUsize;
+
+use anabranch_model::Address;
+use anabranch_platform::{Env, Listener};
+use anabranch_registry::{Location, Registry};
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(Args)]
+pub struct NodeArgs {
+    /// Where to listen. Port 0 takes any free port
+    #[arg(long, default_value = "127.0.0.1:0", value_name = "HOST:PORT")]
+    listen: Address,
+
+    /// Where other nodes reach this one, if not where it listens. Port 0 stands for the port that it listens on
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<Address>,
+
+    /// How many threads serve requests. One costs the least CPU for each event
+    #[arg(long, default_value = "1")]
+    threads: NonZeroUsize,
+}
+
+impl NodeArgs {
+    /// Runs `role` until it ends or the process is told to stop.
+    ///
+    /// Nothing is flushed on the way out: a node must survive a crash anyway, so stopping is the same thing.
+    pub fn run<T>(&self, role: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
+        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        let runtime = match self.threads.get() {
+            1 => Builder::new_current_thread().enable_all().build(),
+            threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
+        }?;
+        let outcome = runtime.block_on(async {
+            let (mut terminate, mut interrupt) =
+                (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+            tokio::select! {
+                biased;
+                ended = role(Env::real()) => ended.map(drop),
+                _ = terminate.recv() => Ok(()),
+                _ = interrupt.recv() => Ok(()),
+            }
+        });
+        runtime.shutdown_background();
+        outcome
+    }
+
+    pub async fn listen(&self, env: &Env) -> Result<Box<dyn Listener>> {
+        env.listen(&self.listen).await.with_context(|| format!("cannot listen on {}", self.listen))
+    }
+
+    /// The address to give other nodes.
+    pub fn advertised(&self, listener: &dyn Listener) -> Result<Address> {
+        let bound = listener.address();
+        let split = |address: &'_ Address| {
+            let (host, port) = address.as_str().rsplit_once(':').expect("an address is host:port");
+            (host.to_owned(), port.to_owned())
+        };
+        let (host, port) = split(self.advertise.as_ref().unwrap_or(&bound));
+        if ["0.0.0.0", "[::]"].contains(&host.as_str()) {
+            bail!("other nodes cannot reach this one at {host}; give its name or address with --advertise");
+        }
+        Ok(format!("{host}:{}", if port == "0" { split(&bound).1 } else { port }).parse()?)
+    }
+}
+
+/// Tells whoever started the node that it is serving, and where. It is the only line on stdout.
+pub fn announce(address: &Address) {
+    // No one need be reading.
+    writeln!(std::io::stdout(), "listening on {address}").ok();
+}
+
+#[derive(Args)]
+pub struct RegistryArgs {
+    /// The registry: host:port for the embedded one, or etcd://host:port,host:port,host:port[/prefix]
+    #[arg(long, value_name = "LOCATION")]
+    registry: Location,
+}
+
+impl RegistryArgs {
+    pub fn connect(&self, env: &Env) -> Registry {
+        self.registry.connect(env)
+    }
+}

@@ -1,0 +1,16 @@
+//! Parsers for flags that have units. Use one as a field's `value_parser`.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+
+/// `250ms`, `30s`, `1h 30m`.
+pub fn duration(text: &str) -> Result<Duration, String> {
+    humantime::parse_duration(text)
+        .map_err(|error| format!("{error}; write a duration like 250ms, 30s or 2h"))
+}
+
+/// `4096`, `64MiB`, `4GB`. A GB is 10^9 bytes, and a GiB is 2^30.
+pub fn bytes(text: &str) -> Result<u64, String> {
+    text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "write a size like 4096, 64MiB or 4GB".into())
+}
