@@ -2,17 +2,24 @@
 //!
 //! Every node gets its time, chance, tasks and sockets from an [`Env`]. In production that is tokio and the
 //! operating system. In the simulator it is one thread and one seed. The code above is the same in both.
+//! A node that keeps a journal is also handed a [`Disk`].
 //!
 //! Three habits keep a simulated run repeatable: `tokio::select!` is always `biased`, hash maps have a fixed
 //! hasher, and of tokio only `sync`, `select!`, `yield_now` and the I/O traits are used directly.
 
 mod backoff;
+mod buffer;
+mod disk;
 mod env;
 mod net;
 mod real;
+mod real_disk;
 mod task;
 
 pub use backoff::Backoff;
+pub use buffer::AlignedBuffer;
+pub use disk::{Disk, DiskFile};
 pub use env::{Env, Platform};
 pub use net::{Listener, Socket};
+pub use real_disk::RealDisk;
 pub use task::Task;

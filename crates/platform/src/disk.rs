@@ -1,0 +1,46 @@
+//! A folder of fixed-size files, which one process has to itself.
+
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::AlignedBuffer;
+
+#[async_trait]
+pub trait Disk: Send + Sync + 'static {
+    /// Writes start and end at multiples of this. Losing power during a write harms no block outside it.
+    fn block_bytes(&self) -> usize;
+
+    /// The files' names, in order.
+    async fn list(&self) -> io::Result<Vec<String>>;
+
+    async fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Creates a file, or extends one, and durably sets room aside for `bytes`. New bytes read as zeros.
+    ///
+    /// Fails with [`io::ErrorKind::StorageFull`] if there is no room. That, or a crash, may leave a shorter file.
+    async fn allocate(&self, name: &str, bytes: u64) -> io::Result<Arc<dyn DiskFile>>;
+
+    async fn remove(&self, name: &str) -> io::Result<()>;
+}
+
+#[async_trait]
+pub trait DiskFile: Send + Sync + 'static {
+    /// Its length when it was opened.
+    fn bytes(&self) -> u64;
+
+    /// Reads any range, without waiting for writes. The result is short only where the file ends.
+    async fn read(&self, offset: u64, bytes: usize) -> io::Result<Bytes>;
+
+    /// Writes whole blocks, syncs them, and gives the buffer back.
+    ///
+    /// Until it has succeeded, any of the sectors may be durable and any not, whatever a read shows.
+    async fn write_synced(&self, offset: u64, buffer: AlignedBuffer) -> io::Result<AlignedBuffer>;
+
+    /// Makes reads show only what is durable, whatever an earlier process left behind.
+    ///
+    /// A sync is not enough: after one has failed, the cache holds pages that it will never write.
+    async fn settle(&self) -> io::Result<()>;
+}

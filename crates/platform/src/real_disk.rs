@@ -1,0 +1,183 @@
+//! A real folder. Each operation is one trip to a thread of its own, so none queues behind another.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::io::Errno;
+
+use crate::buffer::ALIGNMENT_BYTES;
+use crate::{AlignedBuffer, Disk, DiskFile};
+
+pub struct RealDisk(Arc<Folder>);
+
+struct Folder {
+    path: PathBuf,
+    /// Holds the lock, which the system releases however the process ends.
+    handle: File,
+}
+
+impl RealDisk {
+    /// Takes the folder for this process, creating it if need be. The lock is on the folder, and adds no file.
+    pub fn lock(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        let path = path.canonicalize()?;
+        let handle = File::open(&path)?;
+        handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                format!(
+                    "{} is already in use; stop the other process, or choose another folder",
+                    path.display()
+                ),
+            ),
+            TryLockError::Error(error) => error,
+        })?;
+        // An earlier process may have died before its new files, or the new folder itself, were durable.
+        handle.sync_all()?;
+        for parent in path.ancestors().skip(1).filter_map(|parent| File::open(parent).ok()) {
+            // A read-only file system above the folder has nothing to sync, and may say so with an error.
+            parent.sync_all().or_else(|error| match error.kind() {
+                io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
+                _ => Err(error),
+            })?;
+        }
+        Ok(Self(Arc::new(Folder { path, handle })))
+    }
+
+    /// What the folder could grow to: its files, and the file system's free space.
+    pub fn available_bytes(&self) -> io::Result<u64> {
+        let system = rustix::fs::fstatvfs(&self.0.handle)?;
+        let files = fs::read_dir(&self.0.path)?.map(|entry| Ok(entry?.metadata()?.len()));
+        Ok(system.f_bavail * system.f_frsize + files.sum::<io::Result<u64>>()?)
+    }
+}
+
+#[async_trait]
+impl Disk for RealDisk {
+    fn block_bytes(&self) -> usize {
+        ALIGNMENT_BYTES
+    }
+
+    async fn list(&self) -> io::Result<Vec<String>> {
+        on_thread(&self.0, |folder| {
+            let names =
+                fs::read_dir(&folder.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
+            let mut names = names.collect::<io::Result<Vec<String>>>()?;
+            names.sort();
+            Ok(names)
+        })
+        .await
+    }
+
+    async fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let path = self.0.path.join(name);
+        on_thread(&self.0, |folder| {
+            RealFile::wrap(folder, File::options().read(true).write(true).open(path)?)
+        })
+        .await
+    }
+
+    async fn allocate(&self, name: &str, bytes: u64) -> io::Result<Arc<dyn DiskFile>> {
+        let path = self.0.path.join(name);
+        on_thread(&self.0, move |folder| {
+            let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes) {
+                Err(Errno::OPNOTSUPP) => {
+                    let missing_bytes = bytes.saturating_sub(file.seek(SeekFrom::End(0))?);
+                    io::copy(&mut io::repeat(0).take(missing_bytes), &mut file)?;
+                }
+                Err(Errno::DQUOT) => return Err(io::ErrorKind::StorageFull.into()),
+                allocated => allocated?,
+            }
+            file.sync_all()?;
+            folder.handle.sync_all()?;
+            RealFile::wrap(folder, file)
+        })
+        .await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.0.path.join(name);
+        on_thread(&self.0, |folder| fs::remove_file(path).and_then(|()| folder.handle.sync_all())).await
+    }
+}
+
+struct RealFile {
+    open: Arc<OpenFile>,
+    bytes: u64,
+}
+
+struct OpenFile {
+    file: File,
+    /// The folder stays locked until the last write has returned.
+    _folder: Arc<Folder>,
+}
+
+impl RealFile {
+    fn wrap(folder: &Arc<Folder>, file: File) -> io::Result<Arc<dyn DiskFile>> {
+        match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
+            Err(Errno::INVAL) => tracing::debug!("this file system has no direct I/O"),
+            set => set?,
+        }
+        let bytes = file.metadata()?.len();
+        Ok(Arc::new(Self { open: Arc::new(OpenFile { file, _folder: folder.clone() }), bytes }))
+    }
+}
+
+#[async_trait]
+impl DiskFile for RealFile {
+    fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    async fn read(&self, offset: u64, bytes: usize) -> io::Result<Bytes> {
+        let lead_bytes = offset as usize % ALIGNMENT_BYTES;
+        let (start, span_bytes) =
+            (offset - lead_bytes as u64, (lead_bytes + bytes).next_multiple_of(ALIGNMENT_BYTES));
+        // Allocated on the thread that will free it, so that its pages are used again.
+        let mut buffer = AlignedBuffer::with_capacity(span_bytes);
+        on_thread(&self.open, move |open| {
+            buffer.resize(span_bytes);
+            let mut filled = 0;
+            while filled < span_bytes && filled.is_multiple_of(ALIGNMENT_BYTES) {
+                match open.file.read_at(&mut buffer[filled..], start + filled as u64)? {
+                    0 => break,
+                    read => filled += read,
+                }
+            }
+            Ok(Bytes::from_owner(buffer).slice(lead_bytes.min(filled)..(lead_bytes + bytes).min(filled)))
+        })
+        .await
+    }
+
+    async fn write_synced(&self, offset: u64, buffer: AlignedBuffer) -> io::Result<AlignedBuffer> {
+        on_thread(&self.open, move |open| {
+            open.file.write_all_at(&buffer, offset)?;
+            open.file.sync_data()?;
+            Ok(buffer)
+        })
+        .await
+    }
+
+    async fn settle(&self) -> io::Result<()> {
+        on_thread(&self.open, |open| {
+            open.file.sync_data()?;
+            Ok(rustix::fs::fadvise(&open.file, 0, None, Advice::DontNeed)?)
+        })
+        .await
+    }
+}
+
+async fn on_thread<S: Send + Sync + 'static, T: Send + 'static>(
+    subject: &Arc<S>,
+    work: impl FnOnce(&Arc<S>) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let subject = subject.clone();
+    tokio::task::spawn_blocking(move || work(&subject)).await?
+}
