@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterId, ContainerId, Offset, SegmentId, StreamName};
+use crate::{Address, ClusterId, ContainerId, GroupName, MemberName, Offset, SegmentId, StreamName, TxnId};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -52,6 +52,30 @@ pub enum Error {
     StreamExists(StreamName),
     #[error("segment {segment} has been truncated at offset {head}; read from the stream's head instead")]
     Truncated { segment: SegmentId, head: Offset },
+    #[error("transaction {txn} was aborted ({reason}), and nothing of it will appear; do its work again")]
+    Aborted { txn: TxnId, reason: AbortReason },
+    #[error("transaction {0} has committed or is committing; begin another")]
+    Closed(TxnId),
+    #[error("{member} has left group {group}, or been replaced; stop, or join again")]
+    Replaced { group: GroupName, member: MemberName },
+    #[error("{0} is too old to check, and may have taken effect; read the stream to find out")]
+    Forgotten(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AbortReason {
+    #[error("a participant asked for that")]
+    Requested,
+    #[error("it timed out")]
+    TimedOut,
+    #[error("a receipt did not match what was written")]
+    FalseReceipt,
+    #[error("a member that joined it left its group, or was replaced")]
+    MemberReplaced,
+    #[error("a position did not start at its group's committed one, or was not its member's to move")]
+    PositionConflict,
+    #[error("a stream that it wrote to was deleted")]
+    StreamDeleted,
 }
 
 impl Error {
@@ -60,7 +84,7 @@ impl Error {
             Self::Unreachable { .. } | Self::Unavailable(_) | Self::NotLeader | Self::NotOwner(_) => {
                 ErrorKind::NotApplied
             }
-            Self::ConnectionLost { .. } | Self::Interrupted(_) => ErrorKind::Unknown,
+            Self::ConnectionLost { .. } | Self::Interrupted(_) | Self::Forgotten(_) => ErrorKind::Unknown,
             Self::Invalid(_)
             | Self::Malformed(_)
             | Self::Damaged(_)
@@ -70,13 +94,16 @@ impl Error {
             | Self::NotFound(_)
             | Self::UnknownStream(_)
             | Self::StreamExists(_)
-            | Self::Truncated { .. } => ErrorKind::Refused,
+            | Self::Truncated { .. }
+            | Self::Aborted { .. }
+            | Self::Closed(_)
+            | Self::Replaced { .. } => ErrorKind::Refused,
         }
     }
 
     /// Whether trying again is pointless.
     pub fn is_refusal(&self) -> bool {
-        self.kind() == ErrorKind::Refused
+        self.kind() == ErrorKind::Refused || matches!(self, Self::Forgotten(_))
     }
 
     pub fn require_size(what: &str, bytes: usize, limit_bytes: usize) -> Result<()> {

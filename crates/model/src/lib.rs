@@ -11,7 +11,7 @@ mod stream;
 mod time;
 
 pub use checksum::Checksum;
-pub use error::{Error, ErrorKind, Result};
+pub use error::{AbortReason, Error, ErrorKind, Result};
 pub use event::{Event, EventHeader, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
 pub use ids::*;
 pub use keys::{KeyHash, KeyRange};

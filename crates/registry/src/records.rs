@@ -36,6 +36,23 @@ impl Record for LogServerRecord {
     type Key = NodeName;
 }
 
+/// Written by a host each time that it starts. It is how the controller finds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostRecord {
+    pub name: NodeName,
+    pub machine: Machine,
+    pub address: Address,
+    pub boot: BootId,
+    /// How many containers it should have when no host is down.
+    pub containers: u32,
+}
+
+impl Record for HostRecord {
+    const FOLDER: &str = "hosts/";
+    const VERSION: u8 = 1;
+    type Key = NodeName;
+}
+
 /// A log. Only the owner named here writes it, except to become the owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogRecord {

@@ -1,0 +1,172 @@
+//! Writing and reading events. Any host takes any of these, and relays what is not its own.
+
+use anabranch_model::{
+    Address, CommitNumber, ContainerId, Error, KeyRange, Offset, Participant, Segment, SegmentId, Sequence,
+    ShadowId, Timestamp, TxnId, WriterId,
+};
+use serde::{Deserialize, Serialize};
+
+crate::service! {
+    EventsCall = 4 {
+        1: Write -> Written,
+        2: Subscribe -> Delivery,
+        3: GetMarks -> Vec<Mark>,
+        4: ForgetWriter -> (),
+        5: GetRoutes -> Routes,
+    }
+}
+
+/// The most bytes of events in one [`Append`], unless it is a single event.
+pub const MAX_APPEND_BYTES: usize = 256 << 10;
+
+/// A batch of appends, by any writers to any segments. The call's body is their events, in the same order.
+///
+/// Appends to one stream that arrive on one connection are taken in order. The reply waits for all of them, and
+/// a throttled stream makes it wait longer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    /// Set by a host that relays it. It is then not relayed again.
+    pub relayed: bool,
+    pub appends: Vec<Append>,
+}
+
+/// Whole events, in the segment's key range, that are stored all together or not at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    pub container: ContainerId,
+    pub segment: SegmentId,
+    pub bytes: u32,
+    pub source: Source,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// Outside any transaction.
+    Writer(Sequenced),
+    /// To a shadow of the segment, which must be `offset` long so far. A sealed segment's shadows still grow.
+    Shadow { txn: TxnId, participant: Participant, offset: Offset },
+    /// From a host: the events for this segment among bytes `from..to` of a shadow of an older one.
+    Carried { shadow: ShadowId, from: Offset, to: Offset },
+}
+
+/// A writer's events numbered `first` to `last`, not necessarily without gaps.
+///
+/// They are stored if `previous <= mark < first`, and the mark becomes `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequenced {
+    pub writer: WriterId,
+    /// The writer's event before `first` in this segment, if that is not yet acknowledged. Otherwise 0, so an
+    /// idle writer need remember nothing about segments.
+    pub previous: Sequence,
+    pub first: Sequence,
+    pub last: Sequence,
+    /// The lowest and highest of the events' stamps. An event is stamped before it is first sent, with the
+    /// store's time as best known (see [`Written::stamp`]), and keeps that stamp for as long as it may have been
+    /// stored. A named writer's stamps are ignored.
+    pub oldest_stamp: Timestamp,
+    pub newest_stamp: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    /// One for each append.
+    pub outcomes: Vec<Outcome>,
+    /// A stamp that every container in this batch would now accept.
+    pub stamp: Timestamp,
+}
+
+/// Every outcome but `Failed` tells of durable state, as it was at some time after the append arrived.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// For a [`Source::Writer`], whether or not this append was stored. The writer's events for this segment are
+    /// stored up to the mark. If that is short of `last`, it sends the rest again, or, if the segment is sealed,
+    /// on to the successors.
+    Mark(Mark),
+    /// For a shadow or a carried piece, whether or not this append was stored.
+    Shadow {
+        /// How much of the original shadow is accounted for here.
+        mark: Offset,
+        /// The same as `mark`, except in a carried piece.
+        length: Offset,
+        /// The segment has successors. Writing to those will spare the commit some carrying.
+        sealed: bool,
+    },
+    /// Not stored now. There is no mark, and the stamp is so old that a mark for it may have been dropped.
+    Stale,
+    /// Not stored, because the transaction has ended.
+    Ended,
+    Failed(Error),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub sequence: Sequence,
+    /// The mark is final.
+    pub sealed: bool,
+}
+
+/// A named writer's marks in some segments of one container, in the same order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMarks {
+    pub relayed: bool,
+    pub container: ContainerId,
+    pub writer: WriterId,
+    pub segments: Vec<SegmentId>,
+}
+
+/// Drops a named writer's marks in some segments. Anything that it then replays would be stored again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForgetWriter {
+    pub relayed: bool,
+    pub container: ContainerId,
+    pub writer: WriterId,
+    pub segments: Vec<SegmentId>,
+}
+
+/// A stream of [`Delivery`]s: a segment's events in `range`, from `from` on, as they become durable.
+///
+/// It ends after a delivery that reaches `until`, or that has `successors`. A segment whose creation has not
+/// yet reached its container is an error that can be retried.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subscribe {
+    pub relayed: bool,
+    pub container: ContainerId,
+    pub segment: SegmentId,
+    pub range: KeyRange,
+    pub from: Offset,
+    pub until: Option<Offset>,
+    /// How long the host may hold events back at the tail, to send fewer and larger deliveries.
+    pub linger_ms: u32,
+}
+
+/// The reply's body is the stretches' bytes, in order: whole events, perhaps none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub stretches: Vec<Stretch>,
+    /// Everything in the range before this has been delivered.
+    pub next: Offset,
+    /// The segment is sealed, and `next` is its end. Its keys go on in these, which are in key order.
+    pub successors: Option<Vec<Segment>>,
+}
+
+/// Events that lie side by side in the segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub offset: Offset,
+    pub bytes: u32,
+    /// `None` for events written outside any transaction.
+    pub commit: Option<CommitNumber>,
+}
+
+/// Where things are, as far as this host knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRoutes;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Routes {
+    /// Later routes have higher versions.
+    pub version: u64,
+    /// The hosts that are up, each with its containers.
+    pub hosts: Vec<(Address, Vec<ContainerId>)>,
+    pub stamp: Timestamp,
+}

@@ -1,0 +1,165 @@
+//! What the controller asks of a host. It sends only what is durable in its own log.
+
+use std::sync::Arc;
+
+use anabranch_model::{
+    Address, BootId, CommitNumber, ContainerId, NodeName, Offset, OrderNumber, OwnerEpoch, Segment,
+    SegmentId, ShadowId, StreamId, TxnId,
+};
+use serde::{Deserialize, Serialize};
+
+crate::service! {
+    OrdersCall = 6 {
+        1: Assign -> (),
+        2: Report -> HostReport,
+        3: Obey -> Obeyed,
+        4: Verify -> Vec<TxnId>,
+        5: Carry -> Result<Vec<Piece>, FalseReceipt>,
+    }
+}
+
+/// Where every container belongs. A host ignores a version no higher than one that it has.
+///
+/// It takes over each of its containers once for each epoch, and drops those that are not its own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assign {
+    pub version: u64,
+    /// The hosts that are up.
+    pub hosts: Vec<Assignment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub host: NodeName,
+    pub address: Address,
+    pub containers: Vec<(ContainerId, OwnerEpoch)>,
+}
+
+/// A stream of reports: one at once, one whenever a container's phase changes, and one every `interval_ms`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub interval_ms: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostReport {
+    pub host: NodeName,
+    pub boot: BootId,
+    /// The version of the [`Assign`] that it follows, or 0.
+    pub assigned: u64,
+    pub containers: Vec<ContainerReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ContainerReport {
+    pub container: ContainerId,
+    pub epoch: OwnerEpoch,
+    pub phase: Phase,
+    /// In the log, and not yet in long-term storage.
+    pub backlog_bytes: u64,
+    pub throttled: bool,
+    /// Its segments that are not sealed.
+    pub segments: Vec<SegmentReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// With what it is waiting for, if it has had to wait.
+    TakingOver(Option<String>),
+    Serving,
+    /// The log has an owner of this epoch or a later one, which the host will not contest. That happens
+    /// whenever a host restarts. Only an assignment with a higher epoch than this can bring the container back.
+    Lost(OwnerEpoch),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SegmentReport {
+    pub segment: SegmentId,
+    pub length: Offset,
+    /// What writers have appended to it and to its shadows since this owner took over.
+    pub events: u64,
+    pub bytes: u64,
+    /// An estimate of the share of recent events that have its single most frequent key.
+    pub hottest_key_share: f32,
+}
+
+/// Consecutive orders, from number `first`. Repeats change nothing, and nothing is taken after a gap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Obey {
+    pub container: ContainerId,
+    pub first: OrderNumber,
+    pub orders: Vec<Order>,
+    /// The controller's log has the results up to this order, so the container may forget them.
+    pub logged: OrderNumber,
+}
+
+/// An order cannot be refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// A container is given its segments in the order of their ids.
+    Create { stream: StreamId, segment: Segment },
+    /// Ends writers' appends to it. Its shadows stay open. The result is its length.
+    Seal { segment: SegmentId, successors: Vec<Segment> },
+    /// Splices in pieces, all of one transaction, in the order given.
+    Merge { commit: CommitNumber, pieces: Vec<Piece> },
+    /// A cut. The results are these segments' lengths.
+    Measure { segments: Vec<SegmentId> },
+    /// Drops events before `offset`. Marks and shadows stay.
+    Truncate { segment: SegmentId, offset: Offset },
+    /// Drops all of a stream's segments, with their marks and shadows.
+    Delete { stream: StreamId },
+    /// Drops the shadows of ended transactions, and refuses any more.
+    Sweep(Arc<OpenTransactions>),
+}
+
+/// Every transaction before `next` has ended, unless it is in `open`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenTransactions {
+    pub next: TxnId,
+    /// In ascending order.
+    pub open: Vec<TxnId>,
+}
+
+impl OpenTransactions {
+    pub fn has_ended(&self, txn: TxnId) -> bool {
+        txn < self.next && self.open.binary_search(&txn).is_err()
+    }
+}
+
+/// The first `length` bytes of what lies beside `segment` for `shadow`: the shadow itself, or what was carried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub segment: SegmentId,
+    pub shadow: ShadowId,
+    pub length: Offset,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Obeyed {
+    /// Every order up to this one is durable. It may be past this call's, or short of them after a gap.
+    pub through: OrderNumber,
+    /// The results of all orders up to `through` that the controller is not known to have logged, in order.
+    pub lengths: Vec<(OrderNumber, SegmentId, Offset)>,
+}
+
+/// Gives the transactions that have a shadow here which is not exactly as long as stated. The rest are durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verify {
+    pub container: ContainerId,
+    pub shadows: Vec<(ShadowId, Offset)>,
+}
+
+/// Verifies shadows, and copies their events to whichever of `targets` cover their keys.
+///
+/// It may be repeated, with the same targets or later ones. Gives the pieces that are not empty, once durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Carry {
+    pub container: ContainerId,
+    /// Each with its length, all in one stream.
+    pub shadows: Vec<(ShadowId, Offset)>,
+    /// In key order. They cover the shadows' segments, and may cover more.
+    pub targets: Vec<Segment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FalseReceipt;
