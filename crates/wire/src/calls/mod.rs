@@ -12,5 +12,5 @@
 pub mod control;
 pub mod events;
 pub mod log_server;
-pub mod registry;
 pub mod orders;
+pub mod registry;
