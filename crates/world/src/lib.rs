@@ -21,13 +21,16 @@
 //! Set `WORLD_LOG` to a filter such as `debug` to see what the nodes log, with virtual time and node name.
 
 mod clock;
+mod disk;
 mod executor;
+mod file;
 mod network;
 mod node;
 mod socket;
 mod state;
 mod world;
 
+pub use disk::{DiskCopy, SimulatedDisk};
 pub use network::Conditions;
 pub use node::Node;
 pub use world::World;

@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use crate::clock::{Sleep, micros};
 use crate::executor::Work;
 use crate::state::{NodeId, Process, State};
-use crate::{World, socket};
+use crate::{SimulatedDisk, World, socket};
 
 /// What every wall clock shows when the world begins: a day in 2027.
 const WALL_CLOCK_START: u64 = 1_800_000_000_000_000;
@@ -40,6 +40,10 @@ impl Node {
         let node = &mut self.world.state().nodes[self.id.0];
         node.powered = true;
         Env::new(Simulated { world: self.world.clone(), process: Process { node: self.id, life: node.life } })
+    }
+
+    pub fn disk(&self) -> SimulatedDisk {
+        SimulatedDisk(self.clone())
     }
 
     /// Runs `program` on this node until it ends or the node crashes.
@@ -69,10 +73,15 @@ impl Node {
     }
 
     /// Kills the machine without a word. Its peers hear nothing until it is on again and they send to it.
+    /// Its disk loses or tears what was not synced.
     pub fn lose_power(&self) {
         tracing::info!("{self} lost power");
-        self.world.state().nodes[self.id.0].powered = false;
-        let tasks = self.world.state().end_process(self.id);
+        let tasks = {
+            let state = &mut *self.world.state();
+            state.nodes[self.id.0].powered = false;
+            state.nodes[self.id.0].disk.lose_power(&mut state.rng);
+            state.end_process(self.id)
+        };
         drop(tasks);
     }
 

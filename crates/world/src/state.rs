@@ -6,6 +6,7 @@ use fastrand::Rng;
 use rustc_hash::FxHashMap;
 
 use crate::clock::{Clock, Micros};
+use crate::disk::DiskState;
 use crate::executor::{Executor, TaskId, Work};
 use crate::network::Network;
 
@@ -29,6 +30,7 @@ pub(crate) struct NodeState {
     pub paused: bool,
     pub powered: bool,
     pub wall_offset: i64,
+    pub disk: DiskState,
 }
 
 pub(crate) struct State {

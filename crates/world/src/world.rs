@@ -62,7 +62,14 @@ impl World {
     pub fn node(&self, name: &str) -> Node {
         let mut state = self.state();
         let id = state.find(name).unwrap_or_else(|| {
-            let node = NodeState { name: name.into(), life: 0, paused: false, powered: true, wall_offset: 0 };
+            let node = NodeState {
+                name: name.into(),
+                life: 0,
+                paused: false,
+                powered: true,
+                wall_offset: 0,
+                disk: Default::default(),
+            };
             state.nodes.push(node);
             NodeId(state.nodes.len() - 1)
         });
