@@ -1,0 +1,125 @@
+//! A three-member etcd cluster on loopback.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anabranch_model::Address;
+use anyhow::{Context, Result, bail};
+
+use crate::{Port, Process, wait_for};
+
+const ASK_WITHIN: Duration = Duration::from_secs(1);
+
+pub struct Etcd {
+    members: Vec<Member>,
+}
+
+struct Member {
+    process: Process,
+    log: PathBuf,
+    ports: Ports,
+}
+
+struct Ports {
+    clients: Port,
+    peers: Port,
+}
+
+impl Etcd {
+    pub const MEMBERS: usize = 3;
+
+    /// Keeps data and logs in `folder`, and returns once there is a leader.
+    pub fn start(folder: &Path) -> Result<Self> {
+        fs::create_dir_all(folder)?;
+        let ports =
+            (0..Self::MEMBERS).map(|_| Ok(Ports { clients: Port::reserve()?, peers: Port::reserve()? }));
+        let ports = ports.collect::<Result<Vec<_>>>()?;
+        let peers =
+            ports.iter().enumerate().map(|(index, ports)| format!("etcd-{index}={}", url(&ports.peers)));
+        let peers = peers.collect::<Vec<_>>().join(",");
+        let members =
+            ports.into_iter().enumerate().map(|(index, ports)| Member::start(folder, index, ports, &peers));
+        let mut etcd = Self { members: members.collect::<Result<_>>()? };
+        etcd.wait_until_healthy()?;
+        Ok(etcd)
+    }
+
+    pub fn addresses(&self) -> Vec<Address> {
+        self.members.iter().map(|member| member.ports.clients.address()).collect()
+    }
+
+    /// What to pass as `--registry`.
+    pub fn location(&self) -> String {
+        format!("etcd://{}", self.addresses().iter().map(Address::as_str).collect::<Vec<_>>().join(","))
+    }
+
+    pub fn member(&mut self, index: usize) -> &mut Process {
+        &mut self.members[index].process
+    }
+
+    /// Waits until some member says that it leads.
+    pub fn leader(&self) -> Result<usize> {
+        let leads = |member: &Member| member.page_has("/metrics", "\netcd_server_is_leader 1");
+        wait_for("etcd to elect a leader", || Ok(self.members.iter().position(leads)))
+    }
+
+    /// Waits until every member answers and has a leader.
+    pub fn wait_until_healthy(&mut self) -> Result<()> {
+        self.members.iter_mut().try_for_each(Member::wait_until_serving)
+    }
+}
+
+impl Member {
+    fn start(folder: &Path, index: usize, ports: Ports, peers: &str) -> Result<Self> {
+        let name = format!("etcd-{index}");
+        let log = folder.join(format!("{name}.log"));
+        let output = File::create(&log)?;
+        let mut command = Command::new("etcd");
+        command.args(["--name", &name, "--initial-cluster", peers, "--data-dir"]).arg(folder.join(&name));
+        command.args([
+            "--listen-client-urls",
+            &url(&ports.clients),
+            "--advertise-client-urls",
+            &url(&ports.clients),
+        ]);
+        command.args([
+            "--listen-peer-urls",
+            &url(&ports.peers),
+            "--initial-advertise-peer-urls",
+            &url(&ports.peers),
+        ]);
+        // Without the first, history fills etcd's quota. Without the second, a returning member forces an election.
+        command.args(["--auto-compaction-retention=10m", "--pre-vote=true"]);
+        command.stdout(output.try_clone()?).stderr(output);
+        let process = Process::start(command).context("etcd must be installed; `make tools` does that")?;
+        Ok(Self { process, log, ports })
+    }
+
+    fn wait_until_serving(&mut self) -> Result<()> {
+        wait_for("etcd to serve", || {
+            if let Some(status) = self.process.ended()? {
+                bail!("etcd ended ({status}):\n{}", fs::read_to_string(&self.log)?);
+            }
+            Ok(self.page_has("/health", r#""health":"true""#).then_some(()))
+        })
+    }
+
+    fn page_has(&self, path: &str, text: &str) -> bool {
+        let fetch = || {
+            let mut socket = TcpStream::connect(self.ports.clients.address().as_str())?;
+            socket.set_read_timeout(Some(ASK_WITHIN))?;
+            socket.write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes())?;
+            let mut page = String::new();
+            socket.read_to_string(&mut page).map(|_| page)
+        };
+        fetch().is_ok_and(|page| page.contains(text))
+    }
+}
+
+fn url(port: &Port) -> String {
+    format!("http://{}", port.address())
+}

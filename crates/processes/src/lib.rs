@@ -1,0 +1,14 @@
+//! Real processes on this machine, for local clusters, fault tests and benchmarks.
+//!
+//! Everything here blocks. A child never outlives the process that started it, however that ends.
+
+mod etcd;
+mod port;
+mod process;
+mod spawn;
+mod wait;
+
+pub use etcd::Etcd;
+pub use port::Port;
+pub use process::Process;
+pub use wait::wait_for;
