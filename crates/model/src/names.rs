@@ -1,6 +1,7 @@
 //! Names that people choose. Each is checked where it is made, so holding one proves it valid.
 
 use std::fmt;
+use std::net::Ipv6Addr;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result};
 
 const MAX_NAME_BYTES: usize = 200;
+const MAX_HOST_BYTES: usize = 253;
 
 macro_rules! name {
     ($(#[$doc:meta])* $name:ident, $what:literal, $check:ident) => {
@@ -89,7 +91,13 @@ fn check_name(text: &str) -> Result<(), &'static str> {
 }
 
 fn check_address(text: &str) -> Result<(), &'static str> {
-    let valid =
-        text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    let is_host = |host: &str| {
+        let is_name =
+            !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+        let ipv6 = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
+        ipv6.map_or(is_name && host.len() <= MAX_HOST_BYTES, |ipv6| ipv6.parse::<Ipv6Addr>().is_ok())
+    };
+    let is_port = |port: &str| port.parse::<u16>().is_ok_and(|number| number.to_string() == port);
+    let valid = text.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_port(port));
     valid.then_some(()).ok_or("write it as host:port")
 }
