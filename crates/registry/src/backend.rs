@@ -17,7 +17,8 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Writes `value`, or deletes for `None`, if the key was last written at `expected`, or is absent for `None`.
     ///
-    /// After an error of unknown outcome, the write may still take effect at any later time.
+    /// After an error of unknown outcome, the write may still take effect at any later time. It may also be sent
+    /// more than once, and so conflict with itself. [`Registry::swap`](crate::Registry::swap) allows for both.
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>>;
 
     /// Waits until a key under `prefix` has been written or deleted later than `since`. It may return early.

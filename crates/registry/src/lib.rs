@@ -4,6 +4,7 @@
 
 mod backend;
 pub mod embedded;
+mod etcd;
 mod location;
 pub mod records;
 mod registry;

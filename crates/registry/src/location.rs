@@ -6,12 +6,16 @@ use std::sync::Arc;
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
 
-use crate::{Backend, Registry, embedded};
+use crate::{Backend, Registry, embedded, etcd};
+
+const DEFAULT_ETCD_PREFIX: &str = "anabranch";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
     /// `host:port`.
     Embedded(Address),
+    /// `etcd://host:port,host:port,host:port[/prefix]`. Clusters can share an etcd if their prefixes differ.
+    Etcd { members: Vec<Address>, prefix: String },
 }
 
 impl Location {
@@ -23,6 +27,7 @@ impl Location {
     pub fn backend(&self, env: &Env) -> Arc<dyn Backend> {
         match self {
             Self::Embedded(address) => Arc::new(embedded::Client::new(env, address.clone())),
+            Self::Etcd { members, prefix } => Arc::new(etcd::Client::new(env, members, prefix)),
         }
     }
 }
@@ -31,6 +36,35 @@ impl FromStr for Location {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        text.parse().map(Self::Embedded)
+        let rest = match text.split_once("://") {
+            None => return text.parse().map(Self::Embedded),
+            Some(("etcd", rest)) => rest,
+            Some(_) => {
+                return Err(Error::Invalid(format!(
+                    "{text:?} is neither host:port nor etcd://host:port,..."
+                )));
+            }
+        };
+        let (members, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let prefix = Some(prefix.trim_matches('/')).filter(|prefix| !prefix.is_empty());
+        Ok(Self::Etcd {
+            members: members.split(',').map(str::parse).collect::<Result<_>>()?,
+            prefix: prefix.unwrap_or(DEFAULT_ETCD_PREFIX).into(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_location_is_an_address_or_a_list_of_etcd_members() {
+        let members = vec!["a:1".parse().unwrap(), "[::1]:2".parse().unwrap()];
+        assert_eq!("a:1".parse(), Ok(Location::Embedded("a:1".parse().unwrap())));
+        assert_eq!("etcd://a:1,[::1]:2/x/y/".parse(), Ok(Location::Etcd { members, prefix: "x/y".into() }));
+        for bad in ["", "a", "a:1,b:2", "http://a:1", "etcd://", "etcd://a:1,", "etcd://a b:1"] {
+            assert!(bad.parse::<Location>().is_err(), "{bad}");
+        }
     }
 }

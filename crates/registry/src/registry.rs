@@ -59,6 +59,7 @@ impl Registry {
     ///
     /// Finding `value` already in place counts as having written it, because the reply to an earlier try may
     /// have been lost. So two writers must never offer equal values: put something random in them.
+    /// For the same reason, a conflict may mean that `value` was written, and that another has since replaced it.
     pub async fn swap<R: Record>(
         &self,
         key: &R::Key,

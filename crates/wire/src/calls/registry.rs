@@ -34,7 +34,7 @@ pub struct Listing<T> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Swap<T> {
     Written(Revision),
-    /// Nothing was written, because the key holds this instead.
+    /// The key is not as expected. It holds this instead.
     Conflict(Option<Versioned<T>>),
 }
 

@@ -1,0 +1,6 @@
+//! Both registries as real processes: one suite that each must pass, and the faults that only etcd survives.
+
+mod conformance;
+mod deployment;
+mod etcd_faults;
+mod race;

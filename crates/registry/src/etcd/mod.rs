@@ -1,0 +1,9 @@
+//! The registry of a real cluster: etcd 3.4 or later, over gRPC. Any one member may die, freeze or be cut off.
+//!
+//! Run etcd with `--auto-compaction-retention`, or its history will fill its quota. Nothing here needs history.
+
+mod client;
+mod members;
+mod messages;
+
+pub(crate) use client::Client;
