@@ -1,5 +1,11 @@
 //! Long-term storage: where hosts move data, so that their logs can be truncated.
+//!
+//! A [`Location`] names one of three kinds of [`LongTerm`]: a directory, S3, or the [`file_store`].
 
+mod bucket;
+pub mod file_store;
+mod location;
 mod long_term;
 
+pub use location::Location;
 pub use long_term::LongTerm;

@@ -2,9 +2,12 @@
 
 use std::ops::Range;
 
-use anabranch_model::Result;
+use anabranch_model::{Error, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
+
+/// Leaves room within a file system's limit of 255.
+const MAX_NAME_BYTES: usize = 200;
 
 /// Immutable objects, named like `container-3/stream-7/0000000002-0000000031`.
 ///
@@ -24,4 +27,18 @@ pub trait LongTerm: Send + Sync + 'static {
 
     /// Succeeds also if there is no such object.
     async fn delete(&self, name: &str) -> Result<()>;
+}
+
+/// A name that passes cannot lead out of a folder.
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    let valid_part = |part: &str| {
+        part.starts_with(|c: char| c.is_ascii_alphanumeric())
+            && part.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
+    };
+    let valid = name.len() <= MAX_NAME_BYTES && name.split('/').all(valid_part);
+    valid.then_some(()).ok_or_else(|| Error::Invalid(format!("{name:?} is not a valid object name")))
+}
+
+pub(crate) fn missing(name: &str) -> Error {
+    Error::NotFound(format!("the long-term object {name}"))
 }

@@ -4,13 +4,14 @@
 //! | --- | --- | --- |
 //! | 1 | [`registry`] | the embedded registry |
 //! | 2 | [`log_server`] | log servers |
-//! | 3 | `file_store` | the file store |
+//! | 3 | [`file_store`] | the file store |
 //! | 4 | [`events`] | hosts, for clients and for each other |
 //! | 5 | [`control`] | the controller. Hosts pass these on, so clients never connect to it |
 //! | 6 | [`orders`] | hosts, for the controller |
 
 pub mod control;
 pub mod events;
+pub mod file_store;
 pub mod log_server;
 pub mod orders;
 pub mod registry;

@@ -1,0 +1,118 @@
+//! A directory or S3, through `object_store`.
+
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anabranch_model::{Error, Result};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+
+use crate::LongTerm;
+use crate::long_term::{check_name, missing};
+
+pub(crate) struct Bucket {
+    store: Box<dyn ObjectStore>,
+    /// Where a directory is.
+    root: Option<PathBuf>,
+}
+
+impl Bucket {
+    pub fn directory(path: &Path) -> Result<Self> {
+        let unusable =
+            |error: &dyn Display| Error::Invalid(format!("cannot use {} ({error})", path.display()));
+        let root =
+            fs::create_dir_all(path).and_then(|()| path.canonicalize()).map_err(|error| unusable(&error))?;
+        sync_folders(root.ancestors().filter(|folder| File::open(folder).is_ok()))
+            .map_err(|error| unusable(&error))?;
+        let store = LocalFileSystem::new_with_prefix(&root).map_err(|error| unusable(&error))?;
+        Ok(Self { store: Box::new(store.with_fsync(true)), root: Some(root) })
+    }
+
+    pub fn s3(bucket: &str, prefix: &str) -> Result<Self> {
+        // This fails only if there is a provider already.
+        #[expect(
+            deprecated,
+            reason = "it lacks post-quantum key exchange, but it builds in seconds, anywhere"
+        )]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        // Signing a payload would hash all of it on the host's one thread. TLS guards it instead.
+        let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_unsigned_payload(true).build();
+        let store = store.map_err(|error| Error::Invalid(format!("cannot use s3://{bucket} ({error})")))?;
+        Ok(Self { store: Box::new(PrefixStore::new(store, prefix)), root: None })
+    }
+
+    /// `object_store` syncs only the folders that this very put created. One that another put, or a process that
+    /// crashed, has just created may not be durable yet.
+    async fn sync_path_to(&self, name: &str) -> io::Result<()> {
+        let Some(root) = &self.root else { return Ok(()) };
+        let folders: Vec<_> = Path::new(name).ancestors().skip(2).map(|folder| root.join(folder)).collect();
+        tokio::task::spawn_blocking(|| sync_folders(folders)).await?
+    }
+
+    async fn read(&self, path: &object_store::path::Path, range: Range<u64>) -> object_store::Result<Bytes> {
+        match self.store.get_range(path, range.clone()).await {
+            // An empty range is refused, in words that differ from store to store.
+            Err(_) if range.start >= range.end.min(self.store.head(path).await?.size) => Ok(Bytes::new()),
+            read => read,
+        }
+    }
+}
+
+#[async_trait]
+impl LongTerm for Bucket {
+    async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
+        check_name(name)?;
+        self.store.put(&name.into(), PutPayload::from_iter(parts)).await.map_err(interrupted)?;
+        self.sync_path_to(name).await.map_err(interrupted)
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        check_name(name)?;
+        self.read(&name.into(), range).await.map_err(|error| match error {
+            object_store::Error::NotFound { .. } => missing(name),
+            error => unavailable(error),
+        })
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<String>> {
+        // `object_store` lists only whole folders.
+        let folder = prefix.rsplit_once('/').map(|(folder, _)| folder.into());
+        let names = self.store.list(folder.as_ref()).map_ok(|object| object.location.to_string());
+        let mut names: Vec<_> = names.try_collect().await.map_err(unavailable)?;
+        names.retain(|name| name.starts_with(prefix));
+        names.sort();
+        Ok(names)
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        check_name(name)?;
+        match self.store.delete(&name.into()).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(interrupted(error)),
+        }
+    }
+}
+
+fn sync_folders(folders: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<()> {
+    folders.into_iter().try_for_each(|folder| match File::open(folder)?.sync_all() {
+        // A read-only file system has nothing to sync, and may say so with an error.
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+        synced => synced,
+    })
+}
+
+fn unavailable(error: impl Display) -> Error {
+    Error::Unavailable(format!("long-term storage failed ({error})"))
+}
+
+fn interrupted(error: impl Display) -> Error {
+    Error::Interrupted(format!("long-term storage failed ({error})"))
+}

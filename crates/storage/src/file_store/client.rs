@@ -1,0 +1,141 @@
+//! The whole store, as a host sees it.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use anabranch_model::{Address, Checksum, Error, Result};
+use anabranch_platform::Env;
+use anabranch_wire::calls::file_store::{
+    BLOCK_BYTES, Delete, Get, List, PIECE_BYTES, Piece, Put, SetConditions, Wanted,
+};
+use anabranch_wire::rpc::{Call, Peer, PeerSettings};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::future::{join_all, try_join_all};
+use tokio::sync::Semaphore;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Conditions;
+use crate::LongTerm;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Bounds what an instance holds for a host that has stopped reading its replies.
+const MAX_READS: usize = 32;
+
+pub struct FileStore {
+    instances: Vec<Instance>,
+}
+
+/// Two connections, so that nothing else queues behind an object's bytes.
+struct Instance {
+    puts: Peer,
+    others: Peer,
+    read_turns: Semaphore,
+}
+
+impl FileStore {
+    /// Every client must give the same instances, in the same order.
+    pub fn new(env: &Env, instances: &[Address]) -> Self {
+        assert!(!instances.is_empty(), "a file store has an instance");
+        let peer = |address: &Address| {
+            Peer::new(env, address.clone(), PeerSettings { cluster: None, patience: PATIENCE })
+        };
+        let instance = |address| Instance {
+            puts: peer(address),
+            others: peer(address),
+            read_turns: Semaphore::new(MAX_READS),
+        };
+        Self { instances: instances.iter().map(instance).collect() }
+    }
+
+    /// The cap is for the store as a whole: each instance gets an equal share. All are told, even if one fails.
+    pub async fn set_conditions(&self, conditions: Conditions) -> Result<()> {
+        let share = conditions.write_bytes_per_s.map(|cap| cap.div_ceil(self.instances.len() as u64));
+        let set = SetConditions(Conditions { write_bytes_per_s: share, ..conditions });
+        join_all(self.instances.iter().map(|instance| instance.ask(&set)))
+            .await
+            .into_iter()
+            .try_for_each(|answer| answer.map(drop))
+    }
+
+    fn holder(&self, name: &str) -> &Instance {
+        &self.instances[(xxh3_64(name.as_bytes()) % self.instances.len() as u64) as usize]
+    }
+}
+
+impl Instance {
+    /// A connection may be left from before a restart, which shows only when it is used. So a call that loses
+    /// its connection is made once more: every one of them can safely be repeated.
+    async fn ask<C: Call + Sync>(&self, request: &C) -> Result<(C::Reply, Bytes)> {
+        match self.others.call_with(request, &[]).await {
+            Err(Error::ConnectionLost { .. }) => self.others.call_with(request, &[]).await,
+            answer => answer,
+        }
+    }
+
+    async fn get_block(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let _turn = self.read_turns.acquire().await;
+        Ok(self.ask(&Get { name: name.into(), range }).await?.1)
+    }
+}
+
+#[async_trait]
+impl LongTerm for FileStore {
+    async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
+        let peer = &self.holder(name).puts;
+        let put = Put { name: name.into(), bytes: parts.iter().map(|part| part.len() as u64).sum() };
+        let (mut unsent, mut offset) = (VecDeque::from(parts), 0);
+        let mut wishes = peer.subscribe(&put, u32::MAX);
+        while let Some((Wanted { upload, bytes }, _)) = wishes.try_next().await? {
+            for start in (0..bytes).step_by(PIECE_BYTES) {
+                let piece_bytes = (bytes - start).min(PIECE_BYTES);
+                let body = take_front(&mut unsent, piece_bytes);
+                let checksum = Checksum::of_parts(body.iter().map(|part| &part[..]));
+                drop(peer.call_with(&Piece { upload, offset, checksum }, &body));
+                offset += piece_bytes as u64;
+            }
+        }
+        Ok(())
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let (mut blocks, mut start) = (Vec::new(), range.start);
+        loop {
+            let end = range.end.min(start.saturating_add(BLOCK_BYTES as u64));
+            let block = self.holder(name).get_block(name, start..end).await?;
+            start += block.len() as u64;
+            blocks.push(block);
+            if start < end || start >= range.end {
+                return Ok(if blocks.len() == 1 { blocks.remove(0) } else { blocks.concat().into() });
+            }
+        }
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<String>> {
+        let list = List { prefix: prefix.into() };
+        let shares = try_join_all(self.instances.iter().map(|instance| instance.ask(&list))).await?;
+        let mut names: Vec<_> = shares.into_iter().flat_map(|(names, _)| names).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.holder(name).ask(&Delete { name: name.into() }).await.map(drop)
+    }
+}
+
+fn take_front(parts: &mut VecDeque<Bytes>, mut bytes: usize) -> Vec<Bytes> {
+    let mut taken = Vec::new();
+    while let Some(part) = parts.front_mut().filter(|_| bytes > 0) {
+        let front = part.split_to(bytes.min(part.len()));
+        bytes -= front.len();
+        taken.push(front);
+        if part.is_empty() {
+            parts.pop_front();
+        }
+    }
+    taken
+}

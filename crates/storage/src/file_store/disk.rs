@@ -1,0 +1,191 @@
+//! Objects as files in one folder, written and read with direct I/O where the file system has it.
+//!
+//! A file is written under a draft's name, synced, renamed, and then the folder is synced. There are no
+//! subfolders to make durable: a `/` in a name is stored as `+`.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anabranch_platform::RealDisk;
+use anabranch_wire::calls::file_store::BLOCK_BYTES;
+use async_trait::async_trait;
+use bytes::Bytes;
+use rustix::fs::{FallocateFlags, OFlags};
+use rustix::io::Errno;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use super::blocks::{Block, Blocks, PAGE_BYTES};
+use super::{Draft, Shelf};
+
+/// No object's name starts with this.
+const DRAFT_PREFIX: &str = ".draft-";
+
+pub struct DiskShelf(Arc<Folder>);
+
+struct Folder {
+    path: PathBuf,
+    blocks: Blocks,
+    drafts_begun: AtomicU64,
+    _lock: RealDisk,
+}
+
+impl DiskShelf {
+    /// Takes the folder for this process, creating it if need be.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let lock = RealDisk::lock(path)?;
+        for draft in file_names(path, DRAFT_PREFIX)? {
+            fs::remove_file(path.join(draft))?;
+        }
+        let folder =
+            Folder { path: path.into(), blocks: Blocks::default(), drafts_begun: 0.into(), _lock: lock };
+        Ok(Self(Arc::new(folder)))
+    }
+
+    fn path_of(&self, name: &str) -> PathBuf {
+        self.0.path.join(name.replace('/', "+"))
+    }
+}
+
+#[async_trait]
+impl Shelf for DiskShelf {
+    type Draft = DiskDraft;
+
+    async fn begin(&self, name: &str, bytes: u64) -> io::Result<DiskDraft> {
+        let (folder, target) = (self.0.clone(), self.path_of(name));
+        let path = folder.path.join(format!("{DRAFT_PREFIX}{}", folder.drafts_begun.fetch_add(1, Relaxed)));
+        let create = move || {
+            let unpublished = Arc::new(Unpublished { file: direct(File::create_new(&path)?)?, path, folder });
+            match rustix::fs::fallocate(&unpublished.file, FallocateFlags::empty(), 0, bytes.max(1)) {
+                Ok(()) | Err(Errno::OPNOTSUPP) => {}
+                Err(error) => return Err(error.into()),
+            }
+            Ok(DiskDraft { unpublished, target, pushed_bytes: 0, filling: None, writing: None })
+        };
+        spawn_blocking(create).await?
+    }
+
+    async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let (path, mut block) = (self.path_of(name), self.0.blocks.take());
+        let read = move || {
+            let file = direct(File::open(path)?)?;
+            let end = range.end.min(file.metadata()?.len());
+            if range.start >= end {
+                return Ok(Bytes::new());
+            }
+            let start = range.start - range.start % PAGE_BYTES as u64;
+            let wanted = (range.start - start) as usize..(end - start) as usize;
+            let mut filled = 0;
+            while filled < wanted.end {
+                match file.read_at(
+                    &mut block[filled..wanted.end.next_multiple_of(PAGE_BYTES)],
+                    start + filled as u64,
+                )? {
+                    0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    read => filled += read,
+                }
+            }
+            Ok(Bytes::from_owner(block).slice(wanted))
+        };
+        spawn_blocking(read).await?
+    }
+
+    async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let (folder, prefix) = (self.0.clone(), prefix.replace('/', "+"));
+        let list = move || {
+            let objects =
+                file_names(&folder.path, &prefix)?.into_iter().filter(|name| !name.starts_with('.'));
+            Ok(objects.map(|name| name.replace('+', "/")).collect())
+        };
+        spawn_blocking(list).await?
+    }
+
+    /// Not synced: an object that comes back after a power cut is an orphan, and is collected as one.
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.path_of(name);
+        spawn_blocking(|| fs::remove_file(path)).await?
+    }
+}
+
+/// Fills one block while the one before it is written.
+pub struct DiskDraft {
+    unpublished: Arc<Unpublished>,
+    target: PathBuf,
+    pushed_bytes: u64,
+    filling: Option<Block>,
+    writing: Option<JoinHandle<io::Result<()>>>,
+}
+
+impl DiskDraft {
+    async fn written(&mut self) -> io::Result<()> {
+        match self.writing.take() {
+            Some(writing) => writing.await?,
+            None => Ok(()),
+        }
+    }
+}
+
+#[async_trait]
+impl Draft for DiskDraft {
+    fn push(&mut self, piece: &[u8]) {
+        let block = self.filling.get_or_insert_with(|| self.unpublished.folder.blocks.take());
+        block[self.pushed_bytes as usize % BLOCK_BYTES..][..piece.len()].copy_from_slice(piece);
+        self.pushed_bytes += piece.len() as u64;
+    }
+
+    async fn end_block(&mut self) -> io::Result<()> {
+        self.written().await?;
+        let Some(block) = self.filling.take() else { return Ok(()) };
+        let offset = self.pushed_bytes.next_multiple_of(BLOCK_BYTES as u64) - BLOCK_BYTES as u64;
+        let padded_bytes = ((self.pushed_bytes - offset) as usize).next_multiple_of(PAGE_BYTES);
+        let unpublished = self.unpublished.clone();
+        self.writing =
+            Some(spawn_blocking(move || unpublished.file.write_all_at(&block[..padded_bytes], offset)));
+        Ok(())
+    }
+
+    async fn publish(mut self) -> io::Result<()> {
+        self.written().await?;
+        let publish = move || {
+            let Unpublished { file, path, folder } = &*self.unpublished;
+            file.set_len(self.pushed_bytes)?;
+            file.sync_data()?;
+            fs::rename(path, &self.target)?;
+            File::open(&folder.path)?.sync_all()
+        };
+        spawn_blocking(publish).await?
+    }
+}
+
+/// A draft's file, which goes when the draft and its last write have both ended.
+struct Unpublished {
+    file: File,
+    path: PathBuf,
+    folder: Arc<Folder>,
+}
+
+impl Drop for Unpublished {
+    fn drop(&mut self) {
+        // After a rename there is nothing to remove, and after a failure the next start will.
+        fs::remove_file(&self.path).ok();
+    }
+}
+
+fn direct(file: File) -> io::Result<File> {
+    match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
+        Ok(()) | Err(Errno::INVAL) => Ok(file),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn file_names(folder: &Path, prefix: &str) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        names.extend(entry?.file_name().into_string().ok().filter(|name| name.starts_with(prefix)));
+    }
+    Ok(names)
+}

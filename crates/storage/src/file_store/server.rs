@@ -1,0 +1,185 @@
+//! One instance. However many objects are put, and however large, it holds a few blocks of them.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_model::{Checksum, Error, Result};
+use anabranch_platform::{Env, Listener};
+use anabranch_wire::calls::file_store::{
+    BLOCK_BYTES, Delete, FileStoreCall, Get, List, PIECE_BYTES, Piece, Put, UploadId, Wanted,
+};
+use anabranch_wire::rpc::{Inbound, Responder, Server};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc};
+
+use super::gate::Gate;
+use super::{Conditions, Draft, Shelf};
+use crate::long_term::{check_name, missing};
+
+const MAX_UPLOADS: usize = 32;
+const MAX_READS: usize = 32;
+
+/// A frozen host must not keep its turn from the others for ever.
+const BLOCK_WITHIN: Duration = Duration::from_secs(30);
+
+pub async fn serve(
+    env: &Env,
+    shelf: impl Shelf,
+    conditions: Conditions,
+    listener: Box<dyn Listener>,
+) -> Infallible {
+    let instance = Arc::new(Instance {
+        env: env.clone(),
+        shelf,
+        gate: Gate::new(env, conditions),
+        uploads: Mutex::default(),
+        upload_turns: Semaphore::new(MAX_UPLOADS),
+        read_turns: Semaphore::new(MAX_READS),
+    });
+    Server::new(env, None).serve(move |call| instance.clone().handle(call)).run(listener).await
+}
+
+struct Instance<S> {
+    env: Env,
+    shelf: S,
+    gate: Gate,
+    uploads: Mutex<BTreeMap<UploadId, mpsc::Sender<Inbound<Piece>>>>,
+    upload_turns: Semaphore,
+    read_turns: Semaphore,
+}
+
+struct Upload<'a> {
+    id: UploadId,
+    pieces: mpsc::Receiver<Inbound<Piece>>,
+    caller: &'a Responder<Put>,
+}
+
+impl<S: Shelf> Instance<S> {
+    fn handle(self: Arc<Self>, call: FileStoreCall) {
+        let env = self.env.clone();
+        let task = match call {
+            FileStoreCall::SetConditions(call) => {
+                self.gate.set(call.request.0);
+                return call.responder.reply(&());
+            }
+            FileStoreCall::Piece(piece) => {
+                // A piece that was not asked for is dropped.
+                if let Some(upload) = self.uploads.lock().get(&piece.request.upload) {
+                    upload.try_send(piece).ok();
+                }
+                return;
+            }
+            FileStoreCall::Put(Inbound { request, responder, .. }) => env.spawn(async move {
+                match self.put(&request, &responder).await {
+                    Ok(()) => responder.end(),
+                    Err(error) => responder.fail(&error),
+                }
+            }),
+            FileStoreCall::Get(Inbound { request, responder, .. }) => env.spawn(async move {
+                match self.get(request).await {
+                    Ok(bytes) => responder.reply_with(&(), &[bytes]),
+                    Err(error) => responder.fail(&error),
+                }
+            }),
+            FileStoreCall::List(Inbound { request, responder, .. }) => {
+                env.spawn(async move { responder.finish(self.list(request).await) })
+            }
+            FileStoreCall::Delete(Inbound { request, responder, .. }) => {
+                env.spawn(async move { responder.finish(self.delete(request).await) })
+            }
+        };
+        task.detach();
+    }
+
+    async fn put(&self, put: &Put, caller: &Responder<Put>) -> Result<()> {
+        check_name(&put.name)?;
+        let (id, (sender, pieces)) = (UploadId(self.env.random()), mpsc::channel(BLOCK_BYTES / PIECE_BYTES));
+        self.uploads.lock().insert(id, sender);
+        let draft = tokio::select! {
+            biased;
+            draft = self.receive(put, Upload { id, pieces, caller }) => draft,
+            () = caller.left() => Err(Error::Unavailable("the put was given up".into())),
+        };
+        self.uploads.lock().remove(&id);
+        let draft = draft?;
+        self.gate.pass().await?;
+        draft.publish().await.map_err(|error| Error::Interrupted(disk_failure(&error)))
+    }
+
+    async fn receive(&self, put: &Put, mut upload: Upload<'_>) -> Result<S::Draft> {
+        let _turn = self.upload_turns.acquire().await;
+        let mut draft = self.shelf.begin(&put.name, put.bytes).await.map_err(unavailable)?;
+        for start in (0..put.bytes.max(1)).step_by(BLOCK_BYTES) {
+            let bytes = (put.bytes - start).min(BLOCK_BYTES as u64);
+            self.gate.spend(bytes as usize).await?;
+            let pulled = self.env.timeout(BLOCK_WITHIN, upload.pull(start..start + bytes, &mut draft)).await;
+            pulled.ok_or_else(|| Error::Unavailable(format!("{} stopped arriving", put.name)))??;
+            draft.end_block().await.map_err(unavailable)?;
+        }
+        Ok(draft)
+    }
+
+    async fn get(&self, Get { name, range }: Get) -> Result<Bytes> {
+        check_name(&name)?;
+        Error::require_size("a read", range.end.saturating_sub(range.start) as usize, BLOCK_BYTES)?;
+        self.gate.pass().await?;
+        let _turn = self.read_turns.acquire().await;
+        self.shelf.read(&name, range).await.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => missing(&name),
+            _ => unavailable(error),
+        })
+    }
+
+    async fn list(&self, List { prefix }: List) -> Result<Vec<String>> {
+        self.gate.pass().await?;
+        let _turn = self.read_turns.acquire().await;
+        self.shelf.list(&prefix).await.map_err(unavailable)
+    }
+
+    async fn delete(&self, Delete { name }: Delete) -> Result<()> {
+        check_name(&name)?;
+        self.gate.pass().await?;
+        match self.shelf.remove(&name).await {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(Error::Interrupted(disk_failure(&error)))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Upload<'_> {
+    async fn pull(&mut self, mut range: Range<u64>, draft: &mut impl Draft) -> Result<()> {
+        self.caller.push(&Wanted { upload: self.id, bytes: (range.end - range.start) as usize }, &[])?;
+        // Answered together, so that the block costs one system call.
+        let mut unanswered = Vec::new();
+        while !range.is_empty() {
+            let Inbound { request, body, responder } =
+                self.pieces.recv().await.expect("the upload is listed");
+            let expected =
+                (range.start, (range.end - range.start).min(PIECE_BYTES as u64), Checksum::of(&body));
+            if (request.offset, body.len() as u64, request.checksum) != expected {
+                return Err(Error::Unavailable("an object was damaged on its way to the file store".into()));
+            }
+            draft.push(&body);
+            range.start += body.len() as u64;
+            unanswered.push(responder);
+        }
+        unanswered.into_iter().for_each(|responder| responder.reply(&()));
+        Ok(())
+    }
+}
+
+fn disk_failure(error: &io::Error) -> String {
+    tracing::warn!(%error, "the disk failed");
+    format!("the file store's disk failed ({error})")
+}
+
+fn unavailable(error: io::Error) -> Error {
+    Error::Unavailable(disk_failure(&error))
+}

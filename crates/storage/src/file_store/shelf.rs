@@ -1,0 +1,33 @@
+//! Where an instance keeps its objects. The server has checked every name that gets here.
+
+use std::io;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+#[async_trait]
+pub trait Shelf: Send + Sync + 'static {
+    type Draft: Draft;
+
+    async fn begin(&self, name: &str, bytes: u64) -> io::Result<Self::Draft>;
+
+    /// The range spans a block at most, and is cut short where the object ends.
+    async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
+
+    async fn list(&self, prefix: &str) -> io::Result<Vec<String>>;
+
+    async fn remove(&self, name: &str) -> io::Result<()>;
+}
+
+/// An object that is arriving. Nothing remains of one that is dropped.
+#[async_trait]
+pub trait Draft: Send + 'static {
+    fn push(&mut self, piece: &[u8]);
+
+    /// Called after each whole block, and after the object's last byte.
+    async fn end_block(&mut self) -> io::Result<()>;
+
+    /// Makes the object durable, and then visible.
+    async fn publish(self) -> io::Result<()>;
+}

@@ -1,0 +1,53 @@
+//! Where long-term storage is, as an operator writes it.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anabranch_model::{Address, Error, Result};
+use anabranch_platform::Env;
+
+use crate::LongTerm;
+use crate::bucket::Bucket;
+use crate::file_store::FileStore;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Location {
+    /// A path, which must be the same folder on every host.
+    Directory(PathBuf),
+    /// `s3://bucket/prefix`. The `AWS_*` variables give the rest, such as `AWS_ENDPOINT_URL`.
+    S3 { bucket: String, prefix: String },
+    /// `file-store://a:1,b:2`. The order decides which instance has which object, so it must never change.
+    FileStore(Vec<Address>),
+}
+
+impl Location {
+    /// Nothing is dialled until the storage is used.
+    pub fn connect(&self, env: &Env) -> Result<Arc<dyn LongTerm>> {
+        Ok(match self {
+            Self::Directory(path) => Arc::new(Bucket::directory(path)?),
+            Self::S3 { bucket, prefix } => Arc::new(Bucket::s3(bucket, prefix)?),
+            Self::FileStore(instances) => Arc::new(FileStore::new(env, instances)),
+        })
+    }
+}
+
+impl FromStr for Location {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.split_once("://") {
+            None if !text.is_empty() => Ok(Self::Directory(text.into())),
+            Some(("s3", path)) if path.starts_with(|c| c != '/') => {
+                let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+                Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into() })
+            }
+            Some(("file-store", list)) => {
+                list.split(',').map(str::parse).collect::<Result<_>>().map(Self::FileStore)
+            }
+            _ => Err(Error::Invalid(format!(
+                "{text:?} is not a folder, s3://bucket/prefix or file-store://host:port,host:port"
+            ))),
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! What every kind of long-term storage must do.
+
+use anabranch_model::{Address, Error};
+use anabranch_platform::{Env, Task};
+use anabranch_storage::file_store::{self, Conditions, DiskShelf, MemoryShelf, Shelf};
+use anabranch_storage::{Location, LongTerm};
+use anabranch_world::World;
+use bytes::Bytes;
+use futures::future::try_join_all;
+
+const MIB: usize = 1 << 20;
+
+#[tokio::test]
+async fn a_directory_conforms() {
+    let folder = tempfile::tempdir().unwrap();
+    conforms(&Env::real(), folder.path().join("new/folder").to_str().unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_file_store_on_disks_conforms() {
+    let (env, folder) = (Env::real(), tempfile::tempdir().unwrap());
+    let shelf = |name| DiskShelf::open(&folder.path().join(name)).unwrap();
+    let (a, _a) = start(&env, shelf("a"), "127.0.0.1:0").await;
+    let (b, _b) = start(&env, shelf("b"), "127.0.0.1:0").await;
+    conforms(&env, &format!("file-store://{a},{b}")).await;
+}
+
+#[test]
+fn a_simulated_file_store_conforms() {
+    World::run(1, |world| async move {
+        let (a, _a) = start(&world.node("a").env(), MemoryShelf::default(), "a:1").await;
+        let (b, _b) = start(&world.node("b").env(), MemoryShelf::default(), "b:1").await;
+        conforms(&world.env(), &format!("file-store://{a},{b}")).await;
+    });
+}
+
+/// Needs an empty place on an S3 server: `LOCATION=s3://bucket/prefix cargo test --features test-s3`.
+#[cfg(feature = "test-s3")]
+#[tokio::test]
+async fn s3_conforms() {
+    conforms(&Env::real(), &std::env::var("LOCATION").expect("LOCATION is set")).await;
+}
+
+#[test]
+fn a_location_that_is_none_of_the_three_is_refused() {
+    for text in ["", "s3://", "s3:///prefix", "file-store://", "file-store://a:1,b", "ftp://a"] {
+        assert!(matches!(text.parse::<Location>(), Err(Error::Invalid(_))), "{text}");
+    }
+}
+
+async fn start(env: &Env, shelf: impl Shelf, address: &str) -> (Address, Task) {
+    let listener = env.listen(&address.parse().unwrap()).await.unwrap();
+    let (address, server) = (listener.address(), env.clone());
+    (
+        address,
+        env.spawn(async move {
+            match file_store::serve(&server, shelf, Conditions::default(), listener).await {}
+        }),
+    )
+}
+
+async fn conforms(env: &Env, location: &str) {
+    let store = location.parse::<Location>().unwrap().connect(env).unwrap();
+    objects_come_back_whole(&*store).await;
+    ranges_are_cut_short_at_the_end(&*store).await;
+    the_same_object_can_be_put_many_times_at_once(&*store).await;
+    a_list_has_every_name_with_the_prefix_in_order(&*store).await;
+    a_deleted_object_is_missing_and_can_be_deleted_again(&*store).await;
+    names_cannot_lead_elsewhere(&*store).await;
+}
+
+fn random(bytes: usize) -> Bytes {
+    let mut object = vec![0; bytes];
+    fastrand::Rng::with_seed(bytes as u64).fill(&mut object);
+    object.into()
+}
+
+fn parts(object: &Bytes, part_bytes: usize) -> Vec<Bytes> {
+    object.chunks(part_bytes).flat_map(|part| [Bytes::new(), object.slice_ref(part)]).collect()
+}
+
+async fn objects_come_back_whole(store: &dyn LongTerm) {
+    for (bytes, part_bytes) in [(0, 1), (1, 1), (4097, 100), (4 * MIB, MIB / 4), (9 * MIB + 5, 3 * MIB + 1)] {
+        let (name, object) = (format!("whole/{bytes}"), random(bytes));
+        store.put(&name, parts(&object, part_bytes)).await.unwrap();
+        assert!(store.get(&name, 0..u64::MAX).await.unwrap() == object, "{name}");
+    }
+}
+
+async fn ranges_are_cut_short_at_the_end(store: &dyn LongTerm) {
+    let end = 5 * MIB + 77;
+    let object = random(end);
+    store.put("ranges", vec![object.clone()]).await.unwrap();
+    let edges = [0, 4095, 4096, 2 * MIB + 4095, end - 1, end, end + 1, 2 * end];
+    for (from, to) in
+        edges.into_iter().flat_map(|from| edges.map(|to| (from, to))).filter(|(from, to)| from <= to)
+    {
+        let read = store.get("ranges", from as u64..to as u64).await.unwrap();
+        assert!(read == object[from.min(end)..to.min(end)], "{from}..{to}");
+    }
+}
+
+async fn the_same_object_can_be_put_many_times_at_once(store: &dyn LongTerm) {
+    let object = random(3 * MIB);
+    let put_and_get = async || {
+        store.put("again/and/again", parts(&object, MIB / 4)).await?;
+        store.get("again/and/again", 0..u64::MAX).await
+    };
+    assert!(try_join_all((0..6).map(|_| put_and_get())).await.unwrap().iter().all(|read| read == &object));
+    assert_eq!(store.list("again").await.unwrap(), ["again/and/again"]);
+}
+
+async fn a_list_has_every_name_with_the_prefix_in_order(store: &dyn LongTerm) {
+    let names = ["c-1/s-1/01", "c-1/s-1/02", "c-1/s-10/01", "c-1/s-2/01", "c-10/s-1/01", "c-2/s-1/01"];
+    for name in names.iter().rev() {
+        store.put(name, vec![random(1)]).await.unwrap();
+    }
+    for prefix in ["c", "c-1", "c-1/", "c-1/s-1", "c-1/s-1/", "c-1/s-1/02", "c-3/", "c-3/s-1/0"] {
+        let expected: Vec<_> = names.into_iter().filter(|name| name.starts_with(prefix)).collect();
+        assert_eq!(store.list(prefix).await.unwrap(), expected, "{prefix}");
+    }
+    assert!(store.list("").await.unwrap().contains(&names[0].into()));
+}
+
+async fn a_deleted_object_is_missing_and_can_be_deleted_again(store: &dyn LongTerm) {
+    store.put("gone/1", vec![random(10)]).await.unwrap();
+    for name in ["gone/1", "gone/1", "never/was"] {
+        store.delete(name).await.unwrap();
+        for range in [0..10, 0..0] {
+            assert!(matches!(store.get(name, range).await, Err(Error::NotFound(_))));
+        }
+    }
+    assert!(store.list("gone/").await.unwrap().is_empty());
+}
+
+async fn names_cannot_lead_elsewhere(store: &dyn LongTerm) {
+    for name in ["", "/etc/passwd", "../up", "a//b", "a/", "a+b", ".draft-0", &"x".repeat(201)] {
+        assert!(matches!(store.put(name, vec![]).await, Err(Error::Invalid(_))), "{name}");
+        assert!(matches!(store.get(name, 0..1).await, Err(Error::Invalid(_))), "{name}");
+        assert!(matches!(store.delete(name).await, Err(Error::Invalid(_))), "{name}");
+    }
+}

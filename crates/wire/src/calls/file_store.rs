@@ -1,0 +1,84 @@
+//! What hosts and operators ask of the file store.
+//!
+//! The store *pulls* an object: it asks for each block when it has the memory and the bandwidth for it. So a
+//! stalled put occupies no socket, and goes on the moment that it may.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anabranch_model::Checksum;
+use serde::{Deserialize, Serialize};
+
+crate::service! {
+    FileStoreCall = 3 {
+        1: Put -> Wanted,
+        2: Piece -> (),
+        3: Get -> (),
+        4: List -> Vec<String>,
+        5: Delete -> (),
+        6: SetConditions -> (),
+    }
+}
+
+/// The most that one [`Get`] or one [`Wanted`] spans.
+pub const BLOCK_BYTES: usize = 2 << 20;
+
+/// Asked for as a stream, which ends without an error once the object is durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Put {
+    pub name: String,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UploadId(pub u64);
+
+/// Asks the caller of a [`Put`] for the object's next bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wanted {
+    pub upload: UploadId,
+    pub bytes: usize,
+}
+
+/// The most that one [`Piece`] holds. Only the last of a block holds less.
+pub const PIECE_BYTES: usize = 256 << 10;
+
+/// The body is some of what was [`Wanted`]. The reply says nothing: a failure is told to the [`Put`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub upload: UploadId,
+    pub offset: u64,
+    pub checksum: Checksum,
+}
+
+/// The reply's body is the bytes, cut short where the object ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Get {
+    pub name: String,
+    pub range: Range<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct List {
+    pub prefix: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delete {
+    pub name: String,
+}
+
+/// Lasts until the next, or until the instance restarts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetConditions(pub Conditions);
+
+/// How badly the store behaves. By default it does its best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conditions {
+    /// Zero holds every put until the cap is raised. Reads are never capped.
+    pub write_bytes_per_s: Option<u64>,
+    /// Added to each call. A put or a delete takes effect after it, even if its caller has gone.
+    pub latency: Duration,
+    /// Every call fails.
+    pub outage: bool,
+}
