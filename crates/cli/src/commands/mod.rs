@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+mod file_store;
 mod registry;
 
 use anyhow::Result;
@@ -9,12 +10,15 @@ use clap::Subcommand;
 pub enum Command {
     /// Runs the embedded registry, which stands in for etcd in a small cluster
     Registry(registry::Settings),
+    /// Runs an instance of the file store, which simulates shared long-term storage on a local disk
+    FileStore(file_store::Settings),
 }
 
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Registry(settings) => registry::run(&settings),
+            Self::FileStore(settings) => file_store::run(&settings),
         }
     }
 }
