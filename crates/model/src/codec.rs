@@ -3,6 +3,8 @@
 //! The encoding names no fields, so a type may only gain enum variants at its end. Any other change
 //! needs a new version of the format that holds it.
 
+use std::any::type_name;
+
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result};
@@ -17,13 +19,20 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut impl std::io::Wri
     postcard::to_io(value, out).expect("every value can be encoded into memory");
 }
 
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let what = std::any::type_name::<T>();
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        Ok((_, rest)) => Err(Error::Malformed(format!("{} bytes follow a {what}", rest.len()))),
-        Err(error) => Err(Error::Malformed(format!("not a {what}: {error}"))),
+pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T> {
+    let value = decode_next(&mut bytes)?;
+    match bytes.len() {
+        0 => Ok(value),
+        extra => Err(Error::Malformed(format!("{extra} bytes follow a {}", type_name::<T>()))),
     }
+}
+
+/// Takes one value off the front of `bytes`.
+pub fn decode_next<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T> {
+    let malformed = |error| Error::Malformed(format!("not a {}: {error}", type_name::<T>()));
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(malformed)?;
+    *bytes = rest;
+    Ok(value)
 }
 
 /// Encodes a value that will outlive the process, behind the version of its format.
@@ -37,7 +46,7 @@ pub fn decode_versioned<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Resul
     match bytes.split_first() {
         Some((&found, rest)) if found == version => decode(rest),
         Some((&found, _)) => Err(Error::WrongVersion {
-            what: std::any::type_name::<T>().into(),
+            what: type_name::<T>().into(),
             found: found.into(),
             supported: version.into(),
         }),

@@ -1,5 +1,7 @@
 //! What the registry holds.
 
+use std::ops::Range;
+
 use anabranch_model::{Address, BootId, ClusterId, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch};
 use anabranch_wire::calls::log_server::{Identity, LogStart};
 use serde::{Deserialize, Serialize};
@@ -66,6 +68,16 @@ pub struct LogRecord {
 }
 
 impl LogRecord {
+    /// Every ledger but the open one, with those of its entries that are not truncated.
+    pub fn closed_ledgers(&self) -> impl Iterator<Item = (&Ledger, Range<Lsn>)> {
+        self.ledgers.windows(2).map(|pair| (&pair[0], pair[0].first.max(self.start)..pair[1].first))
+    }
+
+    /// Every server that may hold part of the log, perhaps more than once.
+    pub fn servers(&self) -> impl Iterator<Item = &NodeName> {
+        self.ledgers.iter().flat_map(Ledger::servers)
+    }
+
     pub fn log_start(&self) -> LogStart {
         LogStart {
             ledger: self.ledgers.first().map(|ledger| ledger.number).unwrap_or_default(),
@@ -99,6 +111,13 @@ pub struct Ledger {
     pub members: Vec<Member>,
     /// Other servers that a takeover or a repair has given copies to.
     pub stand_ins: Vec<NodeName>,
+}
+
+impl Ledger {
+    /// Its members, then its stand-ins.
+    pub fn servers(&self) -> impl Iterator<Item = &NodeName> {
+        self.members.iter().map(|member| &member.server).chain(&self.stand_ins)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -124,13 +124,15 @@ pub struct Append {
 
 /// Gives a server copies of entries, for a takeover or a repair. The call's body is each one's head and body.
 ///
-/// It needs no binding and may leave gaps. Like [`Fence`], it fences all lower epochs of the log. Entries that
+/// It takes them whichever boot the ledger is bound to, and they may leave gaps. Like [`Fence`], it fences all lower epochs of the log. Entries that
 /// are held already, or truncated, are skipped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriteBack {
     pub log: LogId,
     pub owner: OwnerEpoch,
     pub ledger: LedgerNumber,
+    /// The boot that the sender means. Any other answers [`Stored::Restarted`], since it may lack the copies before.
+    pub boot: BootId,
     /// As in [`Append`].
     pub acknowledged: Lsn,
     pub urgency: Urgency,
@@ -216,6 +218,9 @@ pub struct Survey {
 pub struct Holdings {
     pub identity: Identity,
     pub room: Room,
+    /// The highest epoch that has fenced the log during this boot, so that an idle owner learns of its successor.
+    pub fence: OwnerEpoch,
+    /// In order.
     pub held: Vec<(LedgerNumber, Range<Lsn>)>,
     /// The log keeps old journal files from being reused. Truncating it at this entry would release them.
     pub pinned_before: Option<Lsn>,

@@ -1,0 +1,109 @@
+//! Where a fenced ledger ends: at the first entry that cannot have been acknowledged.
+//!
+//! What a server *has* always counts. What it *lacks* counts only as far as its disk can be trusted:
+//!
+//! | an entry is absent if | which is wrong only if |
+//! | --- | --- |
+//! | a quorum lacks it, all unrestarted or unbound | never |
+//! | every member lacks it, and none has found damage | a quorum has lost its copies |
+//! | after a wait: a quorum lacks it, all unrestarted, unbound or of unbroken lineage, and nobody who answered has it | a quorum has lost its copies or stayed away |
+//!
+//! In each case so many servers are fenced, or restarted, that the old owner has no quorum left. A server that has
+//! not answered says nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anabranch_model::{Lsn, NodeName};
+use anabranch_registry::records::{Ledger, Member};
+use anabranch_wire::calls::log_server::Tail;
+
+use crate::settings::quorum;
+
+pub(crate) struct Evidence<'a> {
+    ledger: &'a Ledger,
+    /// Every entry before this is known to have been acknowledged.
+    acknowledged: Lsn,
+    tails: BTreeMap<NodeName, Tail>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Damaged,
+    /// Its disk was empty, or behind its mark.
+    Doubtful,
+    Believable,
+    Unrestarted,
+}
+
+fn standing(member: &Member, tail: &Tail) -> Standing {
+    match tail.identity {
+        now if now.boot == member.identity.boot => Standing::Unrestarted,
+        now if now.lineage == member.identity.lineage => Standing::Believable,
+        _ if tail.damaged => Standing::Damaged,
+        _ => Standing::Doubtful,
+    }
+}
+
+impl<'a> Evidence<'a> {
+    pub fn new(ledger: &'a Ledger, checkpoint: Lsn) -> Self {
+        Self { ledger, acknowledged: ledger.first.max(checkpoint), tails: BTreeMap::new() }
+    }
+
+    pub fn add(&mut self, server: NodeName, tail: Tail) {
+        self.acknowledged = self.acknowledged.max(tail.acknowledged);
+        self.tails.insert(server, tail);
+    }
+
+    pub fn tail(&self, server: &NodeName) -> Option<&Tail> {
+        self.tails.get(server)
+    }
+
+    /// The entries that belong to the ledger but may lack a quorum. The ledger ends where they do.
+    pub fn unsettled(&self, believe: bool) -> Option<Range<Lsn>> {
+        let certain = self.lacked_by(quorum(self.ledger.copies), Standing::Unrestarted);
+        let unanimous = self.lacked_by(self.ledger.copies, Standing::Doubtful);
+        let believed = self.believed_end().filter(|_| believe);
+        [certain, unanimous, believed].into_iter().flatten().min().map(|end| self.acknowledged..end)
+    }
+
+    /// Where the ledger ends if restarted servers are believed.
+    pub fn believed_end(&self) -> Option<Lsn> {
+        let mut end = self.lacked_by(quorum(self.ledger.copies), Standing::Believable)?;
+        while let Some(held) =
+            self.tails.values().flat_map(|tail| &tail.held).find(|held| held.contains(&end))
+        {
+            end = held.end;
+        }
+        Some(end)
+    }
+
+    /// The first entry that `witnesses` members of at least this standing all lack.
+    fn lacked_by(&self, witnesses: usize, at_least: Standing) -> Option<Lsn> {
+        let unbound = std::iter::repeat_n(self.ledger.first, self.ledger.copies - self.ledger.members.len());
+        let answered = self.ledger.members.iter().filter_map(|member| {
+            self.tails
+                .get(&member.server)
+                .filter(|tail| standing(member, tail) >= at_least)
+                .map(|tail| tail.end)
+        });
+        let mut ends: Vec<_> = unbound.chain(answered).collect();
+        ends.sort_unstable();
+        ends.get(witnesses - 1).map(|end| self.acknowledged.max(*end))
+    }
+
+    /// How each member stands, for an operator.
+    pub fn describe(&self) -> String {
+        let describe = |member: &Member| {
+            let state = match self.tails.get(&member.server).map(|tail| standing(member, tail)) {
+                None => "has not answered",
+                Some(Standing::Damaged) => "restarted with a damaged disk",
+                Some(Standing::Doubtful) => "restarted with an old or empty disk",
+                Some(Standing::Believable) => "restarted",
+                Some(Standing::Unrestarted) => "has answered",
+            };
+            format!("{} {state}", member.server)
+        };
+        self.ledger.members.iter().map(describe).collect::<Vec<_>>().join(", ")
+    }
+}

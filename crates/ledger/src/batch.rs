@@ -1,0 +1,71 @@
+//! How records and snapshots lie in entries.
+//!
+//! An entry's head is a [`Label`], then one part of a batch. A batch is a snapshot, or records, each behind the
+//! length of its body. Most batches have one part. A longer one counts only if all its parts are in the log, and
+//! the records' bodies are in its last entry.
+
+use anabranch_model::{Error, Result, codec};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Contents {
+    Records,
+    Snapshot,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Label {
+    contents: Contents,
+    is_first: bool,
+    is_last: bool,
+}
+
+pub(crate) fn part_count(batch_bytes: usize, part_bytes: usize) -> usize {
+    batch_bytes.div_ceil(part_bytes).max(1)
+}
+
+/// The heads of a batch's entries.
+pub(crate) fn heads(
+    version: u8,
+    contents: Contents,
+    batch: &[u8],
+    part_bytes: usize,
+) -> impl Iterator<Item = Bytes> {
+    let parts = part_count(batch.len(), part_bytes);
+    (0..parts).map(move |part| {
+        let mut head = codec::encode_versioned(
+            version,
+            &Label { contents, is_first: part == 0, is_last: part + 1 == parts },
+        );
+        head.extend_from_slice(&batch[part * part_bytes..batch.len().min((part + 1) * part_bytes)]);
+        head.into()
+    })
+}
+
+/// Puts batches together again.
+#[derive(Default)]
+pub(crate) struct Assembler {
+    batch: Vec<u8>,
+}
+
+impl Assembler {
+    /// Gives the batch that this head completes. One that a takeover cut short is dropped.
+    pub fn add(&mut self, version: u8, head: &[u8]) -> Result<Option<(Contents, &[u8])>> {
+        let (&found, mut part) =
+            head.split_first().ok_or(Error::Malformed("an entry without a head".into()))?;
+        if found != version {
+            return Err(Error::WrongVersion {
+                what: "the log".into(),
+                found: found.into(),
+                supported: version.into(),
+            });
+        }
+        let label: Label = codec::decode_next(&mut part)?;
+        if label.is_first {
+            self.batch.clear();
+        }
+        self.batch.extend_from_slice(part);
+        Ok(label.is_last.then_some((label.contents, &self.batch)))
+    }
+}

@@ -1,0 +1,150 @@
+//! What all the logs of one process share: the list of log servers, and the connections to them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_model::{Address, ClusterId, Error, LogId, Machine, NodeName, Result};
+use anabranch_platform::{Backoff, Env, Task};
+use anabranch_registry::Registry;
+use anabranch_registry::records::LogServerRecord;
+use anabranch_wire::calls::log_server::{Holdings, Identity, LogStart, Survey};
+use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::sync::watch;
+
+use crate::LogSettings;
+
+/// How long a survey that has enough answers waits for the rest.
+const STRAGGLERS_WAIT: Duration = Duration::from_millis(50);
+
+/// The process that will own logs.
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub name: NodeName,
+    pub machine: Machine,
+    pub address: Address,
+}
+
+pub(crate) type Roster = Arc<BTreeMap<NodeName, LogServerRecord>>;
+pub(crate) type Answers = BTreeMap<NodeName, Holdings>;
+
+#[derive(Clone)]
+pub struct LogClient {
+    pub(crate) env: Env,
+    pub(crate) registry: Registry,
+    pub(crate) node: Node,
+    pub(crate) settings: LogSettings,
+    pub(crate) roster: watch::Receiver<Roster>,
+    /// Reads and repairs have connections of their own, so that they never hold up an acknowledgement.
+    bulk: Arc<Peers>,
+    prompt: Arc<Peers>,
+    _roster_watch: Arc<Task>,
+}
+
+impl LogClient {
+    pub fn new(
+        env: &Env,
+        registry: &Registry,
+        cluster: ClusterId,
+        node: Node,
+        settings: LogSettings,
+    ) -> Self {
+        assert!([3, 5].contains(&settings.copies), "a ledger has 3 or 5 copies");
+        let peers = || {
+            Arc::new(Peers::new(env, PeerSettings { cluster: Some(cluster), patience: settings.patience }))
+        };
+        let (sender, roster) = watch::channel(Roster::default());
+        let task = env.spawn(follow_roster(env.clone(), registry.clone(), sender));
+        let (bulk, prompt) = (peers(), peers());
+        Self {
+            env: env.clone(),
+            registry: registry.clone(),
+            node,
+            settings,
+            roster,
+            bulk,
+            prompt,
+            _roster_watch: task.into(),
+        }
+    }
+
+    pub(crate) fn roster(&self) -> Roster {
+        self.roster.borrow().clone()
+    }
+
+    /// Waits a little for the first list of servers, which a process that has just started lacks.
+    pub(crate) async fn roster_known(&self) {
+        let mut roster = self.roster.clone();
+        self.env
+            .timeout(self.settings.patience, roster.wait_for(|roster| !roster.is_empty()).map(drop))
+            .await;
+    }
+
+    pub(crate) fn prompt_peer(&self, server: &NodeName) -> Result<Peer> {
+        Ok(self.prompt.get(&self.address_of(server)?))
+    }
+
+    pub(crate) fn bulk_peer(&self, server: &NodeName) -> Result<Peer> {
+        Ok(self.bulk.get(&self.address_of(server)?))
+    }
+
+    /// An address may pass from one server to another, which must then not be counted under both names.
+    pub(crate) fn is_current(&self, server: &NodeName, identity: Identity) -> bool {
+        self.roster.borrow().get(server).is_some_and(|record| record.identity == identity)
+    }
+
+    fn address_of(&self, server: &NodeName) -> Result<Address> {
+        let address = self.roster.borrow().get(server).map(|record| record.address.clone());
+        address.ok_or_else(|| Error::Unavailable(format!("log server {server} is not in the registry")))
+    }
+
+    /// Surveys `servers`, until all have answered or failed, or a moment after `enough` have answered.
+    pub(crate) async fn survey(
+        &self,
+        log: LogId,
+        start: LogStart,
+        servers: Vec<NodeName>,
+        enough: usize,
+    ) -> Answers {
+        let call = |name: NodeName| {
+            let reply = self.prompt_peer(&name).ok()?.call(&Survey { log, start });
+            Some(reply.map(|reply| (name, reply)))
+        };
+        let mut calls: FuturesUnordered<_> = servers.into_iter().filter_map(call).collect();
+        let mut answers = Answers::new();
+        let mut stragglers_wait = self.env.sleep(STRAGGLERS_WAIT);
+        loop {
+            tokio::select! {
+                biased;
+                reply = calls.next() => match reply {
+                    Some((name, Ok(holdings))) if self.is_current(&name, holdings.identity) => {
+                        answers.insert(name, holdings);
+                    }
+                    Some(_) => {}
+                    None => return answers,
+                },
+                () = &mut stragglers_wait, if answers.len() >= enough => return answers,
+            }
+        }
+    }
+}
+
+async fn follow_roster(env: Env, registry: Registry, roster: watch::Sender<Roster>) {
+    let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
+    loop {
+        let follow = async {
+            let listing = registry.list::<LogServerRecord>().await?;
+            let servers =
+                listing.entries.into_iter().map(|(_, stored)| (stored.value.name.clone(), stored.value));
+            let servers = Roster::new(servers.collect());
+            roster.send_if_modified(|known| *std::mem::replace(known, servers.clone()) != *servers);
+            registry.watch::<LogServerRecord>(listing.revision).await
+        };
+        match follow.await {
+            Ok(()) => backoff.reset(),
+            Err(_) => backoff.wait(&env).await,
+        }
+    }
+}

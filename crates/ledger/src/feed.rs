@@ -1,0 +1,121 @@
+//! Sends an open ledger's entries to one of its members, in order, without waiting for each answer.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use anabranch_model::{LedgerNumber, Lsn, Result};
+use anabranch_platform::{Backoff, Task};
+use anabranch_registry::records::{Ledger, Member};
+use anabranch_wire::calls::log_server::{Append, Stored};
+use anabranch_wire::rpc::{Peer, Reply};
+
+use crate::Stopped;
+use crate::log::Shared;
+use crate::window::{Follower, Health};
+
+/// Feeds every member of `ledger` for as long as the tasks are kept.
+pub(crate) fn start(log: &Arc<Shared>, ledger: &Ledger) -> Vec<Task> {
+    let feed = |member: &Member| Feed {
+        log: log.clone(),
+        ledger: ledger.number,
+        first: ledger.first,
+        member: member.clone(),
+    };
+    ledger.members.iter().map(|member| log.client.env.spawn(feed(member).run())).collect()
+}
+
+struct Feed {
+    log: Arc<Shared>,
+    ledger: LedgerNumber,
+    first: Lsn,
+    member: Member,
+}
+
+impl Feed {
+    async fn run(self) {
+        let env = &self.log.client.env;
+        let mut backoff = Backoff::default();
+        let mut probing = false;
+        while let Some(from) = self.with_follower(|follower| follower.durable) {
+            match self.stream(from, probing).await {
+                Ok(Stored::Fenced) => return self.log.stop(Stopped::Superseded(self.log.epoch.next())),
+                Ok(Stored::Restarted | Stored::Gap) => {
+                    env.count("ledger_member_restarted");
+                    self.with_follower(|follower| follower.set_health(Health::Broken));
+                }
+                Ok(Stored::Full(room)) => {
+                    env.count("ledger_member_full");
+                    self.with_follower(|follower| follower.room = room);
+                }
+                Ok(Stored::Durable(_)) => unreachable!("a stream goes on after a success"),
+                Err(error) => {
+                    tracing::debug!(log = %self.log.id, server = %self.member.server, %error, "an append failed");
+                    self.with_follower(|follower| follower.set_health(Health::OutOfTouch));
+                }
+            }
+            if self.with_follower(|follower| follower.durable) > Some(from) {
+                backoff.reset();
+            }
+            probing = true;
+            backoff.wait(env).await;
+        }
+    }
+
+    /// Sends entries from `next` on, and gives the first answer that is not a success. While `probing`, there is
+    /// only one in flight, so that a server which is full or gone is not sent the whole window at each try.
+    async fn stream(&self, mut next: Lsn, mut probing: bool) -> Result<Stored> {
+        let peer = self.log.client.prompt_peer(&self.member.server)?;
+        let mut in_flight: VecDeque<(Lsn, Reply<Append>)> = VecDeque::new();
+        loop {
+            let appended = self.log.appended.notified();
+            while (in_flight.is_empty() || !probing)
+                && let Some(reply) = self.send(&peer, next)
+            {
+                in_flight.push_back((next, reply));
+                next = next.next();
+            }
+            let Some((lsn, oldest)) = in_flight.front_mut() else {
+                appended.await;
+                continue;
+            };
+            tokio::select! {
+                biased;
+                reply = oldest => {
+                    let (stored, _) = reply?;
+                    let Stored::Durable(room) = stored else { return Ok(stored) };
+                    self.log.change_window(|window| window.note_durable(self.ledger, &self.member.server, *lsn, room));
+                    in_flight.pop_front();
+                    probing = false;
+                }
+                () = appended => {}
+            }
+        }
+    }
+
+    fn send(&self, peer: &Peer, lsn: Lsn) -> Option<Reply<Append>> {
+        let mut window = self.log.window.lock();
+        window.follower(self.ledger, &self.member.server).filter(|follower| !follower.health.is_final())?;
+        let (entry, urgency) = window.entry(lsn)?;
+        let append = Append {
+            log: self.log.id,
+            owner: self.log.epoch,
+            ledger: self.ledger,
+            boot: self.member.identity.boot,
+            first: self.first,
+            acknowledged: window.acknowledged(),
+            urgency,
+            entry: entry.info,
+        };
+        Some(peer.call_with(&append, &[entry.head.clone(), entry.body.clone()]))
+    }
+
+    /// `None` once this member will take no more.
+    fn with_follower<T>(&self, change: impl FnOnce(&mut Follower) -> T) -> Option<T> {
+        self.log.change_window(|window| {
+            window
+                .follower(self.ledger, &self.member.server)
+                .filter(|follower| !follower.health.is_final())
+                .map(change)
+        })
+    }
+}

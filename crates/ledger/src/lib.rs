@@ -1,0 +1,30 @@
+//! A log with one owner at a time, whose acknowledged entries survive any minority of its servers.
+//!
+//! [`Log::take_over`] fences the last owner and gives a [`Log`] to append to. [`Replicated`] keeps a state machine
+//! on one. The decisions are in three modules without I/O: `window` says when an entry is acknowledged, `absence`
+//! where a fenced ledger ends, and `selection` which servers a ledger should have. The rest drive them.
+
+mod absence;
+mod batch;
+mod client;
+mod feed;
+mod log;
+mod ownership;
+mod ranges;
+mod read;
+mod repair;
+mod replicated;
+mod roll;
+mod selection;
+mod settings;
+mod takeover;
+mod upkeep;
+mod window;
+
+pub use anabranch_wire::calls::log_server::{Entry, Parts, Room, Urgency};
+pub use client::{LogClient, Node};
+pub use log::{Log, Progress};
+pub use ownership::Stopped;
+pub use read::LogReader;
+pub use replicated::{BodyPlace, Machine, Replicated};
+pub use settings::LogSettings;

@@ -1,0 +1,248 @@
+//! A log, as its owner holds it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anabranch_model::{LogId, Lsn, NodeName, OwnerEpoch};
+use anabranch_platform::Task;
+use anabranch_registry::records::{Ledger, LogRecord};
+use anabranch_wire::calls::log_server::{Room, Urgency};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::ownership::Ownership;
+use crate::window::Window;
+use crate::{LogClient, LogReader, Stopped, feed, repair, roll, takeover, upkeep};
+
+/// Appends never fail. They wait through any trouble, until they are acknowledged or the owner is stopped.
+///
+/// Dropping it gives the log up. An entry that was not acknowledged by then may or may not be in it.
+pub struct Log {
+    shared: Arc<Shared>,
+    _tasks: Task,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// Every entry before this is durable, and will be there for every later owner.
+    pub acknowledged: Lsn,
+    pub room: Room,
+    /// Whether enough servers are answering. If not, the log may well have another owner by now.
+    pub has_quorum: bool,
+    /// A server would like the log truncated at this entry.
+    pub pinned_before: Option<Lsn>,
+    pub stopped: Option<Stopped>,
+}
+
+/// What a log's tasks share.
+pub(crate) struct Shared {
+    pub client: LogClient,
+    pub id: LogId,
+    pub epoch: OwnerEpoch,
+    pub window: Mutex<Window>,
+    /// Held across a write to the registry, so that there is one at a time.
+    pub ownership: tokio::sync::Mutex<Ownership>,
+    /// The record as it was last written.
+    pub record: watch::Sender<Arc<LogRecord>>,
+    pub progress: watch::Sender<Progress>,
+    /// The start and the checkpoint that the user has asked for.
+    pub wanted_truncation: watch::Sender<(Lsn, Lsn)>,
+    /// Servers that missed their last survey. Reads try them last.
+    pub silent: Mutex<BTreeSet<NodeName>>,
+    pub appended: Notify,
+    pub troubled: Notify,
+    halted: Notify,
+}
+
+impl Log {
+    /// Becomes the owner of a log, creating it if need be, unless it has had an owner of `epoch` or later.
+    ///
+    /// It takes as long as it must. `waiting` is told what for.
+    pub async fn take_over(
+        client: &LogClient,
+        id: LogId,
+        epoch: OwnerEpoch,
+        waiting: &(dyn Fn(String) + Sync),
+    ) -> Result<Self, Stopped> {
+        let mut ownership = Ownership::claim(client, id, epoch).await?;
+        let answers = takeover::open_next_ledger(client, id, &mut ownership, waiting).await?;
+        let record = Arc::new(ownership.record().clone());
+        let ledger: &Ledger = record.ledgers.last().expect("a ledger was just opened");
+        let rooms = ledger.members.iter().map(|member| answers[&member.server].room).collect();
+        let window = Window::new(ledger, rooms, client.settings.max_lag_bytes);
+        let progress = Progress {
+            acknowledged: ledger.first,
+            room: window.room(),
+            has_quorum: true,
+            pinned_before: None,
+            stopped: None,
+        };
+        let shared = Arc::new(Shared {
+            client: client.clone(),
+            id,
+            epoch,
+            window: Mutex::new(window),
+            ownership: ownership.into(),
+            wanted_truncation: watch::Sender::new((record.start, record.checkpoint)),
+            record: watch::Sender::new(record.clone()),
+            progress: watch::Sender::new(progress),
+            silent: Mutex::new(
+                record.servers().filter(|server| !answers.contains_key(server)).cloned().collect(),
+            ),
+            appended: Notify::new(),
+            troubled: Notify::new(),
+            halted: Notify::new(),
+        });
+        let feeds = feed::start(&shared, ledger);
+        Ok(Self { _tasks: client.env.spawn(shared.clone().run(feeds)), shared })
+    }
+
+    /// Sends an entry at once. The caller bounds how much it has in flight, by [`Log::ready`] or by a rule of its own.
+    pub fn append(&self, head: Bytes, body: Bytes, urgency: Urgency) -> Lsn {
+        let lsn = self.shared.window.lock().append(head, body, urgency);
+        self.shared.appended.notify_waiters();
+        lsn
+    }
+
+    /// Waits until there is room for more in flight.
+    pub async fn ready(&self) -> Result<(), Stopped> {
+        let mut progress = self.watch();
+        while !self.is_ready() {
+            progress.borrow_and_update().stopped.clone().map_or(Ok(()), Err)?;
+            progress.changed().await.expect("the log outlives this call");
+        }
+        Ok(())
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.unacknowledged_bytes() <= self.shared.client.settings.max_unacknowledged_bytes
+    }
+
+    /// Waits until the entry `lsn` is acknowledged.
+    pub async fn acknowledgement(&self, lsn: Lsn) -> Result<(), Stopped> {
+        let mut progress = self.watch();
+        let settled =
+            progress.wait_for(|progress| progress.acknowledged > lsn || progress.stopped.is_some()).await;
+        let settled = settled.expect("the log outlives this call");
+        settled.stopped.clone().filter(|_| settled.acknowledged <= lsn).map_or(Ok(()), Err)
+    }
+
+    /// Lets go of the entries before `start`, and has takeovers replay from `checkpoint`. Both take effect soon.
+    pub fn truncate(&self, start: Lsn, checkpoint: Lsn) {
+        assert!(start <= checkpoint && checkpoint <= self.acknowledged(), "only what is acknowledged can go");
+        self.shared.wanted_truncation.send_if_modified(|wanted| {
+            let later = (wanted.0.max(start), wanted.1.max(checkpoint));
+            std::mem::replace(wanted, later) != later
+        });
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Progress> {
+        self.shared.progress.subscribe()
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.shared.progress.borrow().clone()
+    }
+
+    pub fn reader(&self) -> LogReader {
+        LogReader::new(&self.shared)
+    }
+
+    pub fn epoch(&self) -> OwnerEpoch {
+        self.shared.epoch
+    }
+
+    /// The oldest entry that has not been truncated.
+    pub fn start(&self) -> Lsn {
+        self.shared.record.borrow().start
+    }
+
+    pub fn checkpoint(&self) -> Lsn {
+        self.shared.record.borrow().checkpoint
+    }
+
+    /// Every entry before this is acknowledged.
+    pub fn acknowledged(&self) -> Lsn {
+        self.shared.progress.borrow().acknowledged
+    }
+
+    /// The number that the next entry will get.
+    pub fn next(&self) -> Lsn {
+        self.shared.window.lock().next()
+    }
+
+    pub fn unacknowledged_bytes(&self) -> u64 {
+        self.shared.window.lock().unacknowledged_bytes()
+    }
+
+    /// The memory held for entries that some member does not have yet.
+    pub fn kept_bytes(&self) -> u64 {
+        self.shared.window.lock().kept_bytes()
+    }
+
+    pub(crate) fn client(&self) -> &LogClient {
+        &self.shared.client
+    }
+}
+
+impl Shared {
+    async fn run(self: Arc<Self>, feeds: Vec<Task>) {
+        let stopped = tokio::select! {
+            biased;
+            () = self.halted.notified() => return,
+            Err(stopped) = roll::keep_best_servers(&self, feeds) => stopped,
+            Err(stopped) = upkeep::write_truncations(&self) => stopped,
+            Err(stopped) = upkeep::survey_servers(&self) => stopped,
+            Err(stopped) = repair::keep_copies(&self) => stopped,
+        };
+        self.stop(stopped);
+    }
+
+    pub fn stop(&self, stopped: Stopped) {
+        self.progress.send_if_modified(|progress| {
+            if progress.stopped.is_some() {
+                return false;
+            }
+            tracing::info!(log = %self.id, epoch = %self.epoch, "stopping: {stopped}");
+            self.client.env.count("log_owner_stopped");
+            progress.stopped = Some(stopped);
+            self.halted.notify_one();
+            true
+        });
+    }
+
+    /// Changes the window, and tells everyone what has come of it.
+    pub fn change_window<T>(&self, change: impl FnOnce(&mut Window) -> T) -> T {
+        let mut window = self.window.lock();
+        let trouble_before = window.trouble();
+        let result = change(&mut window);
+        if window.trouble() != trouble_before {
+            self.troubled.notify_one();
+        }
+        let now = (window.acknowledged(), window.room(), window.has_quorum());
+        self.progress.send_if_modified(|progress| {
+            let changed = progress.stopped.is_none()
+                && now != (progress.acknowledged, progress.room, progress.has_quorum);
+            if changed {
+                (progress.acknowledged, progress.room, progress.has_quorum) = now;
+            }
+            changed
+        });
+        result
+    }
+
+    pub fn record(&self) -> Arc<LogRecord> {
+        self.record.borrow().clone()
+    }
+
+    pub async fn update(
+        &self,
+        ownership: &mut Ownership,
+        change: impl FnOnce(&mut LogRecord),
+    ) -> Result<(), Stopped> {
+        ownership.update(change).await?;
+        self.record.send_replace(Arc::new(ownership.record().clone()));
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! An owner's hold on its log's record in the registry.
+//!
+//! Every write requires that the record still names this owner. Once one has found that it does not, the owner
+//! stops for good.
+
+use anabranch_model::{BootId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch};
+use anabranch_registry::records::{LogRecord, Owner};
+use anabranch_registry::{Registry, Revision, Swap, Versioned};
+
+use crate::LogClient;
+
+/// Why an owner can do no more.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stopped {
+    #[error("the log has another owner, of epoch {0} or later")]
+    Superseded(OwnerEpoch),
+    #[error(transparent)]
+    Failed(#[from] Error),
+}
+
+pub(crate) struct Ownership {
+    registry: Registry,
+    log: LogId,
+    record: LogRecord,
+    revision: Revision,
+    ledgers_opened: u32,
+}
+
+impl Ownership {
+    pub async fn claim(client: &LogClient, log: LogId, epoch: OwnerEpoch) -> Result<Self, Stopped> {
+        let (registry, node) = (client.registry.clone(), &client.node);
+        let claim = BootId(client.env.random());
+        let owner = Owner { epoch, claim, node: node.name.clone(), address: node.address.clone() };
+        let mut found = registry.get_patiently::<LogRecord>(&log).await?;
+        loop {
+            let (expected, owner) = (found.as_ref().map(|found| found.revision), owner.clone());
+            let record = match found.map(|found| found.value) {
+                Some(record) if record.owner.epoch >= epoch => {
+                    return Err(Stopped::Superseded(record.owner.epoch));
+                }
+                Some(record) => LogRecord { owner, ..record },
+                None => LogRecord { owner, start: Lsn(0), checkpoint: Lsn(0), ledgers: Vec::new() },
+            };
+            match registry.swap(&log, expected, &record).await? {
+                Swap::Written(revision) => {
+                    return Ok(Self { registry, log, record, revision, ledgers_opened: 0 });
+                }
+                Swap::Conflict(other) => found = other,
+            }
+        }
+    }
+
+    pub fn record(&self) -> &LogRecord {
+        &self.record
+    }
+
+    /// A number that no other owner can use. One that lost a roll to a takeover has left entries under its own.
+    pub fn next_ledger_number(&mut self) -> LedgerNumber {
+        self.ledgers_opened += 1;
+        LedgerNumber(self.record.owner.epoch.0 << 32 | u64::from(self.ledgers_opened))
+    }
+
+    /// Changes the record, and drops the ledgers that then hold nothing.
+    pub async fn update(&mut self, change: impl FnOnce(&mut LogRecord)) -> Result<(), Stopped> {
+        let mut record = self.record.clone();
+        change(&mut record);
+        let empty: Vec<_> = record
+            .closed_ledgers()
+            .filter(|(_, entries)| entries.is_empty())
+            .map(|(ledger, _)| ledger.number)
+            .collect();
+        record.ledgers.retain(|ledger| !empty.contains(&ledger.number));
+        match self.registry.swap(&self.log, Some(self.revision), &record).await? {
+            Swap::Written(revision) => {
+                (self.record, self.revision) = (record, revision);
+                Ok(())
+            }
+            Swap::Conflict(Some(Versioned { value, .. })) => Err(Stopped::Superseded(value.owner.epoch)),
+            Swap::Conflict(None) => {
+                Err(Error::NotFound(format!("the registry's record of log {}", self.log)).into())
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Reads entries from whichever server has them. One that is silent, damaged or short is passed over.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anabranch_model::{Error, LedgerNumber, LogId, Lsn, NodeName, Result};
+use anabranch_wire::calls::log_server::{Entry, Parts, Read};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::LogClient;
+use crate::log::Shared;
+
+/// A read gives about this much at most.
+const READ_BYTES: u32 = 2 << 20;
+/// The next server is asked too, after this share of the patience.
+const HEDGES_PER_PATIENCE: u32 = 4;
+
+/// Reads a log's acknowledged entries.
+#[derive(Clone)]
+pub struct LogReader(Arc<Shared>);
+
+impl LogReader {
+    pub(crate) fn new(log: &Arc<Shared>) -> Self {
+        Self(log.clone())
+    }
+
+    /// Gives one or more entries from the start of `entries`. Fails if no server can give the first one now.
+    pub async fn read(&self, entries: Range<Lsn>, parts: Parts) -> Result<Vec<Entry>> {
+        let log = &self.0;
+        assert!(
+            !entries.is_empty() && entries.end <= log.progress.borrow().acknowledged,
+            "only what is acknowledged is read"
+        );
+        let record = log.record();
+        if entries.start < record.start {
+            return Err(Error::NotFound(format!("entry {} of log {}", entries.start, log.id)));
+        }
+        let later = record.ledgers.partition_point(|ledger| ledger.first <= entries.start);
+        let ledger = &record.ledgers[later - 1];
+        let end = record.ledgers.get(later).map_or(entries.end, |next| next.first.min(entries.end));
+
+        let roster = log.client.roster();
+        let is_remote = |server: &NodeName| {
+            roster.get(server).is_none_or(|record| record.machine != log.client.node.machine)
+        };
+        let mut servers: Vec<_> = ledger.servers().cloned().collect();
+        servers.sort_by_cached_key(|server| (log.silent.lock().contains(server), is_remote(server)));
+        LedgerRead { client: &log.client, log: log.id, ledger: ledger.number, servers }
+            .read(entries.start..end, parts)
+            .await
+    }
+}
+
+pub(crate) struct LedgerRead<'a> {
+    pub client: &'a LogClient,
+    pub log: LogId,
+    pub ledger: LedgerNumber,
+    /// In the order to try them.
+    pub servers: Vec<NodeName>,
+}
+
+impl LedgerRead<'_> {
+    pub async fn read(&self, entries: Range<Lsn>, parts: Parts) -> Result<Vec<Entry>> {
+        let LogClient { env, settings, .. } = self.client;
+        let request = Read { log: self.log, ledger: self.ledger, entries, parts, max_bytes: READ_BYTES };
+        let mut untried = self.servers.iter();
+        let mut reads = FuturesUnordered::new();
+        loop {
+            reads.extend(untried.next().map(|server| self.read_from(server, &request)));
+            match env.timeout(settings.patience / HEDGES_PER_PATIENCE, reads.next()).await {
+                Some(Some(Ok(entries))) if !entries.is_empty() => return Ok(entries),
+                Some(Some(_)) | None => env.count("ledger_read_passed_over"),
+                Some(None) => {
+                    let (lsn, log, servers) = (request.entries.start, self.log, &self.servers);
+                    return Err(Error::Unavailable(format!(
+                        "none of {servers:?} can give entry {lsn} of log {log}"
+                    )));
+                }
+            }
+        }
+    }
+
+    async fn read_from(&self, server: &NodeName, request: &Read) -> Result<Vec<Entry>> {
+        let (infos, mut bytes) = self.client.bulk_peer(server)?.call_with(request, &[]).await?;
+        let mut entries = Vec::with_capacity(infos.len());
+        for (info, lsn) in infos.into_iter().zip(request.entries.start.0..request.entries.end.0) {
+            if info.lsn != Lsn(lsn) {
+                return Err(Error::Malformed(format!("{server} gave entry {} for {lsn}", info.lsn)));
+            }
+            entries.push(Entry::split_from(info, request.parts, &mut bytes)?);
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,268 @@
+//! A state machine on a log.
+//!
+//! A record is applied when it is proposed, so the next request is judged against it without waiting. The state
+//! therefore runs ahead of the log, and **nothing learned from it may be told to anyone until the entries behind it
+//! are durable**. If the owner is fenced first, the state is thrown away, and the next owner replays what the log has.
+
+use std::time::Duration;
+
+use anabranch_model::{Error, Lsn, codec};
+use anabranch_platform::Backoff;
+use anabranch_wire::calls::log_server::{Parts, Urgency};
+use bytes::{Bytes, BytesMut};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::batch::{self, Assembler, Contents};
+use crate::selection::is_cramped;
+use crate::{Log, Stopped};
+
+/// What reading one more entry costs a replay, as if it were this many bytes of records.
+const REPLAY_BYTES_PER_ENTRY: u64 = 1024;
+/// A snapshot taken only to truncate must free this many times its own size.
+const TRUNCATION_GAIN: u64 = 16;
+/// Bodies are laid in buffers of this many entries, so that small entries share an allocation.
+const ENTRIES_PER_BUFFER: usize = 4;
+
+pub trait Machine: Default + Serialize + DeserializeOwned {
+    /// Of the records' encoding, and the state's.
+    const VERSION: u8;
+    type Record: Serialize + DeserializeOwned;
+
+    /// Must depend on nothing but the state and its arguments.
+    fn apply(&mut self, record: Self::Record, body: BodyPlace);
+}
+
+/// Where a record's body lies. It may be empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BodyPlace {
+    /// The entry that makes the record durable.
+    pub lsn: Lsn,
+    pub offset: u32,
+    pub bytes: u32,
+}
+
+pub struct Replicated<M> {
+    log: Log,
+    state: M,
+    entry_bytes: usize,
+    /// The open batch: its urgency, if it has begun, its records and their bodies.
+    urgency: Option<Urgency>,
+    records: Vec<u8>,
+    bodies: BytesMut,
+    scratch: Vec<u8>,
+    flushed_bodies: Vec<(Lsn, Bytes)>,
+    snapshots: Snapshots,
+}
+
+#[derive(Default)]
+struct Snapshots {
+    /// The first entry of the latest one that is durable.
+    checkpoint: Lsn,
+    /// The first and last entries of one that is not yet.
+    pending: Option<(Lsn, Lsn)>,
+    last_bytes: u64,
+    /// Since the last one.
+    replay_bytes: u64,
+    logged_bytes: u64,
+}
+
+impl Snapshots {
+    fn note_entry(&mut self, head_bytes: usize, body_bytes: usize) {
+        self.replay_bytes += head_bytes as u64 + REPLAY_BYTES_PER_ENTRY;
+        self.logged_bytes += (head_bytes + body_bytes) as u64 + REPLAY_BYTES_PER_ENTRY;
+    }
+}
+
+impl<M: Machine> Replicated<M> {
+    /// Rebuilds the state from the last snapshot and the records since. It reads no bodies and writes nothing.
+    pub async fn recover(log: Log, waiting: &(dyn Fn(String) + Sync)) -> Result<Self, Stopped> {
+        let (reader, env) = (log.reader(), log.client().env.clone());
+        let mut unread = log.checkpoint()..log.acknowledged();
+        let mut replicated = Self {
+            state: M::default(),
+            entry_bytes: log.client().settings.entry_bytes,
+            urgency: None,
+            records: Vec::new(),
+            bodies: BytesMut::new(),
+            scratch: Vec::new(),
+            flushed_bodies: Vec::new(),
+            snapshots: Snapshots { checkpoint: log.checkpoint(), ..Snapshots::default() },
+            log,
+        };
+        let mut assembler = Assembler::default();
+        let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
+        while !unread.is_empty() {
+            replicated.log.progress().stopped.map_or(Ok(()), Err)?;
+            let entries = reader
+                .read(unread.clone(), Parts::Heads)
+                .await
+                .inspect_err(|error| waiting(error.to_string()));
+            let Ok(entries) = entries else {
+                backoff.wait(&env).await;
+                continue;
+            };
+            for entry in entries {
+                replicated.snapshots.note_entry(entry.head.len(), entry.info.body_bytes as usize);
+                if let Some((contents, batch)) = assembler.add(M::VERSION, &entry.head)? {
+                    replicated.replay(entry.info.lsn, contents, batch)?;
+                }
+                unread.start = entry.info.lsn.next();
+            }
+        }
+        Ok(replicated)
+    }
+
+    fn replay(&mut self, lsn: Lsn, contents: Contents, mut batch: &[u8]) -> Result<(), Error> {
+        match contents {
+            // A later snapshot than the checkpoint says nothing new.
+            Contents::Snapshot if self.snapshots.last_bytes > 0 => {}
+            Contents::Snapshot => {
+                self.log.client().env.count("snapshot_restored");
+                self.state = codec::decode(batch)?;
+                self.snapshots.last_bytes = batch.len() as u64;
+            }
+            Contents::Records => {
+                let mut offset = 0;
+                while !batch.is_empty() {
+                    let (bytes, record): (u32, M::Record) = codec::decode_next(&mut batch)?;
+                    self.state.apply(record, BodyPlace { lsn, offset, bytes });
+                    offset += bytes;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn state(&self) -> &M {
+        &self.state
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    /// Every entry before this is durable.
+    pub fn durable(&self) -> Lsn {
+        self.log.acknowledged()
+    }
+
+    /// Applies a record of any size, and gives the entry that will make it durable, once flushed.
+    pub fn propose(&mut self, record: M::Record, urgency: Urgency) -> Lsn {
+        self.propose_with(record, &[], urgency)
+    }
+
+    pub fn propose_with(&mut self, record: M::Record, body: &[u8], urgency: Urgency) -> Lsn {
+        let bytes = body.len() as u32;
+        self.scratch.clear();
+        codec::encode_into(&(bytes, &record), &mut self.scratch);
+        let overflows = self.open_bytes() + self.scratch.len() + body.len() > self.entry_bytes;
+        let needs_buffer = self.bodies.capacity() - self.bodies.len() < body.len();
+        if (overflows && !self.records.is_empty()) || (needs_buffer && !self.bodies.is_empty()) {
+            self.flush();
+        }
+        if self.bodies.capacity() - self.bodies.len() < body.len() {
+            self.bodies = BytesMut::with_capacity(body.len().max(ENTRIES_PER_BUFFER * self.entry_bytes));
+        }
+        self.records.extend_from_slice(&self.scratch);
+        let place = BodyPlace { lsn: self.barrier_at(urgency), offset: self.bodies.len() as u32, bytes };
+        self.bodies.extend_from_slice(body);
+        self.state.apply(record, place);
+        if self.open_bytes() >= self.entry_bytes {
+            self.flush();
+        }
+        place.lsn
+    }
+
+    /// An entry that has not been sent yet. Once it is durable, so is the present state, and this process was
+    /// still the owner at some time after this call.
+    pub fn barrier(&mut self) -> Lsn {
+        self.barrier_at(Urgency::Control)
+    }
+
+    pub fn barrier_at(&mut self, urgency: Urgency) -> Lsn {
+        self.urgency = self.urgency.max(Some(urgency));
+        self.log.next() + (batch::part_count(self.records.len(), self.entry_bytes) as u64 - 1)
+    }
+
+    /// Whether anything is waiting for [`Replicated::flush`].
+    pub fn has_open_batch(&self) -> bool {
+        self.urgency.is_some()
+    }
+
+    pub fn open_bytes(&self) -> usize {
+        self.records.len() + self.bodies.len()
+    }
+
+    /// Sends the open batch to the log.
+    pub fn flush(&mut self) {
+        let Some(urgency) = self.urgency.take() else { return };
+        let body = if self.bodies.is_empty() { Bytes::new() } else { self.bodies.split().freeze() };
+        let mut heads =
+            batch::heads(M::VERSION, Contents::Records, &self.records, self.entry_bytes).peekable();
+        while let Some(head) = heads.next() {
+            let body = if heads.peek().is_none() { body.clone() } else { Bytes::new() };
+            self.snapshots.note_entry(head.len(), body.len());
+            let lsn = self.log.append(head, body.clone(), urgency);
+            if !body.is_empty() {
+                self.flushed_bodies.push((lsn, body));
+            }
+        }
+        drop(heads);
+        self.records.clear();
+    }
+
+    /// The bodies flushed since this was last called, which it must be by a machine that has any.
+    pub fn take_bodies(&mut self) -> impl Iterator<Item = (Lsn, Bytes)> {
+        self.flushed_bodies.drain(..)
+    }
+
+    /// Takes a snapshot if one is due, and truncates what is no longer needed. Call it as the log makes progress.
+    pub fn compact(&mut self) {
+        self.compact_keeping(None);
+    }
+
+    /// As [`Replicated::compact`], for a machine with bodies. `oldest_body` is the oldest entry whose body
+    /// its *durable* state may refer to, now or later.
+    pub fn compact_keeping(&mut self, oldest_body: Option<Lsn>) {
+        let durable = self.durable();
+        if let Some((first, _)) = self.snapshots.pending.take_if(|(_, last)| *last < durable) {
+            self.snapshots.checkpoint = first;
+        }
+        let checkpoint = self.snapshots.checkpoint;
+        self.log.truncate(oldest_body.map_or(checkpoint, |lsn| lsn.min(checkpoint)), checkpoint);
+        if let Some(urgency) = self.snapshot_due(oldest_body) {
+            self.snapshot(urgency);
+        }
+    }
+
+    fn snapshot_due(&self, oldest_body: Option<Lsn>) -> Option<Urgency> {
+        let Snapshots { checkpoint, pending, last_bytes, replay_bytes, logged_bytes } = self.snapshots;
+        if pending.is_some() {
+            return None;
+        }
+        let (settings, progress) = (&self.log.client().settings, self.log.progress());
+        let holds_log_back = oldest_body.is_none_or(|lsn| lsn > checkpoint) && self.log.next() > checkpoint;
+        let is_asked = progress.pinned_before.is_some_and(|lsn| lsn > checkpoint);
+        let worth_bytes = match is_cramped(progress.room) && oldest_body.is_some() {
+            true => 2 * last_bytes,
+            false => settings.truncate_bytes.max(TRUNCATION_GAIN * last_bytes),
+        };
+        if holds_log_back && (is_asked || logged_bytes > worth_bytes) {
+            return Some(Urgency::Relief);
+        }
+        (replay_bytes > settings.replay_bytes.max(2 * last_bytes)).then_some(Urgency::Control)
+    }
+
+    fn snapshot(&mut self, urgency: Urgency) {
+        self.flush();
+        let mut encoded = Vec::with_capacity(self.snapshots.last_bytes as usize * 5 / 4);
+        codec::encode_into(&self.state, &mut encoded);
+        let first = self.log.next();
+        let heads = batch::heads(M::VERSION, Contents::Snapshot, &encoded, self.entry_bytes);
+        let last = heads.fold(first, |_, head| self.log.append(head, Bytes::new(), urgency));
+        let (checkpoint, last_bytes) = (self.snapshots.checkpoint, encoded.len() as u64);
+        self.snapshots =
+            Snapshots { checkpoint, pending: Some((first, last)), last_bytes, ..Snapshots::default() };
+        self.log.client().env.count("snapshot_taken");
+    }
+}

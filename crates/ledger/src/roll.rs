@@ -1,0 +1,149 @@
+//! Moves the log to a new ledger whenever a better set of servers exists.
+//!
+//! Appends go on throughout, to both ledgers until the registry has answered. So a roll costs no stall, even if
+//! the registry fails in the middle of it.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::NodeName;
+use anabranch_platform::Task;
+use anabranch_registry::records::{Ledger, Member};
+
+use crate::client::Answers;
+use crate::log::Shared;
+use crate::selection::{Candidate, choose, is_better, is_cramped, on_distinct_machines, ring};
+use crate::window::{Follower, Health};
+use crate::{LogClient, Stopped, feed};
+
+/// A server that fails to keep up again and again is shunned for up to this many upkeep intervals.
+const MAX_SHUN_INTERVALS: u32 = 16;
+/// Keeps a flapping server from flooding the registry with rolls.
+const LOOKS_PER_INTERVAL: u32 = 20;
+
+pub(crate) async fn keep_best_servers(
+    log: &Arc<Shared>,
+    mut feeds: Vec<Task>,
+) -> Result<Infallible, Stopped> {
+    let LogClient { env, settings, .. } = &log.client;
+    let mut roster = log.client.roster.clone();
+    let mut shunned = Shunned::default();
+    let mut next_tick = env.now();
+    loop {
+        if env.now() >= next_tick {
+            next_tick = env.now() + settings.upkeep_interval;
+            let stalled = log.window.lock().tick();
+            stalled.into_iter().for_each(|server| shunned.add(server, env.now(), settings.upkeep_interval));
+        }
+        if let Some(chosen) = find_better(log, &mut shunned).await {
+            roll(log, chosen, &mut feeds).await?;
+        }
+        env.sleep(settings.upkeep_interval / LOOKS_PER_INTERVAL).await;
+        tokio::select! {
+            biased;
+            () = log.troubled.notified() => {}
+            _ = roster.changed() => {}
+            () = env.sleep_until(next_tick) => {}
+        }
+    }
+}
+
+async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidate>> {
+    let client = &log.client;
+    let (env, copies) = (&client.env, client.settings.copies);
+    let followers = || log.window.lock().newest_ledger().followers.clone();
+    if is_ideal(client, &followers(), shunned) {
+        return None;
+    }
+    let servers = client.roster().keys().cloned().collect();
+    let answers = client.survey(log.id, log.record().log_start(), servers, copies).await;
+
+    let followers = followers();
+    for follower in followers.iter().filter(|follower| follower.health == Health::LeftBehind) {
+        env.count("ledger_member_left_behind");
+        shunned.add(follower.member.server.clone(), env.now(), client.settings.upkeep_interval);
+    }
+    let candidates = candidates(client, &answers, &followers, |server| shunned.contains(server, env.now()));
+    let is_usable = |candidate: &&Candidate| {
+        followers.iter().any(|follower| follower.member == candidate.member && !follower.health.is_final())
+    };
+    let usable: Vec<_> = candidates.iter().filter(is_usable).cloned().collect();
+    choose(candidates, copies).filter(|chosen| is_better(chosen, &usable, followers.len(), copies))
+}
+
+/// Whether no survey could find anything better.
+fn is_ideal(client: &LogClient, followers: &[Follower], shunned: &Shunned) -> bool {
+    let roster = client.roster();
+    let preferred =
+        on_distinct_machines(ring(&roster, &client.node.machine), |server| server.machine.clone());
+    preferred.iter().take(client.settings.copies).all(|server| {
+        let serves = |follower: &Follower| {
+            follower.member.identity == server.identity
+                && follower.health == Health::Well
+                && !is_cramped(follower.room)
+        };
+        followers.iter().any(serves) && !shunned.contains(&server.name, client.env.now())
+    })
+}
+
+/// The servers that answered, in ring order. A member that is taking appends need not have answered in time.
+pub(crate) fn candidates(
+    client: &LogClient,
+    answers: &Answers,
+    followers: &[Follower],
+    is_shunned: impl Fn(&NodeName) -> bool,
+) -> Vec<Candidate> {
+    let roster = client.roster();
+    let candidates = ring(&roster, &client.node.machine).into_iter().filter_map(|server| {
+        let answered = answers.get(&server.name).map(|holdings| (holdings.identity, holdings.room));
+        let following = followers
+            .iter()
+            .find(|follower| follower.member.server == server.name && follower.health == Health::Well)
+            .map(|follower| (follower.member.identity, follower.room));
+        let (identity, room) = answered.or(following)?;
+        let member = Member { server: server.name.clone(), identity };
+        Some(Candidate { member, machine: server.machine.clone(), room, shunned: is_shunned(&server.name) })
+    });
+    candidates.collect()
+}
+
+async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) -> Result<(), Stopped> {
+    let mut ownership = log.ownership.lock().await;
+    let (members, rooms) = chosen.into_iter().map(|candidate| (candidate.member, candidate.room)).unzip();
+    let (number, copies) = (ownership.next_ledger_number(), log.client.settings.copies);
+    let ledger = log.change_window(|window| {
+        let ledger = Ledger { number, first: window.acknowledged(), copies, members, stand_ins: Vec::new() };
+        window.begin_roll(&ledger, rooms);
+        ledger
+    });
+    let new_feeds = feed::start(log, &ledger);
+    let servers: Vec<_> = ledger.servers().cloned().collect();
+    log.update(&mut ownership, |record| record.ledgers.push(ledger)).await?;
+    log.change_window(|window| window.finish_roll());
+    *feeds = new_feeds;
+    tracing::info!(log = %log.id, ?servers, "rolled to a new ledger");
+    log.client.env.count("ledger_rolled");
+    Ok(())
+}
+
+/// Servers that have failed to keep up. Each relapse doubles how long one is avoided.
+#[derive(Default)]
+struct Shunned(BTreeMap<NodeName, (Instant, Duration)>);
+
+impl Shunned {
+    fn add(&mut self, server: NodeName, now: Instant, interval: Duration) {
+        let longest = interval * MAX_SHUN_INTERVALS;
+        let span = match self.0.get(&server) {
+            Some(&(until, _)) if now < until => return,
+            Some(&(until, span)) if now < until + longest => (span * 2).min(longest),
+            _ => interval * 2,
+        };
+        self.0.insert(server, (now + span, span));
+    }
+
+    fn contains(&self, server: &NodeName, now: Instant) -> bool {
+        self.0.get(server).is_some_and(|(until, _)| now < *until)
+    }
+}

@@ -1,0 +1,201 @@
+//! Ends the last owner's ledger and opens the next.
+//!
+//! Fence its members; find where it ends (`absence`); copy to a quorum the entries that may lack one, so that they
+//! are as safe as acknowledged ones; then close it and open a new ledger in one write to the registry. No step
+//! waits for more servers than it needs.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
+use anabranch_registry::records::{Ledger, LogRecord, Member};
+use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Tail, Urgency};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::absence::Evidence;
+use crate::client::Answers;
+use crate::ownership::Ownership;
+use crate::ranges::missing;
+use crate::read::LedgerRead;
+use crate::repair::Copier;
+use crate::roll::candidates;
+use crate::selection::{choose, on_distinct_machines};
+use crate::settings::quorum;
+use crate::{LogClient, Stopped};
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A server that takes this long over its copies is tried again, with whatever others have come up since.
+const WRITE_BACK_PATIENCES: u32 = 10;
+
+/// Gives the survey by which the new ledger's members were chosen.
+pub(crate) async fn open_next_ledger(
+    client: &LogClient,
+    log: LogId,
+    ownership: &mut Ownership,
+    waiting: &(dyn Fn(String) + Sync),
+) -> Result<Answers, Stopped> {
+    let record = ownership.record().clone();
+    let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
+    let (first, stand_ins) = match record.ledgers.last() {
+        Some(ledger) => takeover.settle(ledger).await?,
+        None => (Lsn(0), Vec::new()),
+    };
+    let copies = client.settings.copies;
+    let (answers, chosen) = loop {
+        let answers = takeover.survey(quorum(copies)).await;
+        if let Some(chosen) = choose(candidates(client, &answers, &[], |_| false), copies) {
+            break (answers, chosen);
+        }
+        waiting(format!("log servers on {} machines; {} have answered", quorum(copies), answers.len()));
+        client.env.sleep(RETRY_AFTER).await;
+    };
+    let members = chosen.into_iter().map(|candidate| candidate.member).collect();
+    let next =
+        Ledger { number: ownership.next_ledger_number(), first, copies, members, stand_ins: Vec::new() };
+    let close_and_open = |record: &mut LogRecord| {
+        if let Some(closed) = record.ledgers.last_mut() {
+            closed.stand_ins = stand_ins;
+        }
+        record.ledgers.push(next);
+    };
+    ownership.update(close_and_open).await?;
+    Ok(answers)
+}
+
+struct Takeover<'a> {
+    client: &'a LogClient,
+    log: LogId,
+    epoch: OwnerEpoch,
+    record: &'a LogRecord,
+    waiting: &'a (dyn Fn(String) + Sync),
+}
+
+impl Takeover<'_> {
+    /// Gives the ledger's end, once all before it is on a quorum, and the stand-ins that it took.
+    async fn settle(&self, ledger: &Ledger) -> Result<(Lsn, Vec<NodeName>), Stopped> {
+        let LogClient { env, settings, .. } = self.client;
+        let mut evidence = Evidence::new(ledger, self.record.checkpoint);
+        let fence =
+            |server: NodeName, delay| async move { (self.fence(ledger, &server, delay).await, server) };
+        let mut fences: FuturesUnordered<_> =
+            ledger.members.iter().map(|member| fence(member.server.clone(), None)).collect();
+        let mut believable_since = None;
+        loop {
+            let (answer, server) = fences.next().await.expect("every member is asked again and again");
+            match answer {
+                Ok(Ok(tail)) => evidence.add(server.clone(), tail),
+                Ok(Err(Superseded)) => return Err(Stopped::Superseded(self.epoch.next())),
+                Err(error) => tracing::debug!(log = %self.log, %server, %error, "cannot fence"),
+            }
+            fences.push(fence(server, Some(RETRY_AFTER)));
+
+            believable_since = evidence.believed_end().map(|_| believable_since.unwrap_or(env.now()));
+            let believe = believable_since
+                .zip(settings.believe_after)
+                .is_some_and(|(since, wait)| env.now() >= since + wait);
+            let Some(unsettled) = evidence.unsettled(believe) else {
+                (self.waiting)(format!("proof of where the log ends: {}", evidence.describe()));
+                continue;
+            };
+            match self.write_back(ledger, &evidence, unsettled.clone()).await {
+                Ok(stand_ins) => {
+                    env.count(if believe { "takeover_believed" } else { "takeover_certain" });
+                    return Ok((unsettled.end, stand_ins));
+                }
+                Err(error) => (self.waiting)(format!("a quorum for the log's last entries: {error}")),
+            }
+        }
+    }
+
+    async fn fence(
+        &self,
+        ledger: &Ledger,
+        server: &NodeName,
+        delay: Option<Duration>,
+    ) -> Result<Result<Tail, Superseded>> {
+        match delay {
+            Some(delay) => self.client.env.sleep(delay).await,
+            None => self.client.roster_known().await,
+        }
+        let fence = Fence { log: self.log, owner: self.epoch, ledger: ledger.number };
+        match self.client.prompt_peer(server)?.call(&fence).await? {
+            Ok(tail) if !self.client.is_current(server, tail.identity) => {
+                Err(Error::Unavailable("it is not the server that the registry names".into()))
+            }
+            answer => Ok(answer),
+        }
+    }
+
+    /// Sees that a quorum has `entries`. Gives the servers that were sent them and are not members.
+    async fn write_back(
+        &self,
+        ledger: &Ledger,
+        evidence: &Evidence<'_>,
+        entries: Range<Lsn>,
+    ) -> Result<Vec<NodeName>> {
+        let LogClient { env, settings, .. } = self.client;
+        let has_all = |server: &NodeName| {
+            evidence.tail(server).is_some_and(|tail| missing(entries.clone(), tail.held.clone()).is_empty())
+        };
+        let needed = quorum(ledger.copies);
+        if entries.is_empty() || ledger.servers().filter(|server| has_all(server)).count() >= needed {
+            return Ok(Vec::new());
+        }
+        env.count("takeover_wrote_back");
+        let (copies, answers) =
+            futures::join!(self.read(ledger, evidence, entries.clone()), self.survey(needed));
+        let copies = copies?;
+
+        let is_member = |server: &NodeName| ledger.servers().any(|member| member == server);
+        let mut targets = candidates(self.client, &answers, &[], |_| false);
+        targets.sort_by_key(|target| !is_member(&target.member.server));
+        let mut targets = on_distinct_machines(targets, |target| target.machine.clone());
+        targets.truncate(ledger.copies);
+
+        let copier = Copier {
+            client: self.client,
+            log: self.log,
+            owner: self.epoch,
+            ledger: ledger.number,
+            acknowledged: entries.start,
+            urgency: Urgency::Relief,
+        };
+        let give = |member: Member| {
+            let (copier, copies, has_all) = (&copier, &copies, &has_all);
+            async move { has_all(&member.server) || copier.send(&member, copies).await.is_ok() }
+        };
+        let sends: FuturesUnordered<_> = targets.iter().map(|target| give(target.member.clone())).collect();
+        let successes = sends.filter(|stored| std::future::ready(*stored)).take(needed).count();
+        if env.timeout(settings.patience * WRITE_BACK_PATIENCES, successes).await != Some(needed) {
+            return Err(Error::Unavailable("too few log servers took copies".into()));
+        }
+        Ok(targets
+            .into_iter()
+            .map(|target| target.member.server)
+            .filter(|server| !is_member(server))
+            .collect())
+    }
+
+    async fn read(
+        &self,
+        ledger: &Ledger,
+        evidence: &Evidence<'_>,
+        entries: Range<Lsn>,
+    ) -> Result<Vec<Entry>> {
+        let mut servers: Vec<_> = ledger.servers().cloned().collect();
+        servers.sort_by_key(|server| std::cmp::Reverse(evidence.tail(server).map(|tail| tail.end)));
+        let source = LedgerRead { client: self.client, log: self.log, ledger: ledger.number, servers };
+        let mut read = Vec::new();
+        while (read.len() as u64) < entries.end - entries.start {
+            read.extend(source.read(entries.start + read.len() as u64..entries.end, Parts::Whole).await?);
+        }
+        Ok(read)
+    }
+
+    async fn survey(&self, enough: usize) -> Answers {
+        self.client.roster_known().await;
+        let servers = self.client.roster().keys().cloned().collect();
+        self.client.survey(self.log, self.record.log_start(), servers, enough).await
+    }
+}

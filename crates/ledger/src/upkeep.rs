@@ -1,0 +1,86 @@
+//! Keeps the registry and the servers up to date with the log's start, and notices what an idle log would miss.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
+use anabranch_model::Lsn;
+use anabranch_wire::calls::log_server::Holdings;
+
+use crate::Stopped;
+use crate::log::Shared;
+use crate::ranges::missing_from;
+use crate::window::{Follower, Health};
+
+/// Servers hear of a truncation only once the registry has it, since a takeover goes by the registry.
+pub(crate) async fn write_truncations(log: &Shared) -> Result<Infallible, Stopped> {
+    let mut wanted = log.wanted_truncation.subscribe();
+    loop {
+        let (start, checkpoint) = *wanted.borrow_and_update();
+        if (start, checkpoint) != (log.record().start, log.record().checkpoint) {
+            let mut ownership = log.ownership.lock().await;
+            log.update(&mut ownership, |record| (record.start, record.checkpoint) = (start, checkpoint))
+                .await?;
+        }
+        wanted.changed().await.expect("the log outlives its tasks");
+    }
+}
+
+pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> {
+    let client = &log.client;
+    let mut records = log.record.subscribe();
+    let mut last_surveyed = BTreeSet::new();
+    loop {
+        let record = records.borrow_and_update().clone();
+        let (ledger, first, followers) = {
+            let window = log.window.lock();
+            let open = window.newest_ledger();
+            (open.number, open.first.max(record.start), open.followers.clone())
+        };
+        // A server whose last ledger has just been truncated is told that, once.
+        let holders: BTreeSet<_> =
+            record.servers().chain(followers.iter().map(|one| &one.member.server)).cloned().collect();
+        let servers: Vec<_> = holders.union(&last_surveyed).cloned().collect();
+        let answers = client.survey(log.id, record.log_start(), servers, usize::MAX).await;
+
+        if let Some(epoch) =
+            answers.values().map(|holdings| holdings.fence).max().filter(|epoch| *epoch > log.epoch)
+        {
+            return Err(Stopped::Superseded(epoch));
+        }
+        // The log may have been truncated further while the survey was out.
+        let first = first.max(log.record().start);
+        for before in &followers {
+            let holdings = answers.get(&before.member.server);
+            let health = judge(before, holdings, |holdings, until| {
+                missing_from(holdings, ledger, first..until).is_empty()
+            });
+            log.change_window(|window| {
+                if let Some(follower) = window.follower(ledger, &before.member.server) {
+                    follower.set_health(health);
+                    follower.room = holdings.map_or(follower.room, |holdings| holdings.room);
+                }
+            });
+        }
+        let pinned_before = answers.values().filter_map(|holdings| holdings.pinned_before).max();
+        log.progress.send_if_modified(|progress| {
+            std::mem::replace(&mut progress.pinned_before, pinned_before) != pinned_before
+        });
+        *log.silent.lock() = holders.iter().filter(|server| !answers.contains_key(server)).cloned().collect();
+        last_surveyed = holders;
+        client.env.timeout(client.settings.upkeep_interval, records.changed()).await;
+    }
+}
+
+/// What a survey's answer says of a member, as it was when the survey was sent.
+fn judge(
+    follower: &Follower,
+    holdings: Option<&Holdings>,
+    holds_up_to: impl Fn(&Holdings, Lsn) -> bool,
+) -> Health {
+    match holdings {
+        None => Health::OutOfTouch,
+        Some(holdings) if holdings.identity != follower.member.identity => Health::Broken,
+        Some(holdings) if !holds_up_to(holdings, follower.durable) => Health::Broken,
+        Some(_) => Health::Well,
+    }
+}

@@ -1,0 +1,263 @@
+//! The entries that an open ledger's members still need, and the rule for acknowledging them.
+//!
+//! An entry is acknowledged once a quorum of *every* open ledger has it. There are two open ledgers during a
+//! roll, when the owner cannot know which of them a takeover would read.
+
+use std::collections::VecDeque;
+
+use anabranch_model::{LedgerNumber, Lsn, NodeName};
+use anabranch_registry::records::{Ledger, Member};
+use anabranch_wire::calls::log_server::{Entry, Room, Urgency};
+use bytes::Bytes;
+
+use crate::settings::quorum;
+
+/// Roughly what keeping an entry costs beyond its own bytes.
+const ENTRY_OVERHEAD_BYTES: u64 = 256;
+
+pub(crate) struct Window {
+    /// The unacknowledged entries, and before them those that a slower member lacks.
+    entries: VecDeque<Kept>,
+    next: Lsn,
+    acknowledged: Lsn,
+    appended_bytes: u64,
+    /// The latest entry of each urgency above the lowest.
+    last_control: Option<Lsn>,
+    last_relief: Option<Lsn>,
+    /// Oldest first. Never empty.
+    ledgers: Vec<OpenLedger>,
+    max_lag_bytes: u64,
+}
+
+struct Kept {
+    entry: Entry,
+    urgency: Urgency,
+    /// `appended_bytes` before this entry.
+    offset_bytes: u64,
+}
+
+pub(crate) struct OpenLedger {
+    pub number: LedgerNumber,
+    pub first: Lsn,
+    pub quorum: usize,
+    pub followers: Vec<Follower>,
+}
+
+/// A member, and how it is keeping up.
+#[derive(Clone, Debug)]
+pub(crate) struct Follower {
+    pub member: Member,
+    /// It has every entry of the ledger before this.
+    pub durable: Lsn,
+    pub room: Room,
+    pub health: Health,
+    /// The entry that it was waiting to store at the last tick.
+    awaited: Option<Lsn>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Health {
+    Well,
+    /// The last call to it failed. It may come back, and go on where it was.
+    OutOfTouch,
+    /// It has restarted or lost an entry, and takes no more of this ledger.
+    Broken,
+    /// It fell so far behind that the entries it lacks were dropped.
+    LeftBehind,
+}
+
+impl Health {
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Broken | Self::LeftBehind)
+    }
+}
+
+impl Follower {
+    pub fn set_health(&mut self, health: Health) {
+        if !self.health.is_final() {
+            self.health = health;
+        }
+    }
+}
+
+impl OpenLedger {
+    fn new(ledger: &Ledger, rooms: Vec<Room>) -> Self {
+        let follower = |(member, room): (&Member, Room)| Follower {
+            member: member.clone(),
+            durable: ledger.first,
+            room,
+            health: Health::Well,
+            awaited: None,
+        };
+        let followers = ledger.members.iter().zip(rooms).map(follower).collect();
+        Self { number: ledger.number, first: ledger.first, quorum: quorum(ledger.copies), followers }
+    }
+
+    /// A quorum has every entry before this.
+    fn durable(&self) -> Lsn {
+        let on_quorum =
+            |lsn: &Lsn| self.followers.iter().filter(|other| other.durable >= *lsn).count() >= self.quorum;
+        self.followers.iter().map(|follower| follower.durable).filter(on_quorum).max().unwrap_or(self.first)
+    }
+
+    fn well(&self) -> impl Iterator<Item = &Follower> {
+        self.followers.iter().filter(|follower| follower.health == Health::Well)
+    }
+}
+
+impl Window {
+    pub fn new(ledger: &Ledger, rooms: Vec<Room>, max_lag_bytes: u64) -> Self {
+        Self {
+            entries: VecDeque::new(),
+            next: ledger.first,
+            acknowledged: ledger.first,
+            appended_bytes: 0,
+            last_control: None,
+            last_relief: None,
+            ledgers: vec![OpenLedger::new(ledger, rooms)],
+            max_lag_bytes,
+        }
+    }
+
+    pub fn next(&self) -> Lsn {
+        self.next
+    }
+
+    /// Every entry before this is acknowledged.
+    pub fn acknowledged(&self) -> Lsn {
+        self.acknowledged
+    }
+
+    pub fn unacknowledged_bytes(&self) -> u64 {
+        self.appended_bytes - self.offset_bytes(self.acknowledged)
+    }
+
+    pub fn kept_bytes(&self) -> u64 {
+        self.entries.front().map_or(0, |oldest| self.appended_bytes - oldest.offset_bytes)
+    }
+
+    pub fn newest_ledger(&self) -> &OpenLedger {
+        self.ledgers.last().expect("a ledger is always open")
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.ledgers.iter().all(|ledger| ledger.well().count() >= ledger.quorum)
+    }
+
+    /// How many members are out of touch, and how many are lost for good.
+    pub fn trouble(&self) -> (usize, usize) {
+        let healths = || self.newest_ledger().followers.iter().map(|follower| follower.health);
+        (
+            healths().filter(|health| *health == Health::OutOfTouch).count(),
+            healths().filter(|health| health.is_final()).count(),
+        )
+    }
+
+    /// The room on the fullest member, because keeping every copy is worth slowing down for.
+    pub fn room(&self) -> Room {
+        self.newest_ledger()
+            .well()
+            .map(|follower| follower.room)
+            .min_by_key(|room| room.free_bytes)
+            .unwrap_or_default()
+    }
+
+    pub fn append(&mut self, head: Bytes, body: Bytes, urgency: Urgency) -> Lsn {
+        let entry = Entry::new(self.next, head, body);
+        match urgency {
+            Urgency::Data => {}
+            Urgency::Control => self.last_control = Some(self.next),
+            Urgency::Relief => self.last_relief = Some(self.next),
+        }
+        let offset_bytes = self.appended_bytes;
+        self.appended_bytes += entry.bytes() as u64 + ENTRY_OVERHEAD_BYTES;
+        self.entries.push_back(Kept { entry, urgency, offset_bytes });
+        let lsn = self.next;
+        self.next = lsn.next();
+        lsn
+    }
+
+    /// An entry to send. Until it is acknowledged it is as urgent as any behind it, since they wait for it.
+    pub fn entry(&self, lsn: Lsn) -> Option<(&Entry, Urgency)> {
+        let kept = self.kept(lsn)?;
+        let urgency = match Some(lsn) {
+            _ if lsn < self.acknowledged => kept.urgency,
+            this if this <= self.last_relief => Urgency::Relief,
+            this if this <= self.last_control => Urgency::Control,
+            _ => kept.urgency,
+        };
+        Some((&kept.entry, urgency))
+    }
+
+    /// `None` once the ledger has been closed.
+    pub fn follower(&mut self, ledger: LedgerNumber, server: &NodeName) -> Option<&mut Follower> {
+        let ledger = self.ledgers.iter_mut().find(|open| open.number == ledger)?;
+        ledger.followers.iter_mut().find(|follower| follower.member.server == *server)
+    }
+
+    pub fn note_durable(&mut self, ledger: LedgerNumber, server: &NodeName, lsn: Lsn, room: Room) {
+        if let Some(follower) = self.follower(ledger, server) {
+            follower.durable = follower.durable.max(lsn.next());
+            follower.room = room;
+            follower.set_health(Health::Well);
+        }
+        self.advance();
+    }
+
+    /// Opens `ledger` beside the old one.
+    pub fn begin_roll(&mut self, ledger: &Ledger, rooms: Vec<Room>) {
+        assert!(
+            self.ledgers.len() == 1 && ledger.first == self.acknowledged,
+            "a roll starts at what is acknowledged"
+        );
+        self.ledgers.push(OpenLedger::new(ledger, rooms));
+    }
+
+    /// The registry has the new ledger, so the old one no longer matters.
+    pub fn finish_roll(&mut self) {
+        assert!(self.ledgers.len() == 2, "a roll is under way");
+        self.ledgers.remove(0);
+        self.advance();
+    }
+
+    /// Gives the members that have had entries to store since the last tick, and have stored none.
+    pub fn tick(&mut self) -> Vec<NodeName> {
+        let mut stalled = Vec::new();
+        for follower in self.ledgers.iter_mut().flat_map(|ledger| &mut ledger.followers) {
+            if follower.health == Health::Well && follower.awaited == Some(follower.durable) {
+                stalled.push(follower.member.server.clone());
+            }
+            follower.awaited = (follower.durable < self.next).then_some(follower.durable);
+        }
+        stalled
+    }
+
+    fn advance(&mut self) {
+        let durable = self.ledgers.iter().map(OpenLedger::durable).min().expect("a ledger is always open");
+        assert!((self.acknowledged..=self.next).contains(&durable), "acknowledgements only go forward");
+        self.acknowledged = durable;
+
+        let keep_from_bytes = self.offset_bytes(self.acknowledged).saturating_sub(self.max_lag_bytes);
+        let too_old = self.entries.partition_point(|kept| kept.offset_bytes < keep_from_bytes);
+        let oldest_allowed = self.entries.get(too_old).map_or(self.next, |kept| kept.entry.info.lsn);
+        let mut needed = self.acknowledged;
+        for follower in self.ledgers.iter_mut().flat_map(|ledger| &mut ledger.followers) {
+            if follower.durable < oldest_allowed {
+                follower.set_health(Health::LeftBehind);
+            } else if !follower.health.is_final() {
+                needed = needed.min(follower.durable);
+            }
+        }
+        let unneeded = self.entries.partition_point(|kept| kept.entry.info.lsn < needed);
+        self.entries.drain(..unneeded);
+    }
+
+    fn kept(&self, lsn: Lsn) -> Option<&Kept> {
+        let oldest = self.entries.front()?.entry.info.lsn;
+        self.entries.get(lsn.0.checked_sub(oldest.0)? as usize)
+    }
+
+    fn offset_bytes(&self, lsn: Lsn) -> u64 {
+        self.kept(lsn).map_or(self.appended_bytes, |kept| kept.offset_bytes)
+    }
+}
