@@ -2,13 +2,17 @@
 //!
 //! Everything here blocks. A child never outlives the process that started it, however that ends.
 
+mod cluster;
 mod etcd;
+mod node;
 mod port;
 mod process;
 mod spawn;
 mod wait;
 
+pub use cluster::{Cluster, Plan};
 pub use etcd::Etcd;
+pub use node::{Flags, Launcher, Node, Role};
 pub use port::Port;
 pub use process::Process;
 pub use wait::wait_for;

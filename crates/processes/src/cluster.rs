@@ -1,0 +1,123 @@
+//! A whole cluster on this machine, with every node a process of its own.
+
+use std::path::PathBuf;
+
+use anabranch_model::Address;
+use anyhow::Result;
+
+use crate::{Etcd, Flags, Launcher, Node, Port, Role};
+
+const CONTROLLERS: usize = 3;
+/// A ledger has three copies, however few hosts there are.
+const MIN_LOG_SERVERS: usize = 3;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The `anabranch` program.
+    pub binary: PathBuf,
+    /// Holds all data and logs. A cluster on the embedded registry can be started from it again.
+    pub folder: PathBuf,
+    /// Each has a log server beside it.
+    pub hosts: usize,
+    /// Must not change while the folder has data.
+    pub file_stores: usize,
+    /// Three etcd members, in place of the embedded registry.
+    pub etcd: bool,
+    /// Where the first host listens. Every other port is a free one.
+    pub first_host: Option<Address>,
+    pub flags: Flags,
+}
+
+impl Plan {
+    pub fn new(binary: impl Into<PathBuf>, folder: impl Into<PathBuf>) -> Self {
+        let (binary, folder) = (binary.into(), folder.into());
+        Self { binary, folder, hosts: 3, file_stores: 1, etcd: false, first_host: None, flags: Flags::new() }
+    }
+
+    #[must_use]
+    pub fn flag(mut self, role: Role, flag: impl Into<String>) -> Self {
+        self.flags.entry(role).or_default().push(flag.into());
+        self
+    }
+
+    /// Returns once every node listens. Until a controller leads, clients are made to wait.
+    pub fn start(self) -> Result<Cluster> {
+        let mut ports = Vec::new();
+        let mut places = Vec::new();
+        for (role, count) in self.counts() {
+            for index in 0..count {
+                let given = self.first_host.clone().filter(|_| (role, index) == (Role::Host, 0));
+                places.push((role, index, given.unwrap_or(reserve(&mut ports)?)));
+            }
+        }
+        let of =
+            |wanted| join(places.iter().filter(|(role, ..)| *role == wanted).map(|(.., address)| address));
+        let etcd = self.etcd.then(|| Etcd::start(&self.folder.join("etcd"))).transpose()?;
+        let launcher = Launcher {
+            binary: self.binary,
+            folder: self.folder,
+            registry: etcd.as_ref().map_or_else(|| of(Role::Registry), Etcd::location),
+            long_term: format!("file-store://{}", of(Role::FileStore)),
+            flags: self.flags,
+        };
+        let mut nodes = Vec::new();
+        for wave in places.chunk_by(|(a, ..), (b, ..)| a == b) {
+            let started =
+                wave.iter().map(|(role, index, address)| launcher.start(*role, *index, address.clone()));
+            let mut started = started.collect::<Result<Vec<_>>>()?;
+            started.iter_mut().try_for_each(Node::wait_until_serving)?;
+            nodes.extend(started);
+        }
+        Ok(Cluster { nodes, etcd, launcher, _ports: ports })
+    }
+
+    /// In the order in which they start, so that each finds what it needs.
+    fn counts(&self) -> [(Role, usize); 5] {
+        // A log server from an earlier, larger run may hold events that no other does.
+        let has_data = |index| self.folder.join(Role::LogServer.node_name(index)).exists();
+        let log_servers = (self.hosts.max(MIN_LOG_SERVERS)..).find(|&index| !has_data(index));
+        [
+            (Role::Registry, usize::from(!self.etcd)),
+            (Role::FileStore, self.file_stores),
+            (Role::LogServer, log_servers.expect("there are not that many folders")),
+            (Role::Host, self.hosts),
+            (Role::Controller, CONTROLLERS),
+        ]
+    }
+}
+
+/// Every process is killed when this is dropped. The folder stays.
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub etcd: Option<Etcd>,
+    /// Starts further nodes.
+    pub launcher: Launcher,
+    _ports: Vec<Port>,
+}
+
+impl Cluster {
+    pub fn node(&mut self, role: Role, index: usize) -> &mut Node {
+        let node = self.nodes.iter_mut().find(|node| (node.role, node.index) == (role, index));
+        node.unwrap_or_else(|| panic!("the cluster has no {}", role.node_name(index)))
+    }
+
+    pub fn addresses(&self, role: Role) -> Vec<Address> {
+        self.nodes.iter().filter(|node| node.role == role).map(|node| node.address.clone()).collect()
+    }
+
+    /// What a client connects to: `host:port,host:port`.
+    pub fn hosts(&self) -> String {
+        join(&self.addresses(Role::Host))
+    }
+}
+
+fn reserve(ports: &mut Vec<Port>) -> Result<Address> {
+    let port = Port::reserve()?;
+    let address = port.address();
+    ports.push(port);
+    Ok(address)
+}
+
+fn join<'a>(addresses: impl IntoIterator<Item = &'a Address>) -> String {
+    addresses.into_iter().map(Address::as_str).collect::<Vec<_>>().join(",")
+}
