@@ -7,11 +7,13 @@
 //! A server sends heartbeats while it owes an answer. So a call may wait as long as the server needs, yet fails
 //! within the caller's patience if the server freezes or is cut off.
 
+mod connection;
 mod frame;
 mod hello;
 mod inbox;
 mod outbox;
 mod peer;
+mod replies;
 mod responder;
 mod server;
 mod service;
@@ -19,7 +21,8 @@ mod session;
 
 pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
 pub use hello::PROTOCOL_VERSION;
-pub use peer::{Peer, PeerSettings, Peers, Replies, Reply};
+pub use peer::{Peer, PeerSettings, Peers};
+pub use replies::{Replies, Reply};
 pub use responder::{Inbound, Responder, Unparsed};
 pub use server::Server;
 pub use service::{Call, Method, Service};

@@ -1,0 +1,186 @@
+//! A caller's side of one connection. Every call on it gets its reply, or the reason why the connection closed.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anabranch_model::{Address, Error, Result, codec};
+use anabranch_platform::{Env, Task};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use super::frame::{CallId, Frame, Header, Kind};
+use super::hello::Hello;
+use super::inbox::{Broken, Inbox};
+use super::outbox::{Head, Outbox};
+use super::{Method, PeerSettings};
+
+/// Silence is counted in ticks that this process saw, so waking from a pause condemns no one.
+const TICKS_PER_PATIENCE: u32 = 4;
+
+pub(super) enum Waiter {
+    Once(oneshot::Sender<Result<Frame>>),
+    /// Bounded by the stream's credit.
+    Stream(mpsc::UnboundedSender<Result<Frame>>),
+}
+
+impl Waiter {
+    fn finish(self, last: Result<Frame>) {
+        match self {
+            Self::Once(sender) => drop(sender.send(last)),
+            Self::Stream(sender) => drop(sender.send(last)),
+        }
+    }
+}
+
+pub(super) struct Connection {
+    outbox: Outbox,
+    calls: Mutex<Calls>,
+    called: Notify,
+    heard: AtomicBool,
+}
+
+#[derive(Default)]
+struct Calls {
+    last_id: CallId,
+    waiting: FxHashMap<CallId, Waiter>,
+    closed: Option<Error>,
+}
+
+impl Connection {
+    /// Calls may be started at once. The connection lasts no longer than the task.
+    pub fn open(env: &Env, address: Address, settings: PeerSettings) -> (Arc<Self>, Task) {
+        let hello = Hello { heartbeat: settings.patience / TICKS_PER_PATIENCE, cluster: settings.cluster };
+        let connection = Arc::new(Self {
+            outbox: Outbox::starting_with(&hello.encode()),
+            calls: Mutex::default(),
+            called: Notify::new(),
+            heard: AtomicBool::new(false),
+        });
+        let task = env.spawn(connection.clone().run(env.clone(), address, settings));
+        (connection, task)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.calls.lock().closed.is_some()
+    }
+
+    pub fn start(
+        &self,
+        method: Method,
+        credit_bytes: u32,
+        head: impl Head,
+        body: &[Bytes],
+        waiter: Waiter,
+    ) -> CallId {
+        let mut calls = self.calls.lock();
+        calls.last_id += 1;
+        let header = Header { kind: Kind::Request, method, id: calls.last_id, credit_bytes };
+        match calls.closed.clone().map_or_else(|| self.outbox.push(header, head, body), Err) {
+            Ok(_) => drop(calls.waiting.insert(header.id, waiter)),
+            Err(error) => waiter.finish(Err(error)),
+        }
+        self.called.notify_one();
+        header.id
+    }
+
+    pub fn give_credit(&self, id: CallId, credit_bytes: u32) {
+        self.outbox.push_signal(Header { credit_bytes, ..Header::new(Kind::Credit, id) });
+    }
+
+    /// Leaves a stream, unless it has ended.
+    pub fn cancel(&self, id: CallId) {
+        if self.calls.lock().waiting.remove(&id).is_some() {
+            self.outbox.push_signal(Header::new(Kind::Cancel, id));
+        }
+    }
+
+    async fn run(self: Arc<Self>, env: Env, address: Address, settings: PeerSettings) {
+        let connected = AtomicBool::new(false);
+        let reason = tokio::select! {
+            biased;
+            Err(broken) = self.converse(&env, &address, settings, &connected) => match broken {
+                Broken::Io(error) => error.to_string(),
+                Broken::Protocol(error) => return self.close(&error),
+            },
+            () = self.fall_silent(&env, settings.patience) => format!("silent for {:?}", settings.patience),
+        };
+        self.close(&match connected.load(Relaxed) {
+            true => Error::ConnectionLost { address, reason },
+            false => Error::Unreachable { address, reason },
+        });
+    }
+
+    /// A protocol error is a refusal only at the hello. After that, calls may have taken effect.
+    async fn converse(
+        &self,
+        env: &Env,
+        address: &Address,
+        settings: PeerSettings,
+        connected: &AtomicBool,
+    ) -> Result<Infallible, Broken> {
+        let socket = env.connect(address).await?;
+        connected.store(true, Relaxed);
+        let mut inbox = Inbox::new(socket.reader);
+        let read = async {
+            Hello::accept(&inbox.take(Hello::BYTES).await?, settings.cluster)?;
+            self.read_replies(&mut inbox).await.map_err(|broken| match broken {
+                Broken::Protocol(error) => Broken::Io(std::io::Error::other(error)),
+                io @ Broken::Io(_) => io,
+            })
+        };
+        tokio::select! {
+            biased;
+            broken = read => broken,
+            error = self.outbox.write_to(socket.writer, || ()) => Err(error.into()),
+        }
+    }
+
+    async fn read_replies(&self, inbox: &mut Inbox) -> Result<Infallible, Broken> {
+        loop {
+            let frame = inbox.next(|| self.heard.store(true, Relaxed)).await?;
+            let Header { kind, id, .. } = frame.header;
+            let mut calls = self.calls.lock();
+            let last = match (kind, calls.waiting.get(&id)) {
+                (Kind::Heartbeat, _) => continue,
+                (Kind::Reply, Some(Waiter::Stream(stream))) => {
+                    drop(stream.send(Ok(frame)));
+                    continue;
+                }
+                (Kind::Reply | Kind::End, _) => Ok(frame),
+                (Kind::Failure, _) => Err(codec::decode(&frame.head)?),
+                (Kind::Goodbye, _) => return Err(codec::decode::<Error>(&frame.head)?.into()),
+                (Kind::Request | Kind::Credit | Kind::Cancel, _) => {
+                    return Err(Error::Malformed(format!("a {kind:?} frame from a server")).into());
+                }
+            };
+            if let Some(waiter) = calls.waiting.remove(&id) {
+                waiter.finish(last);
+            }
+        }
+    }
+
+    /// Returns when calls have waited for `patience` without a byte from the server.
+    async fn fall_silent(&self, env: &Env, patience: Duration) {
+        let mut silent_ticks = 0;
+        while silent_ticks < TICKS_PER_PATIENCE {
+            while self.calls.lock().waiting.is_empty() {
+                silent_ticks = 0;
+                self.called.notified().await;
+            }
+            env.sleep(patience / TICKS_PER_PATIENCE).await;
+            let excused = self.heard.swap(false, Relaxed) || self.calls.lock().waiting.is_empty();
+            silent_ticks = if excused { 0 } else { silent_ticks + 1 };
+        }
+    }
+
+    pub fn close(&self, error: &Error) {
+        let mut calls = self.calls.lock();
+        calls.closed = Some(error.clone());
+        self.outbox.close();
+        calls.waiting.drain().for_each(|(_, waiter)| waiter.finish(Err(error.clone())));
+    }
+}
