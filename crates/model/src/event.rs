@@ -44,11 +44,11 @@ impl EventHeader {
     pub fn verify(bytes: &[u8]) -> Result<Self> {
         let cut_short = || Error::Damaged("an event is cut short".into());
         let header = Self::peek(bytes).ok_or_else(cut_short)?;
-        check_sizes(header.key_bytes, header.payload_bytes)?;
         let covered = bytes.get(CHECKSUM_BYTES..header.event_bytes()).ok_or_else(cut_short)?;
         if Checksum::of(covered) != header.checksum {
             return Err(Error::Damaged("an event does not match its checksum".into()));
         }
+        check_sizes(header.key_bytes, header.payload_bytes)?;
         Ok(header)
     }
 
