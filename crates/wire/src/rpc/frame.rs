@@ -1,12 +1,12 @@
 //! One message on a connection.
 //!
 //! ```text
-//! checksum u32 | kind u8 | service u8 | call u8 | 0 u8 | id u64 | credit u32 | head bytes u32 | body bytes u32
-//! head | body
+//! checksum u32 | kind u8 | service u8 | call u8 | 0 u8 | id u64 | credit u32
+//! head bytes u32 | body bytes u32 | head's checksum u32 | head | body
 //! ```
 //!
-//! The checksum covers the rest of the header, and the head. Bodies carry checksums of their own, made where
-//! the bytes were born.
+//! The first checksum covers the rest of the header, so that no one waits for the bytes of a damaged length.
+//! Bodies carry checksums of their own, made where the bytes were born.
 
 use anabranch_model::{Checksum, Error, Result};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -15,10 +15,10 @@ use super::Method;
 
 pub const MAX_HEAD_BYTES: usize = 32 << 20;
 pub const MAX_BODY_BYTES: usize = 64 << 20;
-pub(super) const HEADER_BYTES: usize = 28;
+pub(super) const HEADER_BYTES: usize = 32;
 const CHECKSUM_BYTES: usize = 4;
 
-/// Chosen by the caller, and unique on its connection.
+/// Chosen by the caller. Each is above 0, and above all earlier ones on its connection.
 pub(super) type CallId = u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,15 +68,16 @@ impl Header {
 
     /// Fills in the first [`HEADER_BYTES`] of `frame`, the rest of which is the head.
     pub fn write(&self, frame: &mut [u8], body_bytes: usize) {
-        let head_bytes = frame.len() - HEADER_BYTES;
-        let mut fields = &mut frame[CHECKSUM_BYTES..];
+        let (header, head) = frame.split_at_mut(HEADER_BYTES);
+        let mut fields = &mut header[CHECKSUM_BYTES..];
         fields.put_slice(&[self.kind as u8, self.method.service, self.method.call, 0]);
         fields.put_u64_le(self.id);
         fields.put_u32_le(self.credit_bytes);
-        fields.put_u32_le(head_bytes as u32);
+        fields.put_u32_le(head.len() as u32);
         fields.put_u32_le(body_bytes as u32);
-        let checksum = Checksum::of(&frame[CHECKSUM_BYTES..]);
-        frame[..CHECKSUM_BYTES].copy_from_slice(&checksum.0.to_le_bytes());
+        fields.put_u32_le(Checksum::of(head).0);
+        let checksum = Checksum::of(&header[CHECKSUM_BYTES..]);
+        header[..CHECKSUM_BYTES].copy_from_slice(&checksum.0.to_le_bytes());
     }
 }
 
@@ -99,6 +100,7 @@ impl Frame {
             return Ok(Decoded::Incomplete { missing_bytes: HEADER_BYTES - buffer.len() });
         };
         let checksum = Checksum(fields.get_u32_le());
+        check(fields, checksum)?;
         let [kind, service, call, _] = fields.get_u32_le().to_le_bytes();
         let kind = *Kind::ALL
             .get(usize::from(kind))
@@ -112,9 +114,7 @@ impl Frame {
         if buffer.len() < head_end + body_bytes {
             return Ok(Decoded::Incomplete { missing_bytes: head_end + body_bytes - buffer.len() });
         }
-        if Checksum::of(&buffer[CHECKSUM_BYTES..head_end]) != checksum {
-            return Err(Error::Malformed("a frame does not match its checksum".into()));
-        }
+        check(&buffer[HEADER_BYTES..head_end], Checksum(fields.get_u32_le()))?;
         buffer.advance(HEADER_BYTES);
         let mut body = buffer.split_to(head_bytes + body_bytes).freeze();
         Ok(Decoded::Frame(Self { header, head: body.split_to(head_bytes), body }))
@@ -124,6 +124,13 @@ impl Frame {
     pub fn bytes(&self) -> usize {
         HEADER_BYTES + self.head.len() + self.body.len()
     }
+}
+
+fn check(bytes: &[u8], checksum: Checksum) -> Result<()> {
+    if Checksum::of(bytes) != checksum {
+        return Err(Error::Malformed("a frame does not match its checksum".into()));
+    }
+    Ok(())
 }
 
 pub(super) fn check_sizes(head_bytes: usize, body_bytes: usize) -> Result<()> {

@@ -92,7 +92,13 @@ impl<C: Call> Stream for Replies<C> {
             let credit_bytes = std::mem::take(&mut self.owed_bytes);
             self.connection.give_credit(self.id, credit_bytes);
         }
-        Poll::Ready(Some(parse_reply::<C>(frame)))
+        let reply = parse_reply::<C>(frame);
+        if reply.is_err() {
+            // Going on would leave a gap.
+            self.connection.cancel(self.id);
+            self.frames = mpsc::unbounded_channel().1;
+        }
+        Poll::Ready(Some(reply))
     }
 }
 

@@ -74,8 +74,12 @@ impl Server {
                 tracing::warn!(%error, "closing a connection");
                 self.env.count("connection_rejected");
                 session.outbox.push_error(Header::new(Kind::Goodbye, 0), &error);
-                // Closing with bytes unread would reset the connection, and might destroy the goodbye.
-                self.env.timeout(GOODBYE_WITHIN, async { while inbox.take(1 << 10).await.is_ok() {} }).await;
+                let part = async {
+                    // Closing with bytes unread would reset the connection, and might destroy the goodbye.
+                    while inbox.take(1 << 10).await.is_ok() {}
+                    session.outbox.drained_to(0).await;
+                };
+                self.env.timeout(GOODBYE_WITHIN, part).await;
             }
         };
         tokio::select! {
@@ -99,12 +103,17 @@ impl Server {
     }
 
     async fn read_requests(&self, session: &Arc<Session>, inbox: &mut Inbox) -> Result<Infallible, Broken> {
+        let mut last_id = 0;
         loop {
             session.room_for_request().await;
             let frame = inbox.next(|| session.note_heard()).await?;
             let Header { kind, method, id, credit_bytes } = frame.header;
             match kind {
+                Kind::Request if id <= last_id => {
+                    return Err(Error::Malformed(format!("call {id} follows call {last_id}")).into());
+                }
                 Kind::Request => {
+                    last_id = id;
                     let call = Unparsed::new(session, frame);
                     session.note_heard();
                     match self.handlers.get(&method.service) {

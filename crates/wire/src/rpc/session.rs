@@ -50,9 +50,7 @@ impl Session {
         let mut debts = self.debts.lock();
         debts.unanswered_bytes += bytes;
         let credit = (credit_bytes > 0).then(|| Arc::new(watch::Sender::new(Some(credit_bytes.into()))))?;
-        if let Some(displaced) = debts.streams.insert(id, credit.clone()) {
-            displaced.send_replace(None);
-        }
+        debts.streams.insert(id, credit.clone());
         Some(credit)
     }
 

@@ -1,0 +1,8 @@
+//! Calls over simulated connections.
+
+mod calls;
+mod raw;
+mod rig;
+mod silence;
+mod strangers;
+mod streams;
