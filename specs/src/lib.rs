@@ -1,6 +1,8 @@
 //! Models of Anabranch's protocols. They share no code with the servers. See `README.md`.
 
 pub mod check;
+pub mod commit;
+pub mod group;
 pub mod ledger;
 mod set;
 

@@ -1,9 +1,40 @@
 //! Checks the models at bounds that are too slow for `cargo test`.
 
+use std::process::ExitCode;
+
 use anabranch_specs::check::Check;
+use anabranch_specs::commit::{Commits, Epochs};
+use anabranch_specs::group::Groups;
 use anabranch_specs::ledger::Ledgers;
 
-fn main() {
+fn main() -> ExitCode {
+    match std::env::args().nth(1).as_deref() {
+        Some("ledger") => ledger(),
+        Some("commit") => commit(),
+        Some("group") => Groups { input: 3, txns: 3, joins: 4, handovers: 1, without: None }.holds(&[]),
+        _ => {
+            eprintln!("Name a model: ledger, commit or group.");
+            return ExitCode::FAILURE;
+        }
+    }
+    ExitCode::SUCCESS
+}
+
+fn commit() {
+    let small = Commits::SMALLEST;
+    let failing = Commits { slow_logs: true, failovers: 1, ..small };
+    for model in [
+        Commits { epochs: Epochs::SPLIT, writes: 1, cut: true, ..failing },
+        Commits { epochs: Epochs::MERGE, aborts: true, false_receipts: true, ..failing },
+        Commits { epochs: Epochs::SPLIT_THEN_MERGE, ..failing },
+        Commits { epochs: Epochs::SPLIT, txns: &[&[0, 1], &[0, 1]], cut: true, ..small },
+        Commits { epochs: Epochs::MOVE_THEN_MERGE, writes: 1, cut: true, ..small },
+    ] {
+        model.holds(&[]);
+    }
+}
+
+fn ledger() {
     let small = Ledgers::SMALLEST;
     for model in [
         Ledgers { slow_sync: true, restarts: 4, disk_faults: 3, ..small },
