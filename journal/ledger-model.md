@@ -23,7 +23,7 @@ confirmed by the search. Each fix is now a rule with a switch, and a test prints
 ## When belief is wrong
 
 The claim was "only if two of the three copies have failed". It holds, and the model checks something sharper: unless
-a quorum of disks were wiped or rolled back, a loss needs a disk rolled back to *at or past its mark* but before an
+a quorum of disks have failed, a loss needs a disk rolled back to *at or past its mark* but before an
 acknowledged entry, and also the failure of every other holder. A wiped disk, a damaged one, or one behind its mark
 never causes a loss together with a server that stays away: recovery waits. The search also reaches the loss, so the
 window is real. It is as wide as the mark lags.
@@ -35,25 +35,26 @@ window is real. It is as wide as the mark lags.
   after a power cut that one machine does not survive.
 - With five copies, "four of five lack it" loses an entry to two bad disks (13 steps).
 
-One limit stays: if a quorum of disks are wiped and the rest never had the entry, all members lack it, and the log is
-closed short. No copy exists by then.
+One limit stays. A server reports damage, or a disk behind its mark, for one boot only. If a quorum of disks fail, those
+servers each start twice, and the rest never had the entry, then all members lack it and the log is closed short. No
+copy exists by then.
 
 ## Sizes
 
 | copies | entries | rolls | takeovers | restarts | disk faults | also | states |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 3 | 1 | 0 | 1 | 3 | 0 | unsynced writes | 11,628 |
-| 3 | 1 | 0 | 1 | 3 | 2 | | 234,803 |
-| 3 | 2 | 0 | 1 | 2 | 1 | | 854,364 |
+| 3 | 1 | 0 | 1 | 3 | 2 | | 213,020 |
+| 3 | 2 | 0 | 1 | 2 | 1 | | 838,882 |
 | 3 | 2 | 1 | 1 | 0 | 0 | | 3,016,047 |
-| 3 | 1 | 1 | 1 | 1 | 1 | | 567,581 |
+| 3 | 1 | 1 | 1 | 1 | 1 | | 548,956 |
 | 3 | 1 | 1 | 1 | 0 | 0 | a spare | 43,444 |
 | 3 | 2 | 0 | 2 | 0 | 0 | | 26,241 |
-| 3 | 1 | 0 | 2 | 1 | 1 | | 115,693 |
-| 3 | 1 | 0 | 1 | 2 | 1 | unbound members | 62,544 |
-| 5 | 1 | 0 | 1 | 2 | 2 | | 862,443 |
+| 3 | 1 | 0 | 2 | 1 | 1 | | 110,303 |
+| 3 | 1 | 0 | 1 | 2 | 1 | unbound members | 59,318 |
+| 5 | 1 | 0 | 1 | 2 | 2 | | 792,208 |
 
-These and the 16 counterexamples took 7 s on 8 cores of a busy machine. Two choices keep them small. There is no
+These and the 16 counterexamples took 6 s on 8 cores of a busy machine. Two choices keep them small. There is no
 network: any request that could have been sent may arrive at any time. And all that anyone knows about a server is kept
 beside it, so states that differ only in the order of their servers count once.
 

@@ -6,8 +6,7 @@ use super::server::Standing;
 use super::{Ledger, Ledgers, Lsn, Owner, State};
 
 pub const KEEPS_ACKNOWLEDGED: &str = "while only a minority has failed, the log keeps what was acknowledged";
-pub const LOSS_IS_EXPLAINED: &str =
-    "a loss takes a quorum of forgetful disks, or a quorum of failures with a roll-back that the mark missed";
+pub const LOSS_IS_EXPLAINED: &str = "a loss takes a quorum unaware of their failed disks, or a quorum of failures with a roll-back that the mark missed";
 pub const ON_A_QUORUM: &str = "each entry of the log is on a quorum, less the disks that failed";
 pub const CAN_RECOVER: &str = "while only a minority has failed, the others suffice for a takeover";
 
@@ -27,7 +26,7 @@ pub(super) fn all() -> Vec<Property<Ledgers>> {
         }),
         Property::<Ledgers>::always(LOSS_IS_EXPLAINED, |model, state| {
             !state.lost_an_entry()
-                || state.count(|it| it.history.forgot) >= model.quorum()
+                || state.count(|it| it.history.unaware) >= model.quorum()
                 || state.count(|it| it.history.slipped) > 0
                     && state.count(|it| it.history.failed()) >= model.quorum()
         }),
@@ -60,7 +59,7 @@ pub(super) fn all() -> Vec<Property<Ledgers>> {
                     == model.copies - 1
         }),
         Property::<Ledgers>::sometimes(BELIEF_IS_WRONG, |_, state| {
-            state.lost_an_entry() && state.count(|it| it.history.disk_failed()) == 1
+            state.lost_an_entry() && state.count(|it| it.history.disk_failed) == 1
         }),
     ]
 }
@@ -92,7 +91,7 @@ fn on_a_quorum(model: &Ledgers, state: &State) -> bool {
             let ledger = state.ledger_of(lsn);
             let safe = state.count(|server| {
                 let mut records = server.records(ledger.number);
-                server.history.disk_failed() || records.any(|it| (it.lsn, it.author) == (lsn, ledger.writer))
+                server.history.disk_failed || records.any(|it| (it.lsn, it.author) == (lsn, ledger.writer))
             });
             safe >= model.quorum()
         })
@@ -103,7 +102,7 @@ fn on_a_quorum(model: &Ledgers, state: &State) -> bool {
 fn can_recover(model: &Ledgers, state: &State) -> bool {
     let (id, ledger) = state.listed().last().expect("a log has an open ledger");
     let servers = || (0..).zip(&state.servers);
-    let failed: u8 = servers().filter(|(_, it)| it.history.disk_failed()).map(|(index, _)| 1 << index).sum();
+    let failed: u8 = servers().filter(|(_, it)| it.history.disk_failed).map(|(index, _)| 1 << index).sum();
     let mut absences = (0..1u8 << state.servers.len())
         .filter(|gone| ((gone | failed).count_ones() as usize) < model.quorum());
     absences.all(|gone| {

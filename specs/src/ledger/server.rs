@@ -14,7 +14,7 @@ pub(super) struct Server {
     pub fence: u8,
     /// For each ledger, the reply that waits for the next sync.
     pub unconfirmed: [Lsn; MAX_LEDGERS],
-    /// Damage was found at a start.
+    /// At this start it found damage, or that it was behind its mark.
     damaged: bool,
 
     /// For each ledger of which it is a member, how its identity compares with the one in the ledger.
@@ -60,11 +60,12 @@ pub(super) struct Tail {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct History {
-    /// It was wiped or rolled back, which leaves no sign on the disk.
-    pub forgot: bool,
+    /// It was wiped, rolled back or damaged.
+    pub disk_failed: bool,
+    /// It has since started without noticing that. A second start never does.
+    pub unaware: bool,
     /// It was rolled back, but not to before its mark.
     pub slipped: bool,
-    pub rotted: bool,
     /// A takeover ran out of patience with it.
     pub stayed_away: bool,
 }
@@ -79,12 +80,8 @@ pub enum Disk {
 }
 
 impl History {
-    pub fn disk_failed(self) -> bool {
-        self.forgot || self.rotted
-    }
-
     pub fn failed(self) -> bool {
-        self.disk_failed() || self.stayed_away
+        self.disk_failed || self.stayed_away
     }
 }
 
@@ -175,21 +172,22 @@ impl Ledgers {
         let behind_mark = length < server.mark || disk == Disk::Wiped;
         state.left.restarts -= 1;
         state.left.disk_faults -= u8::from(forgot);
-        server.history.forgot |= forgot;
+        server.history.disk_failed |= forgot;
         server.history.slipped |= forgot && !behind_mark;
 
         server.journal.truncate(length as usize);
-        server.damaged |= server.journal.iter().any(|record| !record.intact);
+        server.damaged =
+            server.journal.iter().any(|record| !record.intact) || behind_mark && self.has(Rule::Mark);
+        server.history.unaware |= server.history.disk_failed && !server.damaged;
         server.journal.retain(|record| record.intact);
         server.fence = 0;
         server.unconfirmed = Default::default();
         server.sync();
         server.note_mark();
 
-        let in_doubt = server.damaged || behind_mark && self.has(Rule::Mark);
         for standing in server.standing.iter_mut().flatten() {
             let still_in_doubt = *standing == Standing::Doubted && self.has(Rule::Lineage);
-            *standing = if in_doubt || still_in_doubt { Standing::Doubted } else { Standing::Believed };
+            *standing = if server.damaged || still_in_doubt { Standing::Doubted } else { Standing::Believed };
         }
         if state.left.restarts == 0 || state.left.disk_faults == 0 {
             // No disk can fall behind any more, so states need not differ by their marks.
@@ -203,6 +201,6 @@ impl State {
     pub(super) fn damage(&mut self, server: ServerId, position: usize) {
         self.left.disk_faults -= 1;
         self.servers[server].journal[position].intact = false;
-        self.servers[server].history.rotted = true;
+        self.servers[server].history.disk_failed = true;
     }
 }

@@ -36,7 +36,7 @@ impl Ledgers {
     /// The lowest entry that cannot have been acknowledged, and never will be.
     pub(super) fn end(&self, answers: &Answers, first: Lsn, out_of_patience: bool) -> Option<Lsn> {
         let all = self.copies - usize::from(!self.has(Rule::AllMustLack));
-        (first..=self.entries).find(|&lsn| {
+        (first.max(answers.hint())..=self.entries).find(|&lsn| {
             let unrestarted = answers.lacking(lsn, |tail| tail.standing == Standing::Unrestarted);
             let undamaged = answers.lacking(lsn, |tail| !tail.damaged || !self.has(Rule::DamageIsNotAbsence));
             let believed = answers.lacking(lsn, |tail| tail.standing != Standing::Doubted);
@@ -92,7 +92,7 @@ impl Ledgers {
         let first = state.ledgers[ledger].first;
         let end = self.end(&answers, first, out_of_patience)?;
         require(!out_of_patience || self.end(&answers, first, false) != Some(end))?;
-        let hint = answers.hint().clamp(first, end);
+        let hint = answers.hint().max(first);
         for server in &mut state.servers {
             match server.tails[owner].take() {
                 Some(tail) => {
