@@ -11,6 +11,9 @@ use futures::future::{BoxFuture, Either, select};
 
 use crate::{Listener, Socket, Task};
 
+/// As good as for ever. A span may come from a caller, and one that overflowed the clock would stop the node.
+const LONGEST_SLEEP: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+
 /// A real or simulated machine. Its methods are described on [`Env`].
 #[async_trait]
 pub trait Platform: Send + Sync + 'static {
@@ -43,7 +46,7 @@ impl Env {
     }
 
     pub fn sleep(&self, span: Duration) -> BoxFuture<'static, ()> {
-        self.sleep_until(self.now() + span)
+        self.sleep_until(self.now() + span.min(LONGEST_SLEEP))
     }
 
     pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

@@ -115,3 +115,11 @@ fn a_scenario_that_waits_for_ever_is_reported() {
         std::future::pending::<()>().await;
     });
 }
+
+#[test]
+fn a_limit_too_far_off_for_the_clock_is_no_limit() {
+    World::run(0, async |world| {
+        let work = world.sleep(Duration::from_secs(3600));
+        assert_eq!(world.env().timeout(Duration::MAX, work).await, Some(()));
+    });
+}
