@@ -14,3 +14,15 @@ pub fn duration(text: &str) -> Result<Duration, String> {
 pub fn bytes(text: &str) -> Result<u64, String> {
     text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "write a size like 4096, 64MiB or 4GB".into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn units_mean_what_they_say_and_a_duration_needs_one() {
+        assert_eq!(duration("1m 250ms"), Ok(Duration::from_millis(60_250)));
+        assert_eq!(["4096", "4GB", "4GiB"].map(bytes), [Ok(4096), Ok(4_000_000_000), Ok(4 << 30)]);
+        assert!(duration("30").is_err() && bytes("4 gallons").is_err() && bytes("-1").is_err());
+    }
+}
