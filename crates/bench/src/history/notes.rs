@@ -1,0 +1,143 @@
+//! The small part of a history: all that is not recorded event by event.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::Moment;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Notes {
+    /// Whose notes these are.
+    pub parts: Vec<Part>,
+    /// The director's.
+    pub ending: Option<Ending>,
+    pub cuts: Vec<Cut>,
+    pub shapes: Vec<Shape>,
+    pub takeovers: Vec<Takeover>,
+    pub hits: Vec<Hit>,
+    /// Faults, and the time of the commit or scale that set each off.
+    pub triggers: Vec<(usize, Moment)>,
+    pub processes: Vec<Usage>,
+    pub peak_log_bytes: u64,
+    pub peak_memory_bytes: u64,
+    pub client_cpu_s: f64,
+    /// Terminal events that the benchmark itself offered over a millisecond late.
+    pub late_events: u64,
+    /// What went wrong that no other record shows, such as a server that ended by itself.
+    pub mishaps: Vec<String>,
+}
+
+impl Notes {
+    pub fn absorb(&mut self, other: Self) {
+        self.parts.extend(other.parts);
+        self.ending = self.ending.or(other.ending);
+        self.cuts.extend(other.cuts);
+        self.shapes.extend(other.shapes);
+        self.takeovers.extend(other.takeovers);
+        self.hits.extend(other.hits);
+        self.triggers.extend(other.triggers);
+        self.processes.extend(other.processes);
+        self.peak_log_bytes = self.peak_log_bytes.max(other.peak_log_bytes);
+        self.peak_memory_bytes = self.peak_memory_bytes.max(other.peak_memory_bytes);
+        self.client_cpu_s += other.client_cpu_s;
+        self.late_events += other.late_events;
+        self.mishaps.extend(other.mishaps);
+    }
+}
+
+/// A run is made of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Part {
+    /// The servers of one machine, and their faults.
+    Servers(u32),
+    /// A share of the terminals, workers and readers.
+    Load(u32),
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Servers(index) => write!(f, "servers-{index}"),
+            Self::Load(index) => write!(f, "load-{index}"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    /// The end of the drain.
+    pub at: Moment,
+    pub drained: bool,
+    /// How many parts the run had.
+    pub parts: u32,
+}
+
+/// A cut of every stream, taken during the run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    pub at: Moment,
+    /// For each stream, its segments and the offsets in them.
+    pub streams: Vec<Vec<(u32, u64)>>,
+}
+
+/// A stream was seen in a new epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shape {
+    pub at: Moment,
+    pub stream: u32,
+    pub segments: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Takeover {
+    pub at: Moment,
+    pub log: String,
+    pub from: String,
+    pub to: String,
+}
+
+/// What a fault can hit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    Owner(u32),
+    Log(u32),
+    Controller(u32),
+    LongTerm,
+    Client(u32),
+    Worker(u32),
+}
+
+/// One fault on one target, as whoever carried it out saw it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hit {
+    /// Its index in the workload.
+    pub fault: usize,
+    pub target: Target,
+    pub name: String,
+    pub pid: Option<u32>,
+    pub start: Moment,
+    pub undone: Moment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Program {
+    Registry,
+    FileStore,
+    LogServer,
+    Host,
+    Controller,
+}
+
+/// What a server used from time 0 to the end of the drain, in all its lives.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub name: String,
+    pub program: Program,
+    pub user_s: f64,
+    pub system_s: f64,
+    pub written_bytes: u64,
+}
