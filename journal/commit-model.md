@@ -26,8 +26,8 @@ Publishing carries more of the design than it seems to. Each of these breaks a p
 | publishing waits for earlier epochs | the same, two epochs apart | 14 |
 | a cut waits for its epoch to be published | a write made after the answer lands before the cut | 9 |
 
-The five traps that an earlier model had found each have a test: a later order overtaking a lost merge, a commit of later
-positions after a timeout, a join after the receipts, a cut measured again after a merge, and a scale and a carrying
+The five traps that an earlier model had found each have a test: a later order overtaking a lost merge, a commit that
+skips an earlier transaction's positions, a join after the receipts, a cut measured again after a merge, and a scale and a carrying
 commit that wait for each other. The last cannot arise as designed, since no commit waits for a scale that is waiting.
 
 ## Sizes
@@ -48,7 +48,9 @@ A failover drops what was proposed but not durable, and all that the controller 
 | split | 1 | timeouts, sweeps, false receipts, a controller failover | 57,518 |
 | positions | 3 | 2 events, 3 joins, 2 hand-overs | 2,823,489 |
 
-With the counterexamples for 24 rules, these took 10 s on 8 cores of a busy machine.
+With the counterexamples for 24 rules, these took 10 s on 8 cores of a busy machine. The larger searches in
+`specs/src/main.rs` also hold, in about 3 minutes for each model. They include a failover during two scales (30 million
+states), a failover during a split, a write and a cut (25 million), and positions with four joins (87 million).
 
 Positions are a model of their own, because they meet the rest only in the one record that decides. Progress is checked as
 "every unfinished state has a step that is no fault and no timeout". That is enough, since every such step uses up

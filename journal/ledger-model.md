@@ -58,6 +58,9 @@ These and the 16 counterexamples took 6 s on 8 cores of a busy machine. Two choi
 network: any request that could have been sent may arrive at any time. And all that anyone knows about a server is kept
 beside it, so states that differ only in the order of their servers count once.
 
+Eight larger searches (`cargo run --release -p anabranch-specs ledger`) also hold, in about 4 minutes. The largest, with
+5 copies, 4 restarts and 3 disk faults, has 57 million states.
+
 ## A wrong guess
 
 The first version let a server confirm a write only when asked again after its fsync. So taking out "the fence waits
