@@ -25,7 +25,7 @@ pub const MAX_APPEND_BYTES: usize = 256 << 10;
 /// a throttled stream makes it wait longer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
-    /// Set by a host that relays it. It is then not relayed again.
+    /// Set by a host that relays it, or a client that takes this host for the owner. It is then not relayed.
     pub relayed: bool,
     pub appends: Vec<Append>,
 }

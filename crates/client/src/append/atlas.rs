@@ -1,0 +1,136 @@
+//! What a client knows of a stream's segments, and how it learns more.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_model::{
+    ContainerId, Epoch, Error, KeyHash, KeyRange, Result, Segment, SegmentId, Sequence, StreamId, StreamMap,
+    WriterId,
+};
+use anabranch_wire::calls::control::{GetMap, GetSegments};
+use anabranch_wire::calls::events::{ForgetWriter, GetMarks};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use crate::hosts::{Hosts, Need, Wait, retry};
+
+/// Where events go in one epoch.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub map: Arc<StreamMap>,
+    /// A named writer's final marks in the segments of all earlier epochs, highest first.
+    marks: Vec<(KeyRange, Sequence)>,
+}
+
+impl Layout {
+    pub fn new(map: Arc<StreamMap>, mut marks: Vec<(KeyRange, Sequence)>) -> Self {
+        marks.sort_by_key(|&(_, mark)| std::cmp::Reverse(mark));
+        Self { map, marks }
+    }
+
+    /// Whether some life of the writer has stored this event in an earlier epoch.
+    pub fn has_stored(&self, sequence: Sequence, hash: KeyHash) -> bool {
+        self.marks.iter().take_while(|(_, mark)| sequence <= *mark).any(|(range, _)| range.contains(hash))
+    }
+
+    pub fn has(&self, segment: Segment) -> bool {
+        self.map.overlapping(segment.range) == [segment]
+    }
+}
+
+pub struct Atlas {
+    pub hosts: Arc<Hosts>,
+    pub stream: StreamId,
+    map: Mutex<Arc<StreamMap>>,
+}
+
+impl Atlas {
+    pub fn new(hosts: &Arc<Hosts>, map: StreamMap) -> Self {
+        Self { hosts: hosts.clone(), stream: map.stream, map: Mutex::new(Arc::new(map)) }
+    }
+
+    pub fn map(&self) -> Arc<StreamMap> {
+        self.map.lock().clone()
+    }
+
+    /// Gives the latest map known, this one included.
+    pub fn learn(&self, map: StreamMap) -> Arc<StreamMap> {
+        let mut known = self.map.lock();
+        if map.epoch > known.epoch {
+            *known = Arc::new(map);
+        }
+        known.clone()
+    }
+
+    /// Waits, for as long as it takes, for an epoch later than `after`.
+    pub async fn layout_after(&self, after: Epoch, named: Option<WriterId>) -> Result<Layout> {
+        let mut map = self.map();
+        if map.epoch <= after {
+            let request = GetMap { stream: self.stream, after };
+            map = self.learn(self.hosts.call(&request, None, Wait::Suspicious).await?);
+        }
+        self.hosts.env.count("client_followed_scale");
+        match named {
+            Some(writer) => self.layout_of(map, writer, None).await,
+            None => Ok(Layout::new(map, Vec::new())),
+        }
+    }
+
+    pub async fn layout_of(
+        &self,
+        map: Arc<StreamMap>,
+        writer: WriterId,
+        deadline: Option<Duration>,
+    ) -> Result<Layout> {
+        let request = GetSegments { stream: self.stream, through: map.epoch };
+        let mut sealed = self.hosts.call(&request, deadline, Wait::Suspicious).await?;
+        let current = Layout::new(map, Vec::new());
+        sealed.retain(|&segment| !current.has(segment));
+        let sealed = by_container(sealed);
+        let asks = sealed.iter().map(|(&container, segments)| {
+            retry(&self.hosts.env, deadline, move || self.final_marks(container, segments, writer))
+        });
+        Ok(Layout::new(current.map, try_join_all(asks).await?.concat()))
+    }
+
+    pub async fn forget(&self, through: Epoch, writer: WriterId) -> Result<()> {
+        let hosts = &self.hosts;
+        let all = by_container(hosts.ask(&GetSegments { stream: self.stream, through }).await?);
+        let asks = all.iter().map(|(&container, segments)| {
+            retry(&hosts.env, hosts.settings.call_deadline, move || async move {
+                let route = hosts.route(Need::Relay(container))?;
+                let request =
+                    ForgetWriter { relayed: route.direct, container, writer, segments: ids(segments) };
+                hosts.attend(&route, Wait::Suspicious, route.peer.call(&request)).await
+            })
+        });
+        try_join_all(asks).await.map(drop)
+    }
+
+    async fn final_marks(
+        &self,
+        container: ContainerId,
+        segments: &[Segment],
+        writer: WriterId,
+    ) -> Result<Vec<(KeyRange, Sequence)>> {
+        let route = self.hosts.route(Need::Relay(container))?;
+        let request = GetMarks { relayed: route.direct, container, writer, segments: ids(segments) };
+        let marks = self.hosts.attend(&route, Wait::Suspicious, route.peer.call(&request)).await?;
+        if marks.len() != segments.len() || !marks.iter().all(|mark| mark.sealed) {
+            return Err(Error::Unavailable("a writer's marks are not final yet".into()));
+        }
+        let all = segments.iter().zip(marks).map(|(segment, mark)| (segment.range, mark.sequence));
+        Ok(all.filter(|(_, mark)| *mark > Sequence(0)).collect())
+    }
+}
+
+fn by_container(segments: Vec<Segment>) -> BTreeMap<ContainerId, Vec<Segment>> {
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    segments.into_iter().for_each(|segment| groups.entry(segment.container).or_default().push(segment));
+    groups
+}
+
+fn ids(segments: &[Segment]) -> Vec<SegmentId> {
+    segments.iter().map(|segment| segment.id).collect()
+}

@@ -1,0 +1,74 @@
+//! What writers and transactions share: each is an [`Appender`], without I/O, that a [`Pump`] drives.
+//!
+//! An appender keeps a *lane* for each segment that it is writing to. A lane's appends are pipelined, and the store
+//! takes each only if it has all before it. So after any trouble, a lane simply starts again from its oldest
+//! unacknowledged event.
+
+mod atlas;
+mod gates;
+mod pump;
+
+use std::time::Instant;
+
+use anabranch_model::{Epoch, Error, Timestamp};
+use anabranch_wire::calls::events::{Append, Outcome};
+use bytes::Bytes;
+
+pub use atlas::{Atlas, Layout};
+pub use gates::{Dose, Gates};
+pub use pump::Pump;
+
+pub trait Appender: Send + 'static {
+    /// When [`Appender::take`] will next have something.
+    fn due(&self) -> Option<Instant>;
+    fn take(&mut self, now: Instant) -> Vec<Parcel>;
+    /// Each parcel taken is answered once, in any order.
+    fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome);
+    fn set_clock(&mut self, _clock: StoreClock) {}
+    /// Its epoch, if it has learnt that there is a later one.
+    fn outdated(&self) -> Option<Epoch>;
+    fn adopt(&mut self, now: Instant, layout: Layout);
+    /// Fails for good whatever has been unacknowledged since `cutoff`.
+    fn give_up(&mut self, cutoff: Instant, cause: &Error);
+    fn is_idle(&self) -> bool;
+}
+
+pub struct Parcel {
+    pub ticket: Ticket,
+    pub body: Vec<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    pub append: Append,
+    /// `None` for a probe.
+    pub pass: Option<Pass>,
+}
+
+/// One run through a lane's events. Bad news about an earlier pass has been acted on already.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pass(u64);
+
+impl Pass {
+    pub fn advance(&mut self) -> Self {
+        self.0 += 1;
+        *self
+    }
+}
+
+/// The store's time: the last stamp that it gave, and the time since. The client's own wall clock plays no part.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreClock {
+    stamp: Timestamp,
+    heard_at: Instant,
+}
+
+impl StoreClock {
+    pub fn new(stamp: Timestamp, heard_at: Instant) -> Self {
+        Self { stamp, heard_at }
+    }
+
+    pub fn stamp(self, now: Instant) -> Timestamp {
+        self.stamp + now.saturating_duration_since(self.heard_at)
+    }
+}

@@ -1,0 +1,205 @@
+//! Drives an [`Appender`]: sends what is due, and brings back outcomes and later epochs.
+//!
+//! Its task exists only while something is unacknowledged. A call holds one container's appends to one stream, so
+//! neither a failed host nor a throttled stream delays the answers of others.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anabranch_model::{ContainerId, Epoch, Error, Result, WriterId};
+use anabranch_wire::calls::events::{Outcome, Source, Write, Written};
+use futures::future::{BoxFuture, Fuse, FusedFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{Appender, Atlas, Layout, Parcel, StoreClock, Ticket};
+use crate::hosts::{Need, Wait};
+
+/// A backlog goes in several calls, so that the first is being stored while the next travels.
+const FULL_CALL_BYTES: usize = 1 << 20;
+const CHECKS_PER_DEADLINE: u32 = 8;
+
+pub struct Pump<A> {
+    pub atlas: Arc<Atlas>,
+    named: Option<WriterId>,
+    state: Mutex<State<A>>,
+    nudge: Notify,
+    progress: Notify,
+}
+
+struct State<A> {
+    appender: A,
+    running: bool,
+    last_error: Option<Error>,
+}
+
+type Flight = BoxFuture<'static, (Vec<Ticket>, Result<Written>)>;
+
+impl<A: Appender> Pump<A> {
+    pub fn new(atlas: &Arc<Atlas>, named: Option<WriterId>, appender: A) -> Arc<Self> {
+        let state = Mutex::new(State { appender, running: false, last_error: None });
+        Arc::new(Self { atlas: atlas.clone(), named, state, nudge: Notify::new(), progress: Notify::new() })
+    }
+
+    pub fn look<T>(&self, look: impl FnOnce(&A) -> T) -> T {
+        look(&self.state.lock().appender)
+    }
+
+    pub fn change<T>(self: &Arc<Self>, change: impl FnOnce(&mut A, Instant) -> T) -> T {
+        let env = &self.atlas.hosts.env;
+        let mut state = self.state.lock();
+        let plan = |appender: &A| (appender.due(), appender.outdated(), appender.is_idle());
+        let before = plan(&state.appender);
+        let result = change(&mut state.appender, env.now());
+        if !state.running && !state.appender.is_idle() {
+            state.running = true;
+            env.spawn(self.clone().run()).detach();
+        } else if state.running && plan(&state.appender) != before {
+            self.nudge.notify_one();
+        }
+        result
+    }
+
+    pub async fn wait_for<T>(&self, condition: impl Fn(&A) -> Option<T>) -> T {
+        loop {
+            let progress = self.progress.notified();
+            if let Some(found) = self.look(&condition) {
+                return found;
+            }
+            progress.await;
+        }
+    }
+
+    async fn run(self: Arc<Self>) {
+        let hosts = &self.atlas.hosts;
+        let mut flights = FuturesUnordered::new();
+        let mut later_layout = Fuse::terminated();
+        let next_check = |now| hosts.settings.write_deadline.map(|limit| now + limit / CHECKS_PER_DEADLINE);
+        let mut check_at = next_check(hosts.env.now());
+        loop {
+            let now = hosts.env.now();
+            if check_at.is_some_and(|due| due <= now) {
+                self.enforce_deadline(now);
+                check_at = next_check(now);
+            }
+            let Some((parcels, due, outdated)) = self.turn(now, flights.is_empty()) else { return };
+            self.send(parcels, &mut flights);
+            if let Some(epoch) = outdated.filter(|_| later_layout.is_terminated()) {
+                later_layout = self.atlas.layout_after(epoch, self.named).boxed().fuse();
+            }
+            let wake_at = due.into_iter().chain(check_at).min();
+            let alarm = async {
+                match wake_at {
+                    Some(at) => hosts.env.sleep_until(at).await,
+                    None => pending().await,
+                }
+            };
+            tokio::select! {
+                biased;
+                layout = &mut later_layout => self.adopt(layout),
+                Some((tickets, reply)) = flights.next() => self.answer(tickets, reply),
+                () = self.nudge.notified() => {}
+                () = alarm => {}
+            }
+        }
+    }
+
+    /// `None` means that the task is no longer needed.
+    fn turn(&self, now: Instant, all_landed: bool) -> Option<(Vec<Parcel>, Option<Instant>, Option<Epoch>)> {
+        let mut state = self.state.lock();
+        self.progress.notify_waiters();
+        state.running = !(all_landed && state.appender.is_idle());
+        let State { appender, running, .. } = &mut *state;
+        running.then(|| (appender.take(now), appender.due(), appender.outdated()))
+    }
+
+    fn send(&self, mut parcels: Vec<Parcel>, flights: &mut FuturesUnordered<Flight>) {
+        parcels.sort_by_key(|parcel| parcel.ticket.append.container);
+        let mut parcels = parcels.into_iter().peekable();
+        while let Some(container) = parcels.peek().map(|parcel| parcel.ticket.append.container) {
+            let (mut tickets, mut body, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while bytes < FULL_CALL_BYTES
+                && let Some(parcel) = parcels.next_if(|parcel| parcel.ticket.append.container == container)
+            {
+                bytes += parcel.ticket.append.bytes as usize;
+                tickets.push(parcel.ticket);
+                body.extend(parcel.body);
+            }
+            let hosts = self.atlas.hosts.clone();
+            let sent = hosts.route(need(container, tickets[0], bytes)).map(|route| {
+                let appends = tickets.iter().map(|ticket| ticket.append).collect();
+                (route.peer.call_with(&Write { relayed: route.direct, appends }, &body), route)
+            });
+            let reply = async move {
+                let (reply, route) = sent?;
+                let (written, _) = hosts.attend(&route, Wait::Suspicious, reply).await?;
+                written.outcomes.iter().find_map(failure).inspect(|error| hosts.note_error(&route, error));
+                Ok(written)
+            };
+            flights.push(reply.map(|reply| (tickets, reply)).boxed());
+        }
+    }
+
+    fn answer(&self, tickets: Vec<Ticket>, reply: Result<Written>) {
+        let env = &self.atlas.hosts.env;
+        let now = env.now();
+        let mut state = self.state.lock();
+        let outcomes = match reply {
+            Ok(Written { outcomes, stamp }) if outcomes.len() == tickets.len() => {
+                if outcomes.iter().any(|outcome| failure(outcome).is_none()) {
+                    state.appender.set_clock(StoreClock::new(stamp, now));
+                }
+                outcomes
+            }
+            Ok(_) => {
+                vec![Outcome::Failed(Error::Interrupted("a reply was incomplete".into())); tickets.len()]
+            }
+            Err(error) => vec![Outcome::Failed(error); tickets.len()],
+        };
+        if let Some(error) = outcomes.iter().find_map(failure) {
+            env.count("client_append_failed");
+            state.last_error = Some(error.clone());
+        }
+        for (ticket, outcome) in tickets.into_iter().zip(outcomes) {
+            state.appender.answer(now, ticket, outcome);
+        }
+    }
+
+    fn adopt(&self, layout: Result<Layout>) {
+        let mut state = self.state.lock();
+        let now = self.atlas.hosts.env.now();
+        match layout {
+            Ok(layout) => state.appender.adopt(now, layout),
+            Err(refusal) => state.appender.give_up(now, &refusal),
+        }
+    }
+
+    fn enforce_deadline(&self, now: Instant) {
+        let Some(limit) = self.atlas.hosts.settings.write_deadline else { return };
+        let Some(cutoff) = now.checked_sub(limit) else { return };
+        let mut state = self.state.lock();
+        let last =
+            state.last_error.as_ref().map(|error| format!(" (last error: {error})")).unwrap_or_default();
+        let cause = Error::Unavailable(format!("an event was not acknowledged within {limit:?}{last}"));
+        state.appender.give_up(cutoff, &cause);
+    }
+}
+
+/// Probes are not traffic, or an outage would make every terminal heavy. Transactions are always heavy.
+fn need(container: ContainerId, first: Ticket, bytes: usize) -> Need {
+    match (first.append.source, first.pass) {
+        (Source::Writer(_), Some(_)) => Need::Traffic(container, bytes),
+        (Source::Writer(_), None) => Need::Relay(container),
+        _ => Need::Owner(container),
+    }
+}
+
+fn failure(outcome: &Outcome) -> Option<&Error> {
+    match outcome {
+        Outcome::Failed(error) => Some(error),
+        _ => None,
+    }
+}

@@ -1,0 +1,135 @@
+//! The way in: connecting, and all that concerns the cluster rather than one stream.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anabranch_model::{
+    Address, CommitNumber, Cut, Error, Result, StreamId, StreamMap, StreamName, StreamSettings, TxnId,
+};
+use anabranch_platform::Env;
+use anabranch_wire::calls::control::{
+    Abort, Begin, Commit, CreateStream, DeleteGroup, GetOutcome, GetStatus, GroupDescription, JoinTxn,
+    ListGroups, ListStreams, ListTxns, OpenStream, Status, StreamSummary, TakeCut, TxnStatus, TxnSummary,
+};
+use anabranch_wire::calls::events::Routes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::hosts::Hosts;
+use crate::stream::StreamState;
+use crate::writer::Buffer;
+use crate::{Settings, Stream, Transaction};
+
+/// A cluster's client. Clones share its connections, batches and buffer.
+#[derive(Clone)]
+pub struct Client {
+    hosts: Arc<Hosts>,
+    buffer: Buffer,
+    streams: Arc<Mutex<FxHashMap<StreamId, Weak<StreamState>>>>,
+}
+
+impl Client {
+    /// Connects through any of some hosts, given as `host:port,host:port`. Call it inside a tokio runtime.
+    pub async fn connect(addresses: &str) -> Result<Self> {
+        let addresses: Vec<_> =
+            addresses.split(',').map(|text| text.trim().parse()).collect::<Result<_>>()?;
+        Self::connect_with(&Env::real(), &addresses, Settings::default()).await
+    }
+
+    pub async fn connect_with(env: &Env, addresses: &[Address], settings: Settings) -> Result<Self> {
+        let hosts = Hosts::connect(env, addresses, settings).await?;
+        Ok(Self { hosts, buffer: Buffer::new(settings.write_buffer_bytes), streams: Arc::default() })
+    }
+
+    /// Breaks every connection, and stays off the network for `span`. Then everything resumes by itself.
+    pub fn disconnect_for(&self, span: Duration) {
+        self.hosts.disconnect_for(span);
+    }
+
+    pub async fn create_stream(&self, name: &str, segments: u32, settings: StreamSettings) -> Result<Stream> {
+        let request = CreateStream { attempt: self.hosts.attempt(), name: name.parse()?, segments, settings };
+        let map = self.hosts.ask(&request).await?;
+        Ok(self.share(request.name, map))
+    }
+
+    pub async fn stream(&self, name: &str) -> Result<Stream> {
+        let request = OpenStream { name: name.parse()? };
+        let map = self.hosts.ask(&request).await?;
+        Ok(self.share(request.name, map))
+    }
+
+    pub async fn streams(&self) -> Result<Vec<StreamSummary>> {
+        self.hosts.ask(&ListStreams).await
+    }
+
+    /// A cut that includes all that has been acknowledged. Its positions are in the order of `streams`.
+    pub async fn cut(&self, streams: &[&Stream]) -> Result<Cut> {
+        self.hosts.ask(&TakeCut { streams: streams.iter().map(|stream| stream.id()).collect() }).await
+    }
+
+    /// Begins a transaction, which the store aborts if it is still open after `timeout`.
+    pub async fn begin(&self, timeout: Duration) -> Result<Transaction> {
+        let request = Begin { attempt: self.hosts.attempt(), timeout, member: None, round: None };
+        Ok(Transaction::new(&self.hosts, self.hosts.insist(&request).await?))
+    }
+
+    /// Takes part in a transaction begun elsewhere. It then cannot commit until this part is handed in.
+    pub async fn join_transaction(&self, txn: TxnId) -> Result<Transaction> {
+        let request = JoinTxn { attempt: self.hosts.attempt(), txn, member: None };
+        Ok(Transaction::new(&self.hosts, self.hosts.insist(&request).await?))
+    }
+
+    /// The transactions that are open or committing.
+    pub async fn transactions(&self) -> Result<Vec<TxnSummary>> {
+        self.hosts.ask(&ListTxns).await
+    }
+
+    pub async fn outcome(&self, txn: TxnId) -> Result<TxnStatus> {
+        self.hosts.ask(&GetOutcome { txn }).await
+    }
+
+    /// Commits a transaction once all its participants have handed in their parts.
+    pub async fn commit(&self, txn: TxnId) -> Result<CommitNumber> {
+        self.hosts.ask(&Commit { txn, receipt: None }).await
+    }
+
+    pub async fn abort(&self, txn: TxnId) -> Result<()> {
+        self.hosts.ask(&Abort { txn }).await
+    }
+
+    pub async fn groups(&self) -> Result<Vec<GroupDescription>> {
+        self.hosts.ask(&ListGroups { only: None }).await
+    }
+
+    pub async fn group(&self, name: &str) -> Result<GroupDescription> {
+        let mut groups = self.hosts.ask(&ListGroups { only: Some(name.parse()?) }).await?;
+        groups.pop().ok_or_else(|| Error::NotFound(format!("group {name}")))
+    }
+
+    /// Refused while the group has members.
+    pub async fn delete_group(&self, name: &str) -> Result<()> {
+        self.hosts.ask(&DeleteGroup { group: name.parse()? }).await
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        self.hosts.ask(&GetStatus).await
+    }
+
+    /// Which host has which containers, as one host now sees it.
+    pub async fn routes(&self) -> Result<Routes> {
+        self.hosts.fetch_routes().await
+    }
+
+    /// All handles on one stream share their state, so that their writers' events travel together.
+    fn share(&self, name: StreamName, map: StreamMap) -> Stream {
+        let mut streams = self.streams.lock();
+        streams.retain(|_, stream| stream.strong_count() > 0);
+        if let Some(state) = streams.get(&map.stream).and_then(Weak::upgrade) {
+            state.atlas.learn(map);
+            return Stream(state);
+        }
+        let stream = Stream::new(&self.hosts, &self.buffer, name, map);
+        streams.insert(stream.id(), Arc::downgrade(&stream.0));
+        stream
+    }
+}

@@ -1,0 +1,278 @@
+//! The client's connections, and its requests through them.
+//!
+//! A frozen host is noticed by its silence. One that is cut off from the cluster still talks, so whenever a request
+//! fails or is slow, *another* host is asked for its routes. Nothing here runs while no request is waiting.
+
+mod retry;
+mod routing;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Address, ContainerId, Error, Result};
+use anabranch_platform::Env;
+use anabranch_wire::calls::control::Attempt;
+use anabranch_wire::calls::events::{GetRoutes, Routes};
+use anabranch_wire::rpc::{Call, Peer, PeerSettings};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::Settings;
+use crate::append::StoreClock;
+pub use retry::{Trouble, retry};
+use routing::{Owner, Routing};
+
+pub struct Hosts {
+    pub env: Env,
+    pub settings: Settings,
+    state: Mutex<State>,
+}
+
+struct State {
+    routing: Routing,
+    peers: FxHashMap<Address, Peer>,
+    clock: StoreClock,
+    offline_until: Instant,
+    asked_at: Instant,
+    trouble: Option<Trouble>,
+}
+
+/// What a request is for.
+#[derive(Clone, Copy)]
+pub enum Need {
+    Controller,
+    /// Not worth a socket to the owner.
+    Relay(ContainerId),
+    /// Worth one if the container's traffic is heavy, with these bytes counted.
+    Traffic(ContainerId, usize),
+    /// Always worth one.
+    Owner(ContainerId),
+}
+
+pub struct Route {
+    pub peer: Peer,
+    /// The peer is taken for the owner. It should refuse rather than relay, so that a mistake is found out.
+    pub direct: bool,
+    container: Option<ContainerId>,
+}
+
+/// What a long wait for a reply means.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wait {
+    Suspicious,
+    /// It may be waiting for news.
+    Expected,
+}
+
+impl Hosts {
+    pub async fn connect(env: &Env, seeds: &[Address], settings: Settings) -> Result<Arc<Self>> {
+        if seeds.is_empty() || settings.patience.is_zero() {
+            return Err(Error::Invalid("a client needs a host's address, and some patience".into()));
+        }
+        let now = env.now();
+        let state = State {
+            routing: Routing::new(seeds.to_vec()),
+            peers: FxHashMap::default(),
+            clock: StoreClock::new(env.wall_clock(), now),
+            offline_until: now,
+            asked_at: now,
+            trouble: None,
+        };
+        let hosts = Arc::new(Self { env: env.clone(), settings, state: Mutex::new(state) });
+        hosts.fetch_routes().await?;
+        // Every client may have been given the same seed, so each now picks its home at random.
+        let mut state = hosts.state.lock();
+        state.routing.leave_home();
+        let home = state.routing.home(|| env.random());
+        state.peers.retain(|address, _| *address == home);
+        drop(state);
+        Ok(hosts)
+    }
+
+    pub fn clock(&self) -> StoreClock {
+        self.state.lock().clock
+    }
+
+    pub fn attempt(&self) -> Attempt {
+        Attempt(self.env.random())
+    }
+
+    pub fn disconnect_for(&self, span: Duration) {
+        let mut state = self.state.lock();
+        state.offline_until = self.env.now() + span;
+        state.peers.drain().for_each(|(_, peer)| peer.disconnect());
+    }
+
+    pub async fn fetch_routes(self: &Arc<Self>) -> Result<Routes> {
+        let routes = self.ask(&GetRoutes).await?;
+        self.learn(&routes);
+        Ok(routes)
+    }
+
+    /// Asks the controller, until the deadline for calls.
+    pub async fn ask<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
+        self.call(request, self.settings.call_deadline, Wait::Suspicious).await
+    }
+
+    /// Asks the controller, until the deadline for writes.
+    pub async fn insist<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
+        self.call(request, self.settings.write_deadline, Wait::Suspicious).await
+    }
+
+    pub async fn call<C: Call + Sync>(
+        self: &Arc<Self>,
+        request: &C,
+        deadline: Option<Duration>,
+        wait: Wait,
+    ) -> Result<C::Reply> {
+        retry(&self.env, deadline, || async {
+            let route = self.route(Need::Controller)?;
+            self.attend(&route, wait, route.peer.call(request)).await
+        })
+        .await
+    }
+
+    pub fn route(self: &Arc<Self>, need: Need) -> Result<Route> {
+        let now = self.env.now();
+        let mut state = self.state.lock();
+        if now < state.offline_until {
+            return Err(Error::Unavailable("the client has been told to stay off the network".into()));
+        }
+        let (container, heavy) = match need {
+            Need::Controller => (None, false),
+            Need::Relay(id) => (Some(id), false),
+            Need::Traffic(id, bytes) => (Some(id), state.routing.is_heavy_with(id, bytes, now)),
+            Need::Owner(id) => (Some(id), true),
+        };
+        let owner =
+            container.filter(|_| heavy).map(|id| state.routing.owner(id, now, self.settings.patience));
+        let direct = matches!(owner, Some(Owner::At(_)));
+        let address = match &owner {
+            Some(Owner::At(owner)) => owner.clone(),
+            _ => state.routing.home(|| self.env.random()),
+        };
+        let peer = state.peers.entry(address).or_insert_with_key(|address| self.peer(address)).clone();
+        match owner {
+            Some(Owner::WorthChecking(owner)) => {
+                self.ask_for_routes(self.peer(&owner));
+                self.ask_for_routes(peer.clone());
+            }
+            Some(Owner::Unknown) if self.may_ask(&mut state, Wait::Suspicious) => {
+                self.ask_for_routes(peer.clone());
+            }
+            _ => {}
+        }
+        Ok(Route { peer, direct, container })
+    }
+
+    /// Waits for a reply that comes by `route`, and learns from how that goes.
+    pub async fn attend<T>(
+        self: &Arc<Self>,
+        route: &Route,
+        wait: Wait,
+        reply: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut reply = pin!(reply);
+        let mut pause = self.settings.patience;
+        let result = loop {
+            match self.env.timeout(pause, &mut reply).await {
+                Some(result) => break result,
+                None => self.seek_second_opinion(route, wait),
+            }
+            if wait == Wait::Suspicious {
+                pause = self.settings.patience / 4;
+            }
+        };
+        result.inspect_err(|error| self.note_error(route, error))
+    }
+
+    pub fn note_error(self: &Arc<Self>, route: &Route, error: &Error) {
+        let now = self.env.now();
+        let mut state = self.state.lock();
+        if error.is_refusal() || now < state.offline_until {
+            return;
+        }
+        tracing::debug!(%error, host = %route.peer.address(), "a request failed");
+        match (error, route.container) {
+            (Error::Unreachable { address, .. } | Error::ConnectionLost { address, .. }, _)
+                if address == route.peer.address() =>
+            {
+                self.env.count("client_lost_host");
+                state.routing.note_failure(address, now);
+            }
+            (Error::NotOwner(_), Some(container)) if route.direct => state.routing.disown(container),
+            _ => {}
+        }
+        drop(state);
+        self.seek_second_opinion(route, Wait::Suspicious);
+    }
+
+    /// Asks for the routes of a host that is not on `route`, through a socket that is open already if there is one.
+    fn seek_second_opinion(self: &Arc<Self>, route: &Route, wait: Wait) {
+        let mut state = self.state.lock();
+        if !self.may_ask(&mut state, wait) {
+            return;
+        }
+        let State { routing, peers, .. } = &*state;
+        let owner = route.container.and_then(|container| routing.supposed_owner(container));
+        let apart = |host: &Address| host != route.peer.address() && Some(host) != owner;
+        let at_hand = |host: &Address| apart(host) && peers.contains_key(host) && routing.is_sound(host);
+        let dice = self.env.random();
+        if let Some(host) = routing.choose(at_hand, dice).or_else(|| routing.choose(apart, dice)) {
+            self.ask_for_routes(peers.get(&host).cloned().unwrap_or_else(|| self.peer(&host)));
+        }
+    }
+
+    fn may_ask(&self, state: &mut State, wait: Wait) -> bool {
+        let (now, patience) = (self.env.now(), self.settings.patience);
+        let allowed = now >= state.offline_until
+            && match wait {
+                Wait::Expected => now >= state.asked_at + 2 * patience,
+                Wait::Suspicious => Trouble::admits_try(&mut state.trouble, now, patience / 5, 2 * patience),
+            };
+        if allowed {
+            state.asked_at = now;
+        }
+        allowed
+    }
+
+    fn ask_for_routes(self: &Arc<Self>, peer: Peer) {
+        let hosts = self.clone();
+        let ask = async move {
+            let Some(answer) = hosts.env.timeout(2 * hosts.settings.patience, peer.call(&GetRoutes)).await
+            else {
+                return;
+            };
+            match answer {
+                Ok(routes) => {
+                    hosts.state.lock().routing.note_answer(peer.address());
+                    hosts.learn(&routes);
+                }
+                Err(_) => hosts.state.lock().routing.note_failure(peer.address(), hosts.env.now()),
+            }
+        };
+        self.env.spawn(ask).detach();
+    }
+
+    /// Requests that wait at a host that has gone down fail now, and are tried elsewhere.
+    fn learn(&self, routes: &Routes) {
+        let now = self.env.now();
+        let mut state = self.state.lock();
+        state.clock = StoreClock::new(routes.stamp, now);
+        for host in state.routing.learn(routes) {
+            state.routing.note_failure(&host, now);
+            if let Some(peer) = state.peers.remove(&host) {
+                peer.disconnect();
+            }
+        }
+    }
+
+    fn peer(&self, address: &Address) -> Peer {
+        Peer::new(
+            &self.env,
+            address.clone(),
+            PeerSettings { cluster: None, patience: self.settings.patience },
+        )
+    }
+}

@@ -1,0 +1,207 @@
+//! Decides which host a request goes to.
+//!
+//! Everything goes to the *home* host, which relays it, until a container's traffic is heavy enough to be worth a
+//! socket to its owner. A host that has failed gets no more requests until it has answered again, so nothing waits
+//! for the same frozen host twice.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Address, ContainerId};
+use anabranch_wire::calls::events::Routes;
+use rustc_hash::FxHashMap;
+
+const TRAFFIC_WINDOW: Duration = Duration::from_secs(1);
+/// Traffic is heavy once one window has held 16 calls, or their worth in bytes.
+const CALL_WORTH_BYTES: usize = 16 << 10;
+const HEAVY_BYTES: usize = 16 * CALL_WORTH_BYTES;
+
+pub struct Routing {
+    seeds: Vec<Address>,
+    version: u64,
+    /// Those that are up, by the latest routes.
+    hosts: Vec<Address>,
+    owners: FxHashMap<ContainerId, Address>,
+    home: Option<Address>,
+    /// When each failed, or was last checked on.
+    failed: BTreeMap<Address, Instant>,
+    traffic: FxHashMap<ContainerId, Traffic>,
+}
+
+struct Traffic {
+    since: Instant,
+    bytes: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Owner {
+    At(Address),
+    /// It has failed, and it is time to see whether it answers again.
+    WorthChecking(Address),
+    Failed,
+    Unknown,
+}
+
+impl Routing {
+    pub fn new(seeds: Vec<Address>) -> Self {
+        Self {
+            seeds,
+            version: 0,
+            hosts: Vec::new(),
+            owners: FxHashMap::default(),
+            home: None,
+            failed: BTreeMap::new(),
+            traffic: FxHashMap::default(),
+        }
+    }
+
+    pub fn home(&mut self, dice: impl FnOnce() -> u64) -> Address {
+        if self.home.is_none() {
+            self.home = self.choose(|_| true, dice());
+        }
+        self.home.clone().expect("a client has at least one address")
+    }
+
+    /// A wanted host that is up, at random. Failing that a seed, and failing that the one that failed longest ago.
+    pub fn choose(&self, wanted: impl Fn(&Address) -> bool, dice: u64) -> Option<Address> {
+        let pick = |among: &[Address]| {
+            let sound: Vec<_> = among.iter().filter(|host| wanted(host) && !self.has_failed(host)).collect();
+            sound.get(dice as usize % sound.len().max(1)).copied().cloned()
+        };
+        pick(&self.hosts).or_else(|| pick(&self.seeds)).or_else(|| {
+            let all = self.hosts.iter().chain(&self.seeds).filter(|host| wanted(host));
+            all.min_by_key(|host| self.failed.get(host)).cloned()
+        })
+    }
+
+    /// Whether a host is up and answering, as far as is known.
+    pub fn is_sound(&self, host: &Address) -> bool {
+        self.hosts.contains(host) && !self.has_failed(host)
+    }
+
+    pub fn supposed_owner(&self, container: ContainerId) -> Option<&Address> {
+        self.owners.get(&container)
+    }
+
+    pub fn owner(&mut self, container: ContainerId, now: Instant, check_every: Duration) -> Owner {
+        let Some(owner) = self.owners.get(&container) else { return Owner::Unknown };
+        match self.failed.get_mut(owner) {
+            None => Owner::At(owner.clone()),
+            Some(checked) if now < *checked + check_every => Owner::Failed,
+            Some(checked) => {
+                *checked = now;
+                Owner::WorthChecking(owner.clone())
+            }
+        }
+    }
+
+    /// Counts a call, and tells whether the container's traffic has ever been heavy.
+    pub fn is_heavy_with(&mut self, container: ContainerId, bytes: usize, now: Instant) -> bool {
+        let traffic = self.traffic.entry(container).or_insert(Traffic { since: now, bytes: 0 });
+        if traffic.bytes < HEAVY_BYTES {
+            if now >= traffic.since + TRAFFIC_WINDOW {
+                *traffic = Traffic { since: now, bytes: 0 };
+            }
+            traffic.bytes += bytes.max(CALL_WORTH_BYTES);
+        }
+        traffic.bytes >= HEAVY_BYTES
+    }
+
+    /// Gives the hosts that have gone down. Routes without hosts come from a cluster that is starting.
+    pub fn learn(&mut self, routes: &Routes) -> Vec<Address> {
+        if routes.version < self.version || routes.hosts.is_empty() {
+            return Vec::new();
+        }
+        self.version = routes.version;
+        self.owners.clear();
+        for (host, containers) in &routes.hosts {
+            self.owners.extend(containers.iter().map(|&container| (container, host.clone())));
+        }
+        let mut gone = std::mem::take(&mut self.hosts);
+        self.hosts = routes.hosts.iter().map(|(host, _)| host.clone()).collect();
+        gone.retain(|host| !self.hosts.contains(host));
+        gone
+    }
+
+    pub fn disown(&mut self, container: ContainerId) {
+        self.owners.remove(&container);
+    }
+
+    pub fn leave_home(&mut self) {
+        self.home = None;
+    }
+
+    pub fn note_failure(&mut self, host: &Address, now: Instant) {
+        self.failed.insert(host.clone(), now);
+        self.home.take_if(|home| home == host);
+    }
+
+    pub fn note_answer(&mut self, host: &Address) {
+        self.failed.remove(host);
+    }
+
+    fn has_failed(&self, host: &Address) -> bool {
+        self.failed.contains_key(host)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{SECOND, some_instant};
+
+    const FIRST: ContainerId = ContainerId(0);
+
+    fn address(name: &str) -> Address {
+        format!("{name}:1").parse().unwrap()
+    }
+
+    fn routes(version: u64, names: &[&str]) -> Routes {
+        let hosts = (0..).zip(names).map(|(id, name)| (address(name), vec![ContainerId(id)])).collect();
+        Routes { version, hosts, stamp: Default::default() }
+    }
+
+    fn routing() -> Routing {
+        let mut routing = Routing::new(vec![address("seed")]);
+        routing.learn(&routes(1, &["a", "b"]));
+        routing
+    }
+
+    #[test]
+    fn the_home_moves_on_through_hosts_then_seeds_then_the_oldest_failure() {
+        let (mut routing, start) = (routing(), some_instant());
+        for (turn, name) in (0..).zip(["a", "b", "seed", "a", "b"]) {
+            assert_eq!(routing.home(|| 0), address(name));
+            assert_eq!(routing.home(|| 1), address(name));
+            routing.note_failure(&address(name), start + SECOND * turn);
+        }
+    }
+
+    #[test]
+    fn an_owner_that_failed_is_not_used_until_it_has_answered() {
+        let (mut routing, now) = (routing(), some_instant());
+        routing.note_failure(&address("a"), now);
+        routing.learn(&routes(2, &["a", "b"]));
+        assert_eq!(routing.owner(FIRST, now, SECOND), Owner::Failed);
+        assert_eq!(routing.owner(FIRST, now + SECOND, SECOND), Owner::WorthChecking(address("a")));
+        assert_eq!(routing.owner(FIRST, now + SECOND, SECOND), Owner::Failed);
+        routing.note_answer(&address("a"));
+        assert_eq!(routing.owner(FIRST, now + SECOND, SECOND), Owner::At(address("a")));
+    }
+
+    #[test]
+    fn older_routes_are_ignored_and_newer_ones_name_who_went_down() {
+        let mut routing = routing();
+        assert_eq!(routing.learn(&routes(3, &["b"])), [address("a")]);
+        assert_eq!(routing.learn(&routes(2, &["a"])), []);
+        assert_eq!(routing.supposed_owner(FIRST), Some(&address("b")));
+    }
+
+    #[test]
+    fn a_terminal_stays_light_for_ever_and_a_burst_is_heavy_for_good() {
+        let (mut routing, start) = (routing(), some_instant());
+        assert!((0..1000).all(|turn| !routing.is_heavy_with(FIRST, 1000, start + SECOND / 10 * turn)));
+        assert!(routing.is_heavy_with(FIRST, 1 << 20, start + SECOND * 200));
+        assert!(routing.is_heavy_with(FIRST, 1, start + SECOND * 900));
+    }
+}

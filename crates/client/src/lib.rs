@@ -1,0 +1,54 @@
+//! The Rust client. It retries through failovers and follows scales by itself, and keeps the store's promises
+//! while it does: each event is stored once, and each key's events are read in the order written.
+//!
+//! ```no_run
+//! # use anabranch_client::{Client, Result, WorkerOptions};
+//! # fn score(payment: &[u8]) -> Vec<u8> { payment.to_vec() }
+//! # async fn example() -> Result<()> {
+//! let client = Client::connect("localhost:7400").await?;
+//! let (payments, scored) = (client.stream("payments").await?, client.stream("scored").await?);
+//!
+//! let mut terminal = payments.writer();
+//! terminal.write("account-17", "12.50").await?;
+//! terminal.flush().await?;
+//!
+//! let mut worker = payments.worker("scoring", WorkerOptions::default()).await?;
+//! loop {
+//!     for event in worker.next_batch().await? {
+//!         worker.write(&scored, event.key(), score(event.payload())).await?;
+//!     }
+//! }
+//! # }
+//! ```
+//!
+//! [`Error::kind`] tells whether a request that failed was not applied, refused for good, or may have taken effect.
+
+mod append;
+mod client;
+mod hosts;
+mod position;
+mod reader;
+mod settings;
+mod stream;
+#[cfg(test)]
+mod testing;
+mod transaction;
+mod worker;
+mod writer;
+
+pub use anabranch_model::{
+    AbortReason, Address, Autoscale, CommitNumber, Cut, Epoch, Error, ErrorKind, Event, KeyHash, KeyRange,
+    MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, Offset, Place, Position, Result, Retention, Segment, SegmentId,
+    Sequence, StreamId, StreamMap, StreamName, StreamSettings, Timestamp, TxnId,
+};
+pub use anabranch_wire::calls::control::{
+    GroupDescription, ScalePlan, Status, StreamDescription, StreamSummary, TxnStatus, TxnSummary,
+};
+pub use anabranch_wire::calls::events::Routes;
+pub use client::Client;
+pub use reader::{ReadOptions, Reader, Start, StoredEvent};
+pub use settings::Settings;
+pub use stream::Stream;
+pub use transaction::Transaction;
+pub use worker::{CommitMode, Step, Tick, Worker, WorkerOptions};
+pub use writer::{Ack, NamedWriter, Writer};

@@ -1,0 +1,53 @@
+//! Cutting positions up by key, and putting them together.
+
+use anabranch_model::{Error, KeyRange, Place, Position, Result, StreamId};
+
+/// Checks a position that came from outside.
+pub fn require_valid(position: &Position, stream: StreamId) -> Result<()> {
+    if position.stream != stream {
+        return Err(Error::Invalid("that position belongs to another stream".into()));
+    }
+    let ordered = position.places.is_sorted_by(|left, right| left.range.end() <= right.range.start());
+    if !ordered || !position.places.iter().all(|place| place.segment.range.covers(place.range)) {
+        return Err(Error::Malformed("a position's key ranges overlap, or stray from their segments".into()));
+    }
+    Ok(())
+}
+
+pub fn overlapping(places: &[Place], range: KeyRange) -> &[Place] {
+    let first = places.partition_point(|place| place.range.end() <= range.start());
+    let end = places.partition_point(|place| place.range.start() < range.end());
+    &places[first..end]
+}
+
+/// The parts of `places` that lie in `range`.
+pub fn within(places: &[Place], range: KeyRange) -> impl Iterator<Item = Place> {
+    let narrow = move |place: &Place| Some(Place { range: place.range.intersection(range)?, ..*place });
+    overlapping(places, range).iter().filter_map(narrow)
+}
+
+/// `own`, and `other` for the keys that `own` lacks.
+pub fn extended(own: &Position, other: &Position) -> Position {
+    let ends = [0].into_iter().chain(own.places.iter().map(|place| place.range.end()));
+    let starts = own.places.iter().map(|place| place.range.start()).chain([KeyRange::ALL.end()]);
+    let gaps = ends.zip(starts).filter_map(|(end, start)| KeyRange::new(end, start));
+    let mut places: Vec<_> = gaps.flat_map(|gap| within(&other.places, gap)).collect();
+    places.extend(&own.places);
+    places.sort_by_key(|place| place.range);
+    Position { stream: own.stream, places }
+}
+
+/// The keys that a position covers, in as few ranges as possible.
+pub fn keys(position: &Position) -> Vec<KeyRange> {
+    let mut ranges: Vec<_> = position.places.iter().map(|place| place.range).collect();
+    ranges.dedup_by(|next, range| range.join(*next).map(|both| *range = both).is_some());
+    ranges
+}
+
+/// Whether two positions over the same keys differ, however each is cut into places.
+pub fn differ(one: &Position, other: &Position) -> bool {
+    one.places.iter().any(|place| {
+        let same = |twin: &Place| (twin.segment.id, twin.offset) == (place.segment.id, place.offset);
+        !overlapping(&other.places, place.range).iter().all(same)
+    })
+}

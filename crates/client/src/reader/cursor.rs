@@ -1,0 +1,116 @@
+//! A reader's position, and which parts of it may be read now.
+//!
+//! Each key has one place, which moves to a successor only at its segment's end. That alone keeps a key's events in
+//! order. The other rules keep subscriptions few, and a segment's events in their stored order: a segment is started
+//! only when all the reader's keys for it have arrived, and a place waits for a neighbour that is behind it in the
+//! same segment, so that the two can go on as one.
+
+use std::iter::repeat;
+
+use anabranch_model::{KeyRange, Offset, Place, Position, Segment};
+
+use crate::position::{overlapping, within};
+
+/// A stretch of one segment that can be read now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leg {
+    pub from: Place,
+    pub until: Option<Offset>,
+}
+
+pub struct Cursor {
+    position: Position,
+    until: Option<Position>,
+}
+
+/// Where a place must stop in its present segment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stop {
+    AtEnd,
+    At(Offset),
+    Here,
+}
+
+impl Cursor {
+    /// With `until`, only the keys that it covers are read.
+    pub fn new(position: Position, until: Option<Position>) -> Self {
+        Self { position, until }
+    }
+
+    pub fn position(&self) -> &Position {
+        &self.position
+    }
+
+    pub fn seek(&mut self, position: Position) {
+        self.position = position;
+    }
+
+    /// Moves the place of one of the latest legs.
+    pub fn advance(&mut self, range: KeyRange, offset: Offset) {
+        let index = self.index_of(range);
+        self.position.places[index].offset = offset;
+    }
+
+    /// Moves the place of one of the latest legs past the end of its segment.
+    pub fn pass(&mut self, range: KeyRange, successors: &[Segment]) {
+        let index = self.index_of(range);
+        let start = |&segment: &Segment| {
+            Some(Place { range: segment.range.intersection(range)?, segment, offset: Offset(0) })
+        };
+        self.position.places.splice(index..=index, successors.iter().filter_map(start));
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.until.is_some() && self.stops().iter().all(|(_, stop)| *stop == Stop::Here)
+    }
+
+    /// Joins the places that can be joined, and gives those that can be read.
+    pub fn legs(&mut self) -> Vec<Leg> {
+        let mut stops = self.stops();
+        stops.dedup_by(|(next, next_stop), (place, stop)| {
+            let alike = (place.segment, place.offset, *stop) == (next.segment, next.offset, *next_stop);
+            alike && place.range.join(next.range).map(|both| place.range = both).is_some()
+        });
+        self.position.places = stops.iter().map(|(place, _)| *place).collect();
+        stops.retain(|(_, stop)| *stop != Stop::Here);
+        let moving: Vec<_> = stops.iter().map(|(place, _)| *place).collect();
+        stops.into_iter().filter_map(|(place, stop)| leg(place, stop, &moving)).collect()
+    }
+
+    fn stops(&self) -> Vec<(Place, Stop)> {
+        let places = &self.position.places;
+        let Some(until) = &self.until else {
+            return places.iter().map(|&place| (place, Stop::AtEnd)).collect();
+        };
+        let stop = |place: Place, limit: &Place| {
+            if (place.segment.id, place.offset) >= (limit.segment.id, limit.offset) {
+                Stop::Here
+            } else if place.segment.id == limit.segment.id {
+                Stop::At(limit.offset)
+            } else {
+                Stop::AtEnd
+            }
+        };
+        let pairs = until.places.iter().flat_map(|limit| within(places, limit.range).zip(repeat(limit)));
+        pairs.map(|(place, limit)| (place, stop(place, limit))).collect()
+    }
+
+    fn index_of(&self, range: KeyRange) -> usize {
+        self.position.places.binary_search_by_key(&range, |place| place.range).expect("a leg has a place")
+    }
+}
+
+fn leg(place: Place, stop: Stop, moving: &[Place]) -> Option<Leg> {
+    let mut until = if let Stop::At(offset) = stop { Some(offset) } else { None };
+    for other in overlapping(moving, place.segment.range) {
+        let beside = other.range.join(place.range).or(place.range.join(other.range)).is_some();
+        let neighbour = beside && other.segment == place.segment;
+        if other.segment.id < place.segment.id || (neighbour && other.offset < place.offset) {
+            return None;
+        }
+        if neighbour && other.offset > place.offset {
+            until = Some(until.map_or(other.offset, |until| until.min(other.offset)));
+        }
+    }
+    Some(Leg { from: place, until })
+}

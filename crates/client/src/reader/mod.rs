@@ -1,0 +1,259 @@
+//! Readers: each key's events in the order written, through splits, merges and failovers.
+
+mod cursor;
+mod subscription;
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::time::Duration;
+
+use anabranch_model::{CommitNumber, Error, Event, KeyRange, Offset, Position, Result, SegmentId};
+use anabranch_platform::Task;
+use tokio::sync::mpsc;
+
+use crate::{Stream, position};
+use cursor::{Cursor, Leg};
+use subscription::{Haul, Subscription, Tag};
+
+/// Keeps a batch quick to process, so that a caller with a deadline can look at the clock between batches.
+const FULL_BATCH_BYTES: usize = 256 << 10;
+const MIN_WINDOW_BYTES: u32 = 16 << 10;
+const MAX_WINDOW_BYTES: u32 = 4 << 20;
+
+#[derive(Clone, Debug, Default)]
+pub enum Start {
+    /// The oldest events.
+    #[default]
+    Head,
+    /// Just after all that has been acknowledged.
+    Tail,
+    At(Position),
+}
+
+#[derive(Clone, Debug)]
+pub struct ReadOptions {
+    pub from: Start,
+    /// Where to stop, such as [`Stream::tail`] or one of a cut's positions. `None` follows the stream for ever.
+    pub until: Option<Position>,
+    /// `KeyRange::ALL.divide(n)` shares a stream among `n` readers.
+    pub keys: KeyRange,
+    /// How long hosts may hold new events back, to send fewer and larger batches.
+    pub linger: Duration,
+    /// How far to read ahead, over all segments together.
+    pub buffer_bytes: u32,
+}
+
+impl Default for ReadOptions {
+    fn default() -> Self {
+        Self {
+            from: Start::Head,
+            until: None,
+            keys: KeyRange::ALL,
+            linger: Duration::ZERO,
+            buffer_bytes: 16 << 20,
+        }
+    }
+}
+
+/// An event, and where it lies. It shares memory with the others that arrived with it.
+#[derive(Clone, Debug)]
+pub struct StoredEvent {
+    pub event: Event,
+    pub segment: SegmentId,
+    pub offset: Offset,
+    /// `None` if it was written outside any transaction.
+    pub commit: Option<CommitNumber>,
+}
+
+impl StoredEvent {
+    /// The offset of the segment's next event.
+    pub fn end(&self) -> Offset {
+        self.offset + self.encoded().len() as u64
+    }
+}
+
+impl Deref for StoredEvent {
+    type Target = Event;
+
+    fn deref(&self) -> &Event {
+        &self.event
+    }
+}
+
+/// Reads a stream, or some of its keys. Segments take turns, so none is starved.
+pub struct Reader {
+    stream: Stream,
+    cursor: Cursor,
+    keys: KeyRange,
+    linger_ms: u32,
+    buffer_bytes: u32,
+    head: Head,
+    finished: bool,
+    subscriptions: BTreeMap<KeyRange, Running>,
+    serial: u64,
+    sender: mpsc::Sender<(Tag, Result<Haul>)>,
+    hauls: mpsc::Receiver<(Tag, Result<Haul>)>,
+    current: Option<(Tag, Haul)>,
+}
+
+struct Running {
+    /// It starts where the cursor is, not where the subscription has got to.
+    leg: Leg,
+    tag: Tag,
+    _task: Task,
+}
+
+#[derive(PartialEq, Eq)]
+enum Head {
+    /// The reader began elsewhere, or has returned an event.
+    Left,
+    Following,
+    /// Retention has moved it.
+    Lost,
+}
+
+impl Reader {
+    pub(crate) async fn open(stream: &Stream, options: ReadOptions) -> Result<Self> {
+        let position = match &options.from {
+            Start::Head => stream.head().await?,
+            Start::Tail => stream.tail().await?,
+            Start::At(position) => position.clone(),
+        };
+        options
+            .until
+            .iter()
+            .chain([&position])
+            .try_for_each(|it| position::require_valid(it, stream.id()))?;
+        Ok(Self::new(stream, position, options))
+    }
+
+    pub(crate) fn new(stream: &Stream, position: Position, options: ReadOptions) -> Self {
+        let (sender, hauls) = mpsc::channel(1);
+        let mut reader = Self {
+            stream: stream.clone(),
+            cursor: Cursor::new(position.clone(), options.until),
+            keys: options.keys,
+            linger_ms: options.linger.as_millis().try_into().unwrap_or(u32::MAX),
+            buffer_bytes: options.buffer_bytes,
+            head: if matches!(options.from, Start::Head) { Head::Following } else { Head::Left },
+            finished: false,
+            subscriptions: BTreeMap::new(),
+            serial: 0,
+            sender,
+            hauls,
+            current: None,
+        };
+        reader.seek(&position);
+        reader
+    }
+
+    /// The next events of one segment, at least one, or `None` once `until` is reached. Safe to cancel.
+    pub async fn next_batch(&mut self) -> Result<Option<Vec<StoredEvent>>> {
+        self.next(FULL_BATCH_BYTES).await
+    }
+
+    /// The next event, or `None` once `until` is reached. Safe to cancel.
+    pub async fn next_event(&mut self) -> Result<Option<StoredEvent>> {
+        Ok(self.next(1).await?.and_then(|mut batch| batch.pop()))
+    }
+
+    /// Just after all that has been returned. A reader started there gets exactly the rest.
+    pub fn position(&self) -> Position {
+        self.cursor.position().clone()
+    }
+
+    /// Subscriptions that are of use at the new position go on undisturbed.
+    pub(crate) fn seek(&mut self, position: &Position) {
+        let places = position::within(&position.places, self.keys).collect();
+        self.cursor.seek(Position { stream: position.stream, places });
+        self.plan();
+    }
+
+    async fn next(&mut self, full_bytes: usize) -> Result<Option<Vec<StoredEvent>>> {
+        loop {
+            let batch = self.take(full_bytes);
+            if !batch.is_empty() {
+                self.head = Head::Left;
+                return Ok(Some(batch));
+            }
+            if self.head == Head::Lost {
+                let head = self.stream.head().await?;
+                self.head = Head::Following;
+                self.seek(&head);
+            }
+            if self.finished {
+                return Ok(None);
+            }
+            self.receive().await?;
+        }
+    }
+
+    async fn receive(&mut self) -> Result<()> {
+        let (tag, haul) = self.hauls.recv().await.expect("the reader holds a sender");
+        if self.subscriptions.get(&tag.range).is_none_or(|running| running.tag != tag) {
+            return Ok(());
+        }
+        match haul {
+            Ok(haul) => self.current = Some((tag, haul)),
+            Err(Error::Truncated { .. }) if self.head == Head::Following => {
+                self.stream.hosts().env.count("client_lost_head");
+                self.subscriptions.remove(&tag.range);
+                self.head = Head::Lost;
+            }
+            Err(error) => {
+                self.subscriptions.remove(&tag.range);
+                self.plan();
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes events off the current haul, and moves the cursor past them.
+    fn take(&mut self, full_bytes: usize) -> Vec<StoredEvent> {
+        let Some((tag, mut haul)) = self.current.take() else { return Vec::new() };
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < full_bytes
+            && let Some(event) = haul.events.pop_front()
+        {
+            bytes += event.encoded().len();
+            batch.push(event);
+        }
+        let offset = haul.events.front().map_or(haul.next, |event| event.offset);
+        self.cursor.advance(tag.range, offset);
+        self.subscriptions.entry(tag.range).and_modify(|running| running.leg.from.offset = offset);
+        if !haul.events.is_empty() {
+            self.current = Some((tag, haul));
+        } else if haul.ends_leg {
+            self.subscriptions.remove(&tag.range);
+            if let Some(successors) = &haul.successors {
+                self.cursor.pass(tag.range, successors);
+            }
+            self.plan();
+        }
+        batch
+    }
+
+    fn plan(&mut self) {
+        let legs = self.cursor.legs();
+        self.finished = self.cursor.is_finished();
+        // Places that are waiting count too, since they will run beside these.
+        let share_bytes = self.buffer_bytes / self.cursor.position().places.len().max(1) as u32;
+        let window_bytes = share_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        let mut earlier = std::mem::take(&mut self.subscriptions);
+        for leg in legs {
+            let kept = earlier.remove(&leg.from.range).filter(|running| running.leg == leg);
+            let running = kept.unwrap_or_else(|| self.subscribe(leg, window_bytes));
+            self.subscriptions.insert(leg.from.range, running);
+        }
+        self.current.take_if(|(tag, _)| self.subscriptions.get(&tag.range).is_none_or(|it| it.tag != *tag));
+    }
+
+    fn subscribe(&mut self, leg: Leg, window_bytes: u32) -> Running {
+        self.serial += 1;
+        let (hosts, tag) = (self.stream.hosts(), Tag { range: leg.from.range, serial: self.serial });
+        let (linger_ms, hauls) = (self.linger_ms, self.sender.clone());
+        let subscription = Subscription { hosts: hosts.clone(), tag, leg, linger_ms, window_bytes, hauls };
+        Running { leg, tag, _task: hosts.env.spawn(subscription.run()) }
+    }
+}

@@ -1,0 +1,115 @@
+//! Reads one leg to its end, through any failovers, and checks every event on the way.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use anabranch_model::{Error, Event, KeyRange, Offset, Result, Segment};
+use anabranch_platform::Backoff;
+use anabranch_wire::calls::events::{Delivery, Subscribe};
+use bytes::Bytes;
+use futures::StreamExt;
+use tokio::sync::mpsc;
+
+use super::StoredEvent;
+use super::cursor::Leg;
+use crate::hosts::{Hosts, Need, Wait};
+
+/// A delivery that has been checked.
+pub struct Haul {
+    pub events: VecDeque<StoredEvent>,
+    pub next: Offset,
+    pub successors: Option<Vec<Segment>>,
+    pub ends_leg: bool,
+}
+
+/// Tells a subscription from earlier ones for the same keys, whose hauls may still be on their way.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Tag {
+    pub range: KeyRange,
+    pub serial: u64,
+}
+
+pub struct Subscription {
+    pub hosts: Arc<Hosts>,
+    pub tag: Tag,
+    pub leg: Leg,
+    pub linger_ms: u32,
+    pub window_bytes: u32,
+    pub hauls: mpsc::Sender<(Tag, Result<Haul>)>,
+}
+
+impl Subscription {
+    pub async fn run(mut self) {
+        let mut backoff = Backoff::default();
+        loop {
+            let from = self.leg.from.offset;
+            match self.follow().await {
+                Ok(()) => return,
+                Err(error) if error.is_refusal() => {
+                    return drop(self.hauls.send((self.tag, Err(error))).await);
+                }
+                Err(_) if self.leg.from.offset > from => backoff.reset(),
+                Err(_) => {}
+            }
+            self.hosts.env.count("client_resubscribed");
+            backoff.wait(&self.hosts.env).await;
+        }
+    }
+
+    async fn follow(&mut self) -> Result<()> {
+        let Leg { from, until } = self.leg;
+        let Segment { id: segment, container, .. } = from.segment;
+        let route = self.hosts.route(Need::Owner(container))?;
+        let (range, linger_ms, relayed) = (from.range, self.linger_ms, route.direct);
+        let request = Subscribe { relayed, container, segment, range, from: from.offset, until, linger_ms };
+        let mut replies = route.peer.subscribe(&request, self.window_bytes);
+        loop {
+            let ended_early = || Err(Error::Unavailable("a subscription ended early".into()));
+            let reply = async { replies.next().await.unwrap_or_else(ended_early) };
+            let (delivery, body) = self.hosts.attend(&route, Wait::Expected, reply).await?;
+            let haul = check(self.leg, delivery, body)?;
+            let ends_leg = haul.ends_leg;
+            self.leg.from.offset = haul.next;
+            if self.hauls.send((self.tag, Ok(haul))).await.is_err() || ends_leg {
+                return Ok(());
+            }
+            if !route.direct && self.hosts.route(Need::Owner(container))?.direct {
+                return Err(Error::Unavailable("the owner can be reached without a relay again".into()));
+            }
+        }
+    }
+}
+
+/// Takes a delivery apart without copying, and drops whatever lies past the leg's end.
+pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<Haul> {
+    let Leg { from, until } = leg;
+    let segment = from.segment.id;
+    let malformed = || Error::Malformed(format!("a delivery from segment {segment} does not add up"));
+    let (mut events, mut offset) = (VecDeque::new(), from.offset);
+    for stretch in delivery.stretches {
+        if stretch.offset < offset || stretch.bytes as usize > body.len() {
+            return Err(malformed());
+        }
+        offset = stretch.offset;
+        let mut bytes = body.split_to(stretch.bytes as usize);
+        while !bytes.is_empty() {
+            let damaged =
+                |error| Error::Damaged(format!("at offset {offset} of segment {segment} ({error})"));
+            let event = Event::split_from(&mut bytes).map_err(damaged)?;
+            let stored = StoredEvent { event, segment, offset, commit: stretch.commit };
+            offset = stored.end();
+            if !from.range.contains(stored.key_hash()) {
+                return Err(malformed());
+            }
+            if until.is_none_or(|until| stored.offset < until) {
+                events.push_back(stored);
+            }
+        }
+    }
+    if delivery.next < offset || !body.is_empty() {
+        return Err(malformed());
+    }
+    let next = until.map_or(delivery.next, |until| until.min(delivery.next));
+    let successors = delivery.successors.filter(|_| next == delivery.next);
+    Ok(Haul { events, next, ends_leg: successors.is_some() || until == Some(next), successors })
+}

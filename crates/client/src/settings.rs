@@ -1,0 +1,35 @@
+//! What can be tuned in a client.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How long a host that owes an answer may be silent before another is tried.
+    pub patience: Duration,
+    /// How long a writer's event may wait for others to travel with.
+    pub linger: Duration,
+    /// The most that all the client's writers hold unacknowledged. Beyond it, writes wait.
+    pub write_buffer_bytes: u32,
+    /// How long writers, transactions and workers go on trying. `None` is for ever.
+    pub write_deadline: Option<Duration>,
+    /// How long connecting and administration go on trying. `None` is for ever.
+    pub call_deadline: Option<Duration>,
+    /// How long a transaction's events may wait to be gathered, unless it is flushed.
+    pub transaction_linger: Duration,
+    /// The most that a transaction has in flight to one stream. A burst beyond it would delay other writers.
+    pub transaction_window_bytes: u32,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            patience: Duration::from_secs(1),
+            linger: Duration::from_millis(2),
+            write_buffer_bytes: 32 << 20,
+            write_deadline: None,
+            call_deadline: Some(Duration::from_secs(15)),
+            transaction_linger: Duration::from_secs(2),
+            transaction_window_bytes: 2 << 20,
+        }
+    }
+}

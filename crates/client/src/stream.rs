@@ -1,0 +1,113 @@
+//! A handle on one stream.
+
+use std::sync::Arc;
+
+use anabranch_model::{Error, Position, Result, StreamId, StreamMap, StreamName, StreamSettings, WriterId};
+use anabranch_wire::calls::control::{
+    ConfigureStream, DeleteStream, DescribeStream, GetHead, OpenStream, Scale, ScalePlan, StreamDescription,
+    TakeCut,
+};
+
+use crate::append::Atlas;
+use crate::hosts::Hosts;
+use crate::writer::{Buffer, Outlet};
+use crate::{NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer};
+
+/// It stays with the stream that it was opened on, even if another later takes the name.
+#[derive(Clone)]
+pub struct Stream(pub(crate) Arc<StreamState>);
+
+pub(crate) struct StreamState {
+    name: StreamName,
+    pub atlas: Arc<Atlas>,
+    outlet: Outlet,
+}
+
+impl Stream {
+    pub(crate) fn new(hosts: &Arc<Hosts>, buffer: &Buffer, name: StreamName, map: StreamMap) -> Self {
+        let atlas = Arc::new(Atlas::new(hosts, map));
+        Self(Arc::new(StreamState { name, outlet: Outlet::anonymous(&atlas, buffer), atlas }))
+    }
+
+    pub fn name(&self) -> &StreamName {
+        &self.0.name
+    }
+
+    pub fn id(&self) -> StreamId {
+        self.0.atlas.stream
+    }
+
+    /// A writer with an identity of its own. Making one is cheap, and tells the store nothing.
+    pub fn writer(&self) -> Writer {
+        Writer::new(self.0.outlet.clone())
+    }
+
+    /// A writer that numbers its own events, and so can replay them after a restart.
+    pub async fn named_writer(&self, name: &str) -> Result<NamedWriter> {
+        NamedWriter::open(&self.0.outlet, self.map().await?, WriterId::named(name)).await
+    }
+
+    /// Frees what the store remembers of a named writer. Anything that it then replays is stored again.
+    pub async fn forget_writer(&self, name: &str) -> Result<()> {
+        self.0.atlas.forget(self.map().await?.epoch, WriterId::named(name)).await
+    }
+
+    pub async fn reader(&self, options: ReadOptions) -> Result<Reader> {
+        Reader::open(self, options).await
+    }
+
+    /// Joins a reader group, making it if need be, as one worker of a stage that reads this stream.
+    pub async fn worker(&self, group: &str, options: WorkerOptions) -> Result<Worker> {
+        Worker::join(self, group.parse()?, options).await
+    }
+
+    /// Where its oldest events are.
+    pub async fn head(&self) -> Result<Position> {
+        self.hosts().ask(&GetHead { stream: self.id() }).await
+    }
+
+    /// A cut of this stream: just after all that has been acknowledged, and inside no transaction.
+    pub async fn tail(&self) -> Result<Position> {
+        let mut cut = self.hosts().ask(&TakeCut { streams: vec![self.id()] }).await?;
+        cut.positions.pop().ok_or_else(|| Error::Malformed("a cut without a position".into()))
+    }
+
+    /// Its segments in the latest epoch.
+    pub async fn map(&self) -> Result<Arc<StreamMap>> {
+        let map = self.hosts().ask(&OpenStream { name: self.name().clone() }).await?;
+        self.require_same(map.stream)?;
+        Ok(self.0.atlas.learn(map))
+    }
+
+    pub async fn describe(&self) -> Result<StreamDescription> {
+        let description = self.hosts().ask(&DescribeStream { name: self.name().clone() }).await?;
+        self.require_same(description.summary.id)?;
+        Ok(description)
+    }
+
+    pub async fn configure(&self, settings: StreamSettings) -> Result<()> {
+        self.hosts().ask(&ConfigureStream { stream: self.id(), settings }).await
+    }
+
+    /// Splits or merges segments. Writers, readers and open transactions follow by themselves.
+    pub async fn scale(&self, plan: ScalePlan) -> Result<Arc<StreamMap>> {
+        let request = Scale { attempt: self.hosts().attempt(), stream: self.id(), plan };
+        Ok(self.0.atlas.learn(self.hosts().ask(&request).await?))
+    }
+
+    /// Deletes the stream, its events and its groups.
+    pub async fn delete(&self) -> Result<()> {
+        self.hosts().ask(&DeleteStream { stream: self.id() }).await
+    }
+
+    pub(crate) fn hosts(&self) -> &Arc<Hosts> {
+        &self.0.atlas.hosts
+    }
+
+    fn require_same(&self, named: StreamId) -> Result<()> {
+        if named != self.id() {
+            return Err(Error::NotFound(format!("the stream that was opened as {}", self.name())));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,200 @@
+//! Transactions: events for any streams, which appear all together or not at all.
+
+mod shadows;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{AbortReason, CommitNumber, Error, Event, Offset, Result, SegmentId, StreamId, TxnId};
+use anabranch_wire::calls::control::{
+    Abort, Advance, Commit, Enlisted, GetOutcome, HandIn, Receipt, Renew, TxnStatus,
+};
+use bytes::BytesMut;
+
+use crate::Stream;
+use crate::append::Pump;
+use crate::hosts::Hosts;
+use shadows::{Halt, Pacing, Shadows};
+
+/// One participant's part in a transaction. It may be of any size, and holds about 8 MiB a stream in memory.
+///
+/// Dropping it tells the store nothing, so a transaction that is still open stays so until it times out.
+pub struct Transaction {
+    hosts: Arc<Hosts>,
+    who: Enlisted,
+    pacing: Pacing,
+    streams: BTreeMap<StreamId, Arc<Pump<Shadows>>>,
+    scratch: BytesMut,
+    advances: Vec<Advance>,
+    phase: Phase,
+}
+
+enum Phase {
+    Writing,
+    /// The receipt may have reached the controller, so it can no longer change.
+    Final(Receipt),
+    Aborted(AbortReason),
+}
+
+impl Transaction {
+    pub(crate) fn new(hosts: &Arc<Hosts>, who: Enlisted) -> Self {
+        // Participants that began together must not all send together.
+        let linger = hosts.settings.transaction_linger / 1024 * (512 + (hosts.env.random() % 512) as u32);
+        let window_bytes = hosts.settings.transaction_window_bytes as usize;
+        Self {
+            hosts: hosts.clone(),
+            who,
+            pacing: Pacing { linger, window_bytes, flush_at: None },
+            streams: BTreeMap::new(),
+            scratch: BytesMut::new(),
+            advances: Vec::new(),
+            phase: Phase::Writing,
+        }
+    }
+
+    /// The handle by which any process can join it, or ask for its outcome.
+    pub fn id(&self) -> TxnId {
+        self.who.txn
+    }
+
+    /// The segments that this participant has written to.
+    pub fn segments(&self) -> Vec<SegmentId> {
+        self.lengths().into_iter().map(|(segment, _)| segment).collect()
+    }
+
+    /// Adds an event, timed now. This waits only if the store is behind, and is safe to cancel.
+    pub async fn write(
+        &mut self,
+        stream: &Stream,
+        key: impl AsRef<[u8]>,
+        payload: impl AsRef<[u8]>,
+    ) -> Result<()> {
+        let event =
+            Event::encode(&mut self.scratch, key.as_ref(), payload.as_ref(), self.hosts.env.wall_clock())?;
+        self.write_event(stream, &event).await
+    }
+
+    /// As [`Transaction::write`], for an event that was read, or made with [`Event::encode`].
+    pub async fn write_event(&mut self, stream: &Stream, event: &Event) -> Result<()> {
+        match self.phase {
+            Phase::Writing => {}
+            Phase::Final(_) => return Err(Error::Closed(self.id())),
+            Phase::Aborted(reason) => return Err(Error::Aborted { txn: self.id(), reason }),
+        }
+        let atlas = &stream.0.atlas;
+        let open = || Pump::new(atlas, None, Shadows::new(self.who, atlas.map(), self.pacing));
+        let pump = self.streams.entry(stream.id()).or_insert_with(open);
+        match pump.wait_for(|shadows| shadows.has_room().then(|| shadows.halt().cloned())).await {
+            None => pump.change(|shadows, now| shadows.push(now, event)),
+            Some(halt) => return Err(self.explain(halt).await),
+        }
+        Ok(())
+    }
+
+    /// Waits until the store holds all that has been written. None of it can be read before the commit.
+    pub async fn flush(&mut self) -> Result<()> {
+        if let Phase::Aborted(reason) = self.phase {
+            return Err(Error::Aborted { txn: self.id(), reason });
+        }
+        self.streams.values().for_each(|pump| pump.change(Shadows::flush));
+        let mut halt = None;
+        for pump in self.streams.values() {
+            halt =
+                halt.or(pump.wait_for(|shadows| shadows.is_flushed().then(|| shadows.halt().cloned())).await);
+        }
+        match halt {
+            None => Ok(()),
+            Some(halt) => Err(self.explain(halt).await),
+        }
+    }
+
+    /// Makes the transaction time out `timeout` from now.
+    pub async fn renew(&self, timeout: Duration) -> Result<()> {
+        self.hosts.insist(&Renew { txn: self.id(), timeout }).await
+    }
+
+    /// Flushes and finishes this part, and leaves the commit to another participant.
+    pub async fn hand_in(&mut self) -> Result<()> {
+        let receipt = self.receipt().await?;
+        self.hosts.insist(&HandIn { txn: self.id(), receipt }).await
+    }
+
+    /// Flushes, waits for every other participant to finish, and commits. On success, all of it can be read.
+    ///
+    /// If this is cancelled, or its outcome is unknown, call it again: a transaction has one outcome.
+    pub async fn commit(&mut self) -> Result<CommitNumber> {
+        let receipt = Some(self.receipt().await?);
+        self.hosts.insist(&Commit { txn: self.id(), receipt }).await
+    }
+
+    /// Aborts the whole transaction. Gives [`Error::Closed`] if it is too late.
+    pub async fn abort(&mut self) -> Result<()> {
+        if let Phase::Writing = self.phase {
+            self.phase = Phase::Aborted(AbortReason::Requested);
+            self.stop();
+        }
+        self.hosts.insist(&Abort { txn: self.id() }).await
+    }
+
+    pub(crate) fn expect_flush(&mut self, at: Instant) {
+        self.pacing.flush_at = Some(at);
+    }
+
+    pub(crate) fn set_advance(&mut self, advance: Option<Advance>) {
+        self.advances = Vec::from_iter(advance);
+    }
+
+    /// Whether nothing more can be written, because it is being committed or cannot be.
+    pub(crate) fn is_over(&self) -> bool {
+        !matches!(self.phase, Phase::Writing)
+            || self.streams.values().any(|pump| pump.look(|shadows| shadows.halt().is_some()))
+    }
+
+    async fn receipt(&mut self) -> Result<Receipt> {
+        if let Phase::Final(receipt) = &self.phase {
+            return Ok(receipt.clone());
+        }
+        self.flush().await?;
+        let advances = std::mem::take(&mut self.advances);
+        let receipt = Receipt { participant: self.who.participant, shadows: self.lengths(), advances };
+        self.phase = Phase::Final(receipt.clone());
+        Ok(receipt)
+    }
+
+    fn lengths(&self) -> Vec<(SegmentId, Offset)> {
+        self.streams
+            .values()
+            .flat_map(|pump| pump.look(|shadows| Vec::from_iter(shadows.lengths())))
+            .collect()
+    }
+
+    /// A host knows only that the transaction has ended. The controller knows how.
+    async fn explain(&mut self, halt: Halt) -> Error {
+        let txn = self.id();
+        if let Halt::Failed(error) = halt {
+            return error;
+        }
+        self.hosts.env.count("client_wrote_to_ended_transaction");
+        let reason = match self.hosts.insist(&GetOutcome { txn }).await {
+            Ok(TxnStatus::Aborted(reason)) => reason,
+            // It cannot have committed without this participant's receipt.
+            Ok(TxnStatus::Forgotten) => AbortReason::TimedOut,
+            Ok(_) => return Error::Closed(txn),
+            Err(error) => return error,
+        };
+        self.phase = Phase::Aborted(reason);
+        self.stop();
+        Error::Aborted { txn, reason }
+    }
+
+    fn stop(&self) {
+        self.streams.values().for_each(|pump| pump.change(|shadows, _| shadows.stop(Halt::Ended)));
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

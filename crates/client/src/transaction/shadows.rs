@@ -1,0 +1,299 @@
+//! Gathers one participant's events for one stream into few, large appends to its shadows.
+//!
+//! Nobody reads a shadow before the commit, so events are held for as long as memory and a quick flush allow. An
+//! event stays with the segment that it was gathered for, sealed or not. Epochs only go forward and older segments'
+//! shadows are merged first, so each key's events keep their order.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{ContainerId, Epoch, Error, Event, Offset, SegmentId, StreamMap};
+use anabranch_wire::calls::control::Enlisted;
+use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome, Source};
+use bytes::Bytes;
+
+use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, Ticket};
+
+/// Beyond this, the fuller half of what is being gathered is sent.
+const MAX_GATHERED_BYTES: usize = 4 << 20;
+/// Beyond this, writes wait.
+const MAX_UNACKNOWLEDGED_BYTES: usize = 2 * MAX_GATHERED_BYTES;
+/// So little is gathered in this time that it can wait for the flush.
+const LAST_STRETCH: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy)]
+pub struct Pacing {
+    pub linger: Duration,
+    pub window_bytes: usize,
+    /// When the flush is expected, if that is known.
+    pub flush_at: Option<Instant>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Halt {
+    Ended,
+    Failed(Error),
+}
+
+pub struct Shadows {
+    who: Enlisted,
+    pacing: Pacing,
+    map: Arc<StreamMap>,
+    outdated: bool,
+    lanes: BTreeMap<SegmentId, Lane>,
+    /// Whole appends that wait for room in the window.
+    queued: VecDeque<(SegmentId, Bytes)>,
+    gates: Gates<SegmentId>,
+    gathering_until: Option<Instant>,
+    gathered_bytes: usize,
+    window_bytes: usize,
+    unacknowledged_bytes: usize,
+    /// When the window last began to fill, or last moved.
+    moved_at: Option<Instant>,
+    halt: Option<Halt>,
+}
+
+struct Lane {
+    container: ContainerId,
+    acknowledged: Offset,
+    /// The appends in the window, which follow what is acknowledged, and how many of them this pass has sent.
+    appends: VecDeque<Bytes>,
+    sent: usize,
+    pass: Pass,
+    gathered: Vec<u8>,
+}
+
+impl Shadows {
+    pub fn new(who: Enlisted, map: Arc<StreamMap>, pacing: Pacing) -> Self {
+        Self {
+            who,
+            pacing,
+            map,
+            outdated: false,
+            lanes: BTreeMap::new(),
+            queued: VecDeque::new(),
+            gates: Gates::new(),
+            gathering_until: None,
+            gathered_bytes: 0,
+            window_bytes: 0,
+            unacknowledged_bytes: 0,
+            moved_at: None,
+            halt: None,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        self.unacknowledged_bytes == 0
+    }
+
+    pub fn halt(&self) -> Option<&Halt> {
+        self.halt.as_ref()
+    }
+
+    /// How much of each shadow is acknowledged. After a flush, that is all of it.
+    pub fn lengths(&self) -> impl Iterator<Item = (SegmentId, Offset)> {
+        self.lanes.iter().map(|(&segment, lane)| (segment, lane.acknowledged))
+    }
+
+    pub fn push(&mut self, now: Instant, event: &Event) {
+        if self.halt.is_some() {
+            return;
+        }
+        let (segment, bytes) = (*self.map.segment_for(event.key_hash()), event.encoded());
+        let lane = self.lanes.entry(segment.id).or_insert_with(|| Lane::new(segment.container));
+        if lane.gathered.len() + bytes.len() > MAX_APPEND_BYTES {
+            self.gathered_bytes -= lane.queue(segment.id, &mut self.queued);
+        }
+        lane.gathered.extend_from_slice(bytes);
+        self.gathered_bytes += bytes.len();
+        self.unacknowledged_bytes += bytes.len();
+        self.gathering_until.get_or_insert_with(|| self.pacing.gather_until(now));
+        if self.gathered_bytes > MAX_GATHERED_BYTES {
+            self.queue_from(self.gathered_bytes / self.lanes.len());
+        }
+        self.fill_window(now);
+    }
+
+    pub fn flush(&mut self, now: Instant) {
+        self.gathering_until = None;
+        self.queue_from(0);
+        self.fill_window(now);
+    }
+
+    /// Drops all that is unacknowledged, and takes no more.
+    pub fn stop(&mut self, halt: Halt) {
+        let mut lanes = std::mem::take(&mut self.lanes);
+        for lane in lanes.values_mut() {
+            *lane = Lane { acknowledged: lane.acknowledged, ..Lane::new(lane.container) };
+        }
+        let halt = self.halt.take().or(Some(halt));
+        *self = Self { lanes, halt, ..Self::new(self.who, self.map.clone(), self.pacing) };
+    }
+
+    fn queue_from(&mut self, least_bytes: usize) {
+        for (&segment, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.gathered.len() >= least_bytes) {
+            self.gathered_bytes -= lane.queue(segment, &mut self.queued);
+        }
+    }
+
+    /// Waits until the window is half empty, so that appends go several to a call.
+    fn fill_window(&mut self, now: Instant) {
+        if self.window_bytes > self.pacing.window_bytes / 2 {
+            return;
+        }
+        while self.window_bytes <= self.pacing.window_bytes
+            && let Some((segment, bytes)) = self.queued.pop_front()
+        {
+            let lane = self.lanes.get_mut(&segment).expect("lanes are never removed");
+            self.gates.enqueue(lane.container, segment, now);
+            self.window_bytes += bytes.len();
+            self.moved_at.get_or_insert(now);
+            lane.appends.push_back(bytes);
+        }
+    }
+
+    fn acknowledge(&mut self, now: Instant, bytes: usize) {
+        if bytes > 0 {
+            self.window_bytes -= bytes;
+            self.unacknowledged_bytes -= bytes;
+            self.moved_at = (self.window_bytes > 0).then_some(now);
+            self.fill_window(now);
+        }
+    }
+
+    fn start_again(&mut self, now: Instant, segment: SegmentId) {
+        let lane = self.lanes.get_mut(&segment).expect("lanes are never removed");
+        lane.sent = 0;
+        lane.pass.advance();
+        self.gates.enqueue(lane.container, segment, now);
+    }
+}
+
+impl Appender for Shadows {
+    fn due(&self) -> Option<Instant> {
+        self.gates.due().into_iter().chain(self.gathering_until).min()
+    }
+
+    fn take(&mut self, now: Instant) -> Vec<Parcel> {
+        if self.gathering_until.is_some_and(|until| until <= now) {
+            self.flush(now);
+        }
+        let mut parcels = Vec::new();
+        self.gates.release(now, |segment, dose| {
+            let before = parcels.len();
+            let lane = self.lanes.get_mut(&segment).expect("lanes are never removed");
+            lane.send(self.who, segment, dose, &mut parcels);
+            parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()
+        });
+        parcels
+    }
+
+    fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome) {
+        let Append { container, segment, bytes, source: Source::Shadow { offset, .. } } = ticket.append
+        else {
+            unreachable!("only shadows' appends are sent")
+        };
+        self.gates.answered(ticket, matches!(outcome, Outcome::Shadow { .. }), now);
+        let Some(lane) = self.lanes.get_mut(&segment).filter(|_| self.halt.is_none()) else { return };
+        let current = ticket.pass == Some(lane.pass);
+        match outcome {
+            Outcome::Shadow { mark, sealed, .. } => {
+                let stored_bytes = lane.acknowledge_through(mark);
+                self.outdated |= sealed && self.map.segments.iter().any(|known| known.id == segment);
+                self.acknowledge(now, stored_bytes);
+                if current && mark < offset + bytes.into() {
+                    self.start_again(now, segment);
+                }
+            }
+            Outcome::Ended => self.stop(Halt::Ended),
+            Outcome::Failed(error) if error.is_refusal() => self.stop(Halt::Failed(error)),
+            Outcome::Failed(_) if current => {
+                self.gates.shut(container, now);
+                self.start_again(now, segment);
+            }
+            Outcome::Failed(_) => {}
+            Outcome::Mark(_) | Outcome::Stale => {
+                self.stop(Halt::Failed(Error::Malformed("a writer's outcome for a shadow".into())));
+            }
+        }
+    }
+
+    fn outdated(&self) -> Option<Epoch> {
+        self.outdated.then_some(self.map.epoch)
+    }
+
+    fn adopt(&mut self, _now: Instant, layout: Layout) {
+        (self.map, self.outdated) = (layout.map, false);
+    }
+
+    fn give_up(&mut self, cutoff: Instant, cause: &Error) {
+        if cause.is_refusal() || self.moved_at.is_some_and(|moved_at| moved_at <= cutoff) {
+            self.stop(Halt::Failed(cause.clone()));
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.is_flushed() && !self.outdated
+    }
+}
+
+impl Pacing {
+    /// Gathering gets shorter as the flush comes near, so that the flush has little left to send.
+    fn gather_until(self, now: Instant) -> Instant {
+        match self.flush_at.map(|at| at.saturating_duration_since(now)) {
+            Some(left) if left > LAST_STRETCH => now + self.linger.min(left * 3 / 4),
+            _ => now + self.linger,
+        }
+    }
+}
+
+impl Lane {
+    fn new(container: ContainerId) -> Self {
+        let (appends, pass) = (VecDeque::new(), Pass::default());
+        Self { container, acknowledged: Offset(0), appends, sent: 0, pass, gathered: Vec::new() }
+    }
+
+    /// Makes an append of what has been gathered, and gives its size.
+    fn queue(&mut self, segment: SegmentId, queued: &mut VecDeque<(SegmentId, Bytes)>) -> usize {
+        let bytes = self.gathered.len();
+        if bytes > 0 {
+            queued.push_back((segment, std::mem::take(&mut self.gathered).into()));
+        }
+        bytes
+    }
+
+    fn send(&mut self, who: Enlisted, segment: SegmentId, dose: Dose, parcels: &mut Vec<Parcel>) {
+        let (wanted, pass) = match dose {
+            _ if self.sent == self.appends.len() => return,
+            Dose::All => (std::mem::replace(&mut self.sent, self.appends.len())..self.sent, Some(self.pass)),
+            Dose::Probe => (0..1, None),
+        };
+        let mut offset = self.acknowledged;
+        for (index, bytes) in self.appends.iter().enumerate().take(wanted.end) {
+            if index >= wanted.start {
+                let source = Source::Shadow { txn: who.txn, participant: who.participant, offset };
+                let append = Append { container: self.container, segment, bytes: bytes.len() as u32, source };
+                parcels.push(Parcel { ticket: Ticket { append, pass }, body: vec![bytes.clone()] });
+            }
+            offset += bytes.len() as u64;
+        }
+    }
+
+    /// Gives the bytes newly acknowledged. Appends are resent exactly as they were, so a mark never splits one.
+    fn acknowledge_through(&mut self, mark: Offset) -> usize {
+        let before = self.acknowledged;
+        while let Some(end) = self.appends.front().map(|bytes| self.acknowledged + bytes.len() as u64)
+            && end <= mark
+        {
+            self.appends.pop_front();
+            self.acknowledged = end;
+            self.sent = self.sent.saturating_sub(1);
+        }
+        (self.acknowledged - before) as usize
+    }
+}

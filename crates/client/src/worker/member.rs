@@ -1,0 +1,65 @@
+//! Membership of a reader group, kept alive in the background for as long as this is held.
+
+use std::sync::Arc;
+
+use anabranch_model::{KeyRange, Result};
+use anabranch_platform::Task;
+use anabranch_wire::calls::control::{JoinGroup, LeaveGroup, Membership, Poll, Release, Share};
+use tokio::sync::watch;
+
+use crate::hosts::{Hosts, Wait};
+
+pub struct Member {
+    hosts: Arc<Hosts>,
+    pub membership: Membership,
+    shares: watch::Receiver<Result<Share>>,
+    _polling: Task,
+}
+
+impl Member {
+    pub async fn join(hosts: &Arc<Hosts>, request: &JoinGroup) -> Result<(Self, Share)> {
+        let membership = hosts.insist(request).await?;
+        let share = hosts.insist(&Poll { member: membership.clone(), seen: None }).await?;
+        let (sender, shares) = watch::channel(Ok(share.clone()));
+        let polling = hosts.env.spawn(poll(hosts.clone(), membership.clone(), share.version, sender));
+        Ok((Self { hosts: hosts.clone(), membership, shares, _polling: polling }, share))
+    }
+
+    /// A share later than `version`, if one has come. Its position may be behind this member's own commits.
+    pub fn share_after(&mut self, version: u64) -> Result<Option<Share>> {
+        match &*self.shares.borrow_and_update() {
+            Ok(share) => Ok((share.version > version).then(|| share.clone())),
+            Err(error) => Err(error.clone()),
+        }
+    }
+
+    pub async fn changed(&mut self) {
+        _ = self.shares.changed().await;
+    }
+
+    /// The share as it is now.
+    pub async fn share(&self) -> Result<Share> {
+        self.hosts.insist(&Poll { member: self.membership.clone(), seen: None }).await
+    }
+
+    pub async fn release(&self, version: u64, ranges: Vec<KeyRange>) -> Result<Share> {
+        self.hosts.insist(&Release { member: self.membership.clone(), version, ranges }).await
+    }
+
+    pub async fn leave(self) -> Result<()> {
+        self.hosts.insist(&LeaveGroup { member: self.membership }).await
+    }
+}
+
+async fn poll(hosts: Arc<Hosts>, member: Membership, mut seen: u64, shares: watch::Sender<Result<Share>>) {
+    loop {
+        match hosts.call(&Poll { member: member.clone(), seen: Some(seen) }, None, Wait::Expected).await {
+            Ok(share) if share.version <= seen => {}
+            Ok(share) => {
+                seen = share.version;
+                shares.send_modify(|latest| *latest = Ok(share));
+            }
+            Err(refusal) => return shares.send_modify(|latest| *latest = Err(refusal)),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! How a worker joins its stage, and when it commits.
+
+use std::time::Duration;
+
+use anabranch_model::Timestamp;
+
+use crate::{ReadOptions, Start};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CommitMode {
+    /// Each worker has its own transactions, and ticks with its own random phase.
+    #[default]
+    Worker,
+    /// Each worker has its own transactions, and all tick together.
+    Aligned,
+    /// All tick together, and share one transaction.
+    Stage,
+}
+
+#[derive(Clone, Debug)]
+pub struct WorkerOptions {
+    /// A worker of the same name is replaced at once, and its open transaction aborted. `None` draws a name.
+    pub name: Option<String>,
+    pub commit_every: Duration,
+    pub mode: CommitMode,
+    /// Workers that tick together do so at this time on the wall clock, plus multiples of `commit_every`.
+    pub origin: Timestamp,
+    /// Where the group starts, if it is new.
+    pub start: Start,
+    /// The store aborts a transaction that is open for this long. Keep it well above `commit_every`.
+    pub transaction_timeout: Duration,
+    /// A worker that the store has not heard from for this long loses its keys.
+    pub member_timeout: Duration,
+    /// How often to commit a position that has moved only past other workers' events, or past sealed segments.
+    /// Otherwise retention might overtake it.
+    pub idle_commit_every: Duration,
+    /// See [`ReadOptions::buffer_bytes`].
+    pub buffer_bytes: u32,
+}
+
+impl Default for WorkerOptions {
+    fn default() -> Self {
+        Self {
+            name: None,
+            commit_every: Duration::from_secs(10),
+            mode: CommitMode::default(),
+            origin: Timestamp(0),
+            start: Start::Head,
+            transaction_timeout: Duration::from_secs(60),
+            member_timeout: Duration::from_secs(10),
+            idle_commit_every: Duration::from_secs(60),
+            buffer_bytes: ReadOptions::default().buffer_bytes,
+        }
+    }
+}
+
+impl WorkerOptions {
+    /// The number of the first tick after `now`, and how far off it is.
+    pub(super) fn next_tick(&self, now: Timestamp) -> (u64, Duration) {
+        let period_us = self.commit_every.as_micros().max(1) as u64;
+        let since_us = now.0.saturating_sub(self.origin.0 % period_us);
+        (since_us / period_us, Duration::from_micros(period_us - since_us % period_us))
+    }
+
+    /// Input that waits this long adds little to the wait for a commit, and comes in far fewer deliveries.
+    pub(super) fn read_linger(&self) -> Duration {
+        (self.commit_every / 20).min(Duration::from_millis(200))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::SECOND;
+
+    #[test]
+    fn ticks_fall_at_the_origin_plus_multiples_of_the_interval() {
+        let origin = Timestamp(0) + SECOND * 103;
+        let options = WorkerOptions { origin, commit_every: SECOND * 10, ..WorkerOptions::default() };
+        assert_eq!(options.next_tick(origin - SECOND), (9, SECOND));
+        assert_eq!(options.next_tick(origin), (10, SECOND * 10));
+        assert_eq!(options.next_tick(origin + SECOND * 29), (12, SECOND));
+    }
+}

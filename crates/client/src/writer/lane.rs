@@ -1,0 +1,140 @@
+//! One writer's unacknowledged events for one segment, and what is known of each one's fate.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use anabranch_model::{Error, ErrorKind, Event, Result, Segment, Sequence, Timestamp, WriterId};
+use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Sequenced, Source};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::append::{Dose, Parcel, Pass, Ticket};
+
+pub struct Pending {
+    pub sequence: Sequence,
+    pub event: Event,
+    pub accepted_at: Instant,
+    ack: oneshot::Sender<Result<()>>,
+    _room: Option<OwnedSemaphorePermit>,
+    stamp: Timestamp,
+    /// How many copies have been sent and not answered.
+    unanswered: u32,
+    /// The outcome of some copy will never be known.
+    in_doubt: bool,
+}
+
+impl Pending {
+    pub fn new(
+        sequence: Sequence,
+        event: Event,
+        accepted_at: Instant,
+        room: Option<OwnedSemaphorePermit>,
+    ) -> (Self, oneshot::Receiver<Result<()>>) {
+        let (ack, acked) = oneshot::channel();
+        let stamp = Timestamp::default();
+        (
+            Self { sequence, event, accepted_at, ack, _room: room, stamp, unanswered: 0, in_doubt: false },
+            acked,
+        )
+    }
+
+    pub fn may_be_stored(&self) -> bool {
+        self.unanswered > 0 || self.in_doubt
+    }
+
+    pub fn acknowledge(self) {
+        _ = self.ack.send(Ok(()));
+    }
+
+    /// The error's kind is true of this event, whatever it was of the one that caused it.
+    pub fn fail(self, cause: &Error) {
+        let error = match (self.may_be_stored(), cause.kind() == ErrorKind::Unknown) {
+            (true, false) => Error::Interrupted(format!("the writer has stopped ({cause})")),
+            (false, true) => Error::Unavailable("the writer stopped before this event was stored".into()),
+            _ => cause.clone(),
+        };
+        _ = self.ack.send(Err(error));
+    }
+}
+
+pub struct Lane {
+    pub segment: Segment,
+    /// In sequence order. An event leaves only when its fate in this segment is final.
+    pub events: VecDeque<Pending>,
+    /// How many of them this pass has sent.
+    sent: usize,
+    pub pass: Pass,
+}
+
+impl Lane {
+    pub fn new(segment: Segment, pass: Pass) -> Self {
+        Self { segment, events: VecDeque::with_capacity(1), sent: 0, pass }
+    }
+
+    pub fn is_all_sent(&self) -> bool {
+        self.sent == self.events.len()
+    }
+
+    pub fn start_again(&mut self, pass: Pass) {
+        (self.sent, self.pass) = (0, pass);
+    }
+
+    /// The next append, if anything is unsent. An event keeps its stamp for as long as it may have been stored.
+    pub fn send(&mut self, writer: WriterId, dose: Dose, stamp: Timestamp) -> Option<Parcel> {
+        let (from, most_bytes) = if dose == Dose::All { (self.sent, MAX_APPEND_BYTES) } else { (0, 0) };
+        self.events.get(self.sent)?;
+        let first = self.events[from].sequence;
+        let previous = from.checked_sub(1).map_or(Sequence(0), |before| self.events[before].sequence);
+        let (oldest_stamp, newest_stamp) = (Timestamp(u64::MAX), Timestamp(0));
+        let mut sequenced = Sequenced { writer, previous, first, last: first, oldest_stamp, newest_stamp };
+        let (mut body, mut bytes) = (Vec::new(), 0);
+        for pending in self.events.range_mut(from..) {
+            let encoded = pending.event.encoded();
+            if bytes > 0 && bytes + encoded.len() > most_bytes {
+                break;
+            }
+            bytes += encoded.len();
+            body.push(encoded.clone());
+            if !pending.may_be_stored() {
+                pending.stamp = stamp;
+            }
+            pending.unanswered += 1;
+            sequenced.last = pending.sequence;
+            sequenced.oldest_stamp = sequenced.oldest_stamp.min(pending.stamp);
+            sequenced.newest_stamp = sequenced.newest_stamp.max(pending.stamp);
+        }
+        let pass = (dose == Dose::All).then(|| {
+            self.sent += body.len();
+            self.pass
+        });
+        let Segment { id: segment, container, .. } = self.segment;
+        let append = Append { container, segment, bytes: bytes as u32, source: Source::Writer(sequenced) };
+        Some(Parcel { ticket: Ticket { append, pass }, body })
+    }
+
+    /// Notes that an append was answered. Tells whether any of its events is in doubt.
+    pub fn answered(&mut self, append: &Sequenced, outcome_unknown: bool) -> bool {
+        let from = self.events.partition_point(|pending| pending.sequence < append.first);
+        let mut any_in_doubt = false;
+        for pending in self.events.range_mut(from..).take_while(|pending| pending.sequence <= append.last) {
+            pending.unanswered -= 1;
+            pending.in_doubt |= outcome_unknown;
+            any_in_doubt |= pending.in_doubt;
+        }
+        any_in_doubt
+    }
+
+    pub fn is_led_by(&self, append: &Sequenced) -> bool {
+        self.events.front().is_some_and(|front| front.sequence == append.first)
+    }
+
+    pub fn acknowledge_through(&mut self, mark: Sequence) {
+        let stored = self.events.partition_point(|pending| pending.sequence <= mark);
+        self.events.drain(..stored).for_each(Pending::acknowledge);
+        self.sent = self.sent.saturating_sub(stored);
+    }
+
+    /// The events that a sealed segment will never store.
+    pub fn into_unstored(self) -> impl Iterator<Item = Pending> {
+        self.events.into_iter().map(|pending| Pending { unanswered: 0, in_doubt: false, ..pending })
+    }
+}

@@ -1,0 +1,168 @@
+//! Writers: events outside transactions, each stored once, and in order for its key.
+
+mod lane;
+mod queue;
+mod writers;
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use anabranch_model::{Error, Event, Result, Sequence, StreamMap, WriterId};
+use bytes::BytesMut;
+use futures::FutureExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::append::{Atlas, Layout, Pump};
+use lane::Pending;
+use queue::Failure;
+use writers::Writers;
+
+/// Roughly what keeping an event costs beyond its own bytes.
+const EVENT_OVERHEAD_BYTES: usize = 256;
+
+/// The room that all of a client's writers share. It is given out in the order asked for.
+#[derive(Clone)]
+pub(crate) struct Buffer {
+    room: Arc<Semaphore>,
+    bytes: usize,
+}
+
+impl Buffer {
+    pub fn new(bytes: u32) -> Self {
+        let bytes = bytes.max(1) as usize;
+        Self { room: Arc::new(Semaphore::new(bytes)), bytes }
+    }
+
+    /// An event larger than the buffer has it all to itself.
+    async fn room_for(&self, event: &Event) -> OwnedSemaphorePermit {
+        let bytes = (event.encoded().len() + EVENT_OVERHEAD_BYTES).min(self.bytes);
+        self.room.clone().acquire_many_owned(bytes as u32).await.expect("the buffer is never closed")
+    }
+}
+
+/// Where writers' events go. A stream's anonymous writers share one.
+#[derive(Clone)]
+pub(crate) struct Outlet {
+    pump: Arc<Pump<Writers>>,
+    buffer: Buffer,
+}
+
+impl Outlet {
+    pub fn anonymous(atlas: &Arc<Atlas>, buffer: &Buffer) -> Self {
+        Self::new(atlas, buffer, None, Layout::new(atlas.map(), Vec::new()))
+    }
+
+    fn new(atlas: &Arc<Atlas>, buffer: &Buffer, named: Option<WriterId>, layout: Layout) -> Self {
+        let writers = Writers::new(layout, atlas.hosts.clock(), atlas.hosts.settings.linger);
+        Self { pump: Pump::new(atlas, named, writers), buffer: buffer.clone() }
+    }
+}
+
+/// Writes events to one stream. Each is stored once, and those with one key are stored in the order written.
+///
+/// Dropping a writer does not stop the events that it has accepted. If one of them fails for good, the writer stops:
+/// nothing more is sent, and no later event with the same key is stored unless that one was.
+pub struct Writer {
+    outlet: Outlet,
+    id: WriterId,
+    last: Sequence,
+    failure: Failure,
+}
+
+impl Writer {
+    pub(crate) fn new(outlet: Outlet) -> Self {
+        let env = &outlet.pump.atlas.hosts.env;
+        let id =
+            WriterId::Anonymous((u128::from(env.random()) << 64 | u128::from(env.random())).to_le_bytes());
+        Self { outlet, id, last: Sequence(0), failure: Failure::default() }
+    }
+
+    /// Accepts an event, timed now. This waits only for room in the client's buffer, and is safe to cancel. The
+    /// [`Ack`] tells when the event is saved, and may be dropped in favour of a later [`Writer::flush`].
+    pub async fn write(&mut self, key: impl AsRef<[u8]>, payload: impl AsRef<[u8]>) -> Result<Ack> {
+        self.write_event(self.encode(key.as_ref(), payload.as_ref())?).await
+    }
+
+    /// As [`Writer::write`], for an event that was read, or made with [`Event::encode`].
+    pub async fn write_event(&mut self, event: Event) -> Result<Ack> {
+        self.accept(self.last.next(), event).await
+    }
+
+    /// Waits until all that this writer has accepted is saved.
+    pub async fn flush(&mut self) -> Result<()> {
+        if let Some(flushed) = self.outlet.pump.change(|writers, now| writers.flush(self.id, now)) {
+            _ = flushed.await;
+        }
+        self.failure.get().map_or(Ok(()), |cause| {
+            Err(Error::Interrupted(format!("the writer has stopped, with some events not saved ({cause})")))
+        })
+    }
+
+    fn encode(&self, key: &[u8], payload: &[u8]) -> Result<Event> {
+        Event::encode(&mut BytesMut::new(), key, payload, self.outlet.pump.atlas.hosts.env.wall_clock())
+    }
+
+    async fn accept(&mut self, sequence: Sequence, event: Event) -> Result<Ack> {
+        let room = self.outlet.buffer.room_for(&event).await;
+        self.outlet.pump.change(|writers, now| {
+            if let Some(cause) = self.failure.get() {
+                return Err(Error::Invalid(format!("this writer has stopped ({cause}); make another")));
+            }
+            let (pending, acked) = Pending::new(sequence, event, now, Some(room));
+            writers.push(self.id, &self.failure, pending);
+            self.last = sequence;
+            Ok(Ack(acked))
+        })
+    }
+}
+
+/// A [`Writer`] whose events are numbered by the caller, from 1 upwards, perhaps with gaps.
+///
+/// After a restart or a failure, open it again and write, in order, at least every event not known to be saved.
+/// Those that are stored already are acknowledged and not stored again. A number must always mean the same event.
+pub struct NamedWriter(Writer);
+
+impl NamedWriter {
+    pub(crate) async fn open(beside: &Outlet, map: Arc<StreamMap>, id: WriterId) -> Result<Self> {
+        let atlas = &beside.pump.atlas;
+        let layout = atlas.layout_of(map, id, atlas.hosts.settings.call_deadline).await?;
+        let outlet = Outlet::new(atlas, &beside.buffer, Some(id), layout);
+        Ok(Self(Writer { outlet, id, last: Sequence(0), failure: Failure::default() }))
+    }
+
+    /// See [`Writer::write`].
+    pub async fn write(
+        &mut self,
+        sequence: Sequence,
+        key: impl AsRef<[u8]>,
+        payload: impl AsRef<[u8]>,
+    ) -> Result<Ack> {
+        self.write_event(sequence, self.0.encode(key.as_ref(), payload.as_ref())?).await
+    }
+
+    pub async fn write_event(&mut self, sequence: Sequence, event: Event) -> Result<Ack> {
+        if sequence <= self.0.last {
+            let last = self.0.last;
+            return Err(Error::Invalid(format!("sequence number {sequence} must be higher than {last}")));
+        }
+        self.0.accept(sequence, event).await
+    }
+
+    /// See [`Writer::flush`].
+    pub async fn flush(&mut self) -> Result<()> {
+        self.0.flush().await
+    }
+}
+
+/// Resolves when an event is saved, or has failed for good.
+pub struct Ack(oneshot::Receiver<Result<()>>);
+
+impl Future for Ack {
+    type Output = Result<()>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<()>> {
+        let shut_down = |_| Err(Error::Interrupted("the client was shut down".into()));
+        self.0.poll_unpin(cx).map(|result| result.unwrap_or_else(shut_down))
+    }
+}

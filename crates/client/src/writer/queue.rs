@@ -1,0 +1,103 @@
+//! One writer's unacknowledged events, and the rule that keeps them in order across scales.
+//!
+//! A writer's lanes never overlap in keys. So a successor gets a lane only when every older segment that overlaps
+//! it has given its last word on this writer's events. Until then events for it wait, and then they enter in
+//! sequence order. A mark in any segment therefore vouches for all the writer's earlier events in its range.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use anabranch_model::{Error, Segment, SegmentId};
+use tokio::sync::oneshot;
+
+use super::lane::{Lane, Pending};
+use crate::append::{Layout, Pass};
+
+/// Why a writer has stopped, once it has.
+pub type Failure = Arc<OnceLock<Error>>;
+
+/// What all of a stream's writers know of its segments.
+pub struct Terrain {
+    pub layout: Layout,
+    /// Segments of the layout that have been found sealed.
+    pub sealed: BTreeSet<SegmentId>,
+    pub passes: Pass,
+}
+
+pub struct Queue {
+    /// In key order, and none empty.
+    lanes: Vec<Lane>,
+    /// In sequence order.
+    waiting: Vec<Pending>,
+    failure: Failure,
+    /// Dropped with the queue, which ends their waits.
+    pub flushes: Vec<oneshot::Sender<()>>,
+}
+
+impl Queue {
+    pub fn new(failure: Failure) -> Self {
+        Self { lanes: Vec::with_capacity(1), waiting: Vec::new(), failure, flushes: Vec::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lanes.is_empty() && self.waiting.is_empty()
+    }
+
+    /// Takes the writer's next event. Gives the segment of its lane, if that had nothing else to send.
+    pub fn place(&mut self, pending: Pending, terrain: &mut Terrain) -> Option<Segment> {
+        let hash = pending.event.key_hash();
+        if terrain.layout.has_stored(pending.sequence, hash) {
+            pending.acknowledge();
+            return None;
+        }
+        let target = *terrain.layout.map.segment_for(hash);
+        let index = self.first_lane_from(target);
+        let overlapping = self.lanes.get(index).filter(|lane| lane.segment.range.overlaps(target.range));
+        if terrain.sealed.contains(&target.id) || overlapping.is_some_and(|lane| lane.segment != target) {
+            self.waiting.push(pending);
+            return None;
+        }
+        if overlapping.is_none() {
+            self.lanes.insert(index, Lane::new(target, terrain.passes.advance()));
+        }
+        let lane = &mut self.lanes[index];
+        let woken = lane.is_all_sent().then_some(target);
+        lane.events.push_back(pending);
+        woken
+    }
+
+    /// Gives the segments whose lanes now have something to send.
+    pub fn place_waiting(&mut self, terrain: &mut Terrain) -> Vec<Segment> {
+        let waiting = std::mem::take(&mut self.waiting);
+        waiting.into_iter().filter_map(|pending| self.place(pending, terrain)).collect()
+    }
+
+    pub fn lane(&mut self, segment: SegmentId) -> Option<&mut Lane> {
+        self.lanes.iter_mut().find(|lane| lane.segment.id == segment)
+    }
+
+    /// Ends a lane that is empty, or whose segment will store no more of it.
+    pub fn close_lane(&mut self, segment: Segment) {
+        let lane = self.lanes.remove(self.first_lane_from(segment));
+        if !lane.events.is_empty() {
+            self.waiting.extend(lane.into_unstored());
+            self.waiting.sort_by_key(|pending| pending.sequence);
+        }
+    }
+
+    pub fn has_waited_since(&self, cutoff: Instant) -> bool {
+        let oldest = self.lanes.iter().filter_map(|lane| lane.events.front());
+        oldest.chain(self.waiting.first()).any(|pending| pending.accepted_at <= cutoff)
+    }
+
+    pub fn fail(&mut self, cause: &Error) {
+        self.failure.get_or_init(|| cause.clone());
+        let in_lanes = self.lanes.drain(..).flat_map(|lane| lane.events);
+        in_lanes.chain(self.waiting.drain(..)).for_each(|pending| pending.fail(cause));
+    }
+
+    fn first_lane_from(&self, segment: Segment) -> usize {
+        self.lanes.partition_point(|lane| lane.segment.range.end() <= segment.range.start())
+    }
+}

@@ -1,0 +1,198 @@
+//! Gathers the events of any number of writers to one stream into appends, and acts on their outcomes.
+//!
+//! A writer with nothing unacknowledged takes no room here.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Epoch, Error, ErrorKind, Segment, SegmentId, Sequence, WriterId};
+use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Outcome, Sequenced, Source};
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use super::lane::{Lane, Pending};
+use super::queue::{Failure, Queue, Terrain};
+use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, StoreClock, Ticket};
+
+pub struct Writers {
+    queues: FxHashMap<WriterId, Queue>,
+    terrain: Terrain,
+    gates: Gates<(WriterId, SegmentId)>,
+    clock: StoreClock,
+    linger: Duration,
+    lingering_bytes: usize,
+}
+
+/// What an outcome means for its lane.
+enum Verdict {
+    GoOn,
+    Resend,
+    ResendLater,
+    /// The segment will store nothing more of it.
+    Sealed,
+    Fail(Error),
+}
+
+impl Writers {
+    pub fn new(layout: Layout, clock: StoreClock, linger: Duration) -> Self {
+        let terrain = Terrain { layout, sealed: BTreeSet::new(), passes: Pass::default() };
+        Self { queues: FxHashMap::default(), terrain, gates: Gates::new(), clock, linger, lingering_bytes: 0 }
+    }
+
+    /// Takes an event that is numbered higher than its writer's last. The writer must not have failed.
+    pub fn push(&mut self, writer: WriterId, failure: &Failure, pending: Pending) {
+        let now = pending.accepted_at;
+        self.lingering_bytes += pending.event.encoded().len();
+        let queue = self.queues.entry(writer).or_insert_with(|| Queue::new(failure.clone()));
+        if let Some(segment) = queue.place(pending, &mut self.terrain) {
+            self.gates.enqueue(segment.container, (writer, segment.id), now + self.linger);
+        } else if queue.is_empty() {
+            self.queues.remove(&writer);
+        }
+        if self.lingering_bytes >= MAX_APPEND_BYTES {
+            self.gates.hurry(now);
+        }
+    }
+
+    /// Gives something that resolves when the writer has nothing unacknowledged, unless that is so already.
+    pub fn flush(&mut self, writer: WriterId, now: Instant) -> Option<oneshot::Receiver<()>> {
+        let queue = self.queues.get_mut(&writer)?;
+        let (flush, flushed) = oneshot::channel();
+        queue.flushes.retain(|flush| !flush.is_closed());
+        queue.flushes.push(flush);
+        self.gates.hurry(now);
+        Some(flushed)
+    }
+
+    fn carry_out(&mut self, now: Instant, writer: WriterId, segment: Segment, verdict: Verdict) {
+        let Self { queues, terrain, gates, .. } = self;
+        let queue = queues.get_mut(&writer).expect("the verdict is on this writer");
+        let lane = queue.lane(segment.id).expect("the verdict is on this lane");
+        match verdict {
+            Verdict::GoOn if !lane.events.is_empty() => {}
+            Verdict::GoOn | Verdict::Sealed => {
+                queue.close_lane(segment);
+                if !terrain.layout.has(segment) {
+                    place_waiting(writer, queue, terrain, gates, now);
+                } else if matches!(verdict, Verdict::Sealed) {
+                    terrain.sealed.insert(segment.id);
+                }
+            }
+            Verdict::Resend | Verdict::ResendLater => {
+                if matches!(verdict, Verdict::ResendLater) {
+                    gates.shut(segment.container, now);
+                }
+                lane.start_again(terrain.passes.advance());
+                gates.enqueue(segment.container, (writer, segment.id), now);
+            }
+            Verdict::Fail(cause) => queue.fail(&cause),
+        }
+        if queue.is_empty() {
+            queues.remove(&writer);
+        }
+    }
+}
+
+impl Appender for Writers {
+    fn due(&self) -> Option<Instant> {
+        self.gates.due()
+    }
+
+    fn take(&mut self, now: Instant) -> Vec<Parcel> {
+        let (mut parcels, stamp) = (Vec::new(), self.clock.stamp(now));
+        self.gates.release(now, |(writer, segment), dose| {
+            let Some(lane) = self.queues.get_mut(&writer).and_then(|queue| queue.lane(segment)) else {
+                return 0;
+            };
+            let appends = std::iter::from_fn(|| lane.send(writer, dose, stamp));
+            let before = parcels.len();
+            parcels.extend(appends.take(if dose == Dose::Probe { 1 } else { usize::MAX }));
+            parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()
+        });
+        if !parcels.is_empty() {
+            self.lingering_bytes = 0;
+        }
+        parcels
+    }
+
+    fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome) {
+        let Source::Writer(append) = ticket.append.source else {
+            unreachable!("only writers' appends are sent")
+        };
+        self.gates.answered(ticket, matches!(outcome, Outcome::Mark(_)), now);
+        let queue = self.queues.get_mut(&append.writer);
+        if let Some(lane) = queue.and_then(|queue| queue.lane(ticket.append.segment)) {
+            let (segment, verdict) = (lane.segment, judge(lane, &append, ticket.pass, outcome));
+            self.carry_out(now, append.writer, segment, verdict);
+        }
+    }
+
+    fn set_clock(&mut self, clock: StoreClock) {
+        self.clock = clock;
+    }
+
+    fn outdated(&self) -> Option<Epoch> {
+        (!self.terrain.sealed.is_empty() && !self.is_idle()).then_some(self.terrain.layout.map.epoch)
+    }
+
+    fn adopt(&mut self, now: Instant, layout: Layout) {
+        let Self { queues, terrain, gates, .. } = self;
+        terrain.sealed.retain(|&id| layout.map.segments.iter().any(|segment| segment.id == id));
+        terrain.layout = layout;
+        queues.retain(|&writer, queue| {
+            place_waiting(writer, queue, terrain, gates, now);
+            !queue.is_empty()
+        });
+    }
+
+    fn give_up(&mut self, cutoff: Instant, cause: &Error) {
+        let overdue = self.queues.extract_if(|_, queue| queue.has_waited_since(cutoff));
+        overdue.for_each(|(_, mut queue)| queue.fail(cause));
+    }
+
+    fn is_idle(&self) -> bool {
+        self.queues.is_empty()
+    }
+}
+
+/// Acknowledges what the outcome proves stored, and decides about the rest.
+fn judge(lane: &mut Lane, append: &Sequenced, pass: Option<Pass>, outcome: Outcome) -> Verdict {
+    let unknown = matches!(&outcome, Outcome::Failed(error) if error.kind() == ErrorKind::Unknown);
+    let in_doubt = lane.answered(append, unknown);
+    let (leads, current) = (lane.is_led_by(append), pass == Some(lane.pass));
+    match outcome {
+        Outcome::Mark(Mark { sequence, sealed }) => {
+            lane.acknowledge_through(sequence);
+            // A mark of 0 may be one that has expired. The store rules that out only for this append's own stamps,
+            // so it speaks for the lane only if this append leads it.
+            if sealed && (sequence > Sequence(0) || leads) {
+                Verdict::Sealed
+            } else if current && sequence < append.last && !lane.events.is_empty() {
+                Verdict::Resend
+            } else {
+                Verdict::GoOn
+            }
+        }
+        Outcome::Stale if leads && in_doubt => {
+            Verdict::Fail(Error::Forgotten("an event whose acknowledgement was lost".into()))
+        }
+        Outcome::Failed(error) if error.is_refusal() => Verdict::Fail(error),
+        Outcome::Stale | Outcome::Failed(_) if current => Verdict::ResendLater,
+        Outcome::Stale | Outcome::Failed(_) => Verdict::GoOn,
+        Outcome::Shadow { .. } | Outcome::Ended => {
+            Verdict::Fail(Error::Interrupted("a host answered a writer as if it were a transaction".into()))
+        }
+    }
+}
+
+fn place_waiting(
+    writer: WriterId,
+    queue: &mut Queue,
+    terrain: &mut Terrain,
+    gates: &mut Gates<(WriterId, SegmentId)>,
+    now: Instant,
+) {
+    for segment in queue.place_waiting(terrain) {
+        gates.enqueue(segment.container, (writer, segment.id), now);
+    }
+}
