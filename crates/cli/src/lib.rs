@@ -1,6 +1,7 @@
 //! The `anabranch` command: one subcommand for each role, and one for each thing that a user does.
 
 pub mod commands;
+mod logs;
 pub mod node;
 pub mod settings;
 pub mod units;

@@ -76,6 +76,8 @@ pub enum AbortReason {
     PositionConflict,
     #[error("a stream that it wrote to was deleted")]
     StreamDeleted,
+    #[error("it is in too many pieces; use fewer participants or segments")]
+    TooManyPieces,
 }
 
 impl Error {

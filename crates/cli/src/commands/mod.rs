@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+mod controller;
 mod file_store;
 mod registry;
 
@@ -10,6 +11,8 @@ use clap::Subcommand;
 pub enum Command {
     /// Runs the embedded registry, which stands in for etcd in a small cluster
     Registry(registry::Settings),
+    /// Runs a controller, which leads or stands by
+    Controller(controller::Settings),
     /// Runs an instance of the file store, which simulates shared long-term storage on a local disk
     FileStore(file_store::Settings),
 }
@@ -18,6 +21,7 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Registry(settings) => registry::run(&settings),
+            Self::Controller(settings) => controller::run(&settings),
             Self::FileStore(settings) => file_store::run(&settings),
         }
     }

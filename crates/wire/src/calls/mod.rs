@@ -8,6 +8,7 @@
 //! | 4 | [`events`] | hosts, for clients and for each other |
 //! | 5 | [`control`] | the controller. Hosts pass these on, so clients never connect to it |
 //! | 6 | [`orders`] | hosts, for the controller |
+//! | 7 | [`standby`] | the controller that leads, for the others |
 
 pub mod control;
 pub mod events;
@@ -15,3 +16,4 @@ pub mod file_store;
 pub mod log_server;
 pub mod orders;
 pub mod registry;
+pub mod standby;

@@ -152,7 +152,7 @@ pub struct Verify {
 /// Verifies shadows, and copies their events to whichever of `targets` cover their keys.
 ///
 /// It may be repeated, with the same targets or later ones. Gives the pieces that are not empty, once durable.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Carry {
     pub container: ContainerId,
     /// Each with its length, all in one stream.

@@ -32,6 +32,15 @@ macro_rules! service {
             $($call($crate::rpc::Inbound<$call>),)*
         }
 
+        impl $service {
+            /// Turns the call away, whichever it is.
+            pub fn fail(self, error: &::anabranch_model::Error) {
+                match self {
+                    $(Self::$call(call) => call.responder.fail(error),)*
+                }
+            }
+        }
+
         $(impl $crate::rpc::Call for $call {
             const METHOD: $crate::rpc::Method = $crate::rpc::Method { service: $number, call: $call_number };
             type Reply = $reply;

@@ -1,0 +1,73 @@
+//! `anabranch controller`.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anabranch_ledger::Node;
+use anabranch_model::{Machine, NodeName};
+use anyhow::Result;
+use clap::Args;
+
+use crate::logs::LogArgs;
+use crate::node::{NodeArgs, RegistryArgs, announce};
+use crate::units;
+
+#[derive(Args)]
+pub struct Settings {
+    /// Unique among the cluster's controllers
+    #[arg(long)]
+    name: NodeName,
+
+    /// What it fails together with. By default, the controller's name
+    #[arg(long)]
+    machine: Option<Machine>,
+
+    /// How long a host or the leader may be silent before it is given a last chance. By default, 800ms
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    patience: Option<Duration>,
+
+    /// How long a transaction's outcome can be asked for. By default, 10m
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    outcome_memory: Option<Duration>,
+
+    /// How long autoscaling averages load over. Make it a multiple of the stages' commit interval. By default, 10s
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    load_window: Option<Duration>,
+
+    /// How long a host must be down before segments are moved out of its containers. By default, 2m
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    retire_time: Option<Duration>,
+
+    #[command(flatten)]
+    logs: LogArgs,
+
+    #[command(flatten)]
+    registry: RegistryArgs,
+
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    let defaults = anabranch_controller::Settings::default();
+    let chosen = anabranch_controller::Settings {
+        patience: settings.patience.unwrap_or(defaults.patience),
+        outcome_memory: settings.outcome_memory.unwrap_or(defaults.outcome_memory),
+        load_window: settings.load_window.unwrap_or(defaults.load_window),
+        retire_time: settings.retire_time.unwrap_or(defaults.retire_time),
+        log: settings.logs.settings(),
+        ..defaults
+    };
+    settings.node.run(async |env| -> Result<Infallible> {
+        let listener = settings.node.listen(&env).await?;
+        let node = Node {
+            name: settings.name.clone(),
+            machine: settings.machine.clone().map_or_else(|| settings.name.as_str().parse(), Ok)?,
+            address: settings.node.advertised(&*listener)?,
+        };
+        announce(&listener.address());
+        Err(anabranch_controller::run(&env, settings.registry.connect(&env), listener, node, chosen)
+            .await
+            .into())
+    })
+}

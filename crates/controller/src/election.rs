@@ -1,0 +1,238 @@
+//! Standing by, and taking over.
+//!
+//! The leader is whoever owns the controller's log, so fencing alone keeps two leaders from doing harm. All that is
+//! here only decides when to claim the log: soon after its owner fails, and seldom otherwise.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped};
+use anabranch_model::{Error, LogId, OwnerEpoch, Result};
+use anabranch_platform::{Backoff, Env, Listener};
+use anabranch_registry::Registry;
+use anabranch_registry::records::{LogRecord, Owner};
+use anabranch_wire::calls::control::ControlCall;
+use anabranch_wire::calls::standby::{Follow, StandbyCall, Standing};
+use anabranch_wire::rpc::{Inbound, PeerSettings, Peers, Server};
+use futures::StreamExt;
+use tokio::sync::{mpsc, watch};
+
+use crate::Settings;
+use crate::leader::{Surroundings, lead, survey_log_servers};
+
+/// In patiences: how long a deposed leader waits for a successor that it cannot reach, at first and at most.
+const FIRST_RESTRAINT: u32 = 2;
+const LONGEST_RESTRAINT: u32 = 128;
+/// In patiences: how long a leader may lack log servers that a standby can reach.
+const QUORUM_GRACE: u32 = 3;
+const FOLLOW_WINDOW_BYTES: u32 = 4096;
+
+/// From when a controller claims the log until it finds that it has lost it.
+#[derive(Clone)]
+struct Term {
+    epoch: OwnerEpoch,
+    standing: Standing,
+    /// Calls wait here while the log is being taken over.
+    calls: mpsc::UnboundedSender<ControlCall>,
+}
+
+struct Candidate {
+    around: Surroundings,
+    node: Node,
+    logs: LogClient,
+    term: watch::Sender<Option<Term>>,
+    /// How many times in a row it has been deposed by a controller that it never heard from.
+    duels: u32,
+}
+
+/// Runs a controller. It ends only for a fault that no retry can mend, such as a log of a later release.
+pub async fn run(
+    env: &Env,
+    registry: Registry,
+    listener: Box<dyn Listener>,
+    node: Node,
+    settings: Settings,
+) -> Error {
+    let cluster = match registry.cluster().await {
+        Ok(cluster) => cluster,
+        Err(error) => return error,
+    };
+    let logs = LogClient::new(env, &registry, cluster, node.clone(), settings.log.clone());
+    let peers =
+        Arc::new(Peers::new(env, PeerSettings { cluster: Some(cluster), patience: settings.patience }));
+    let around = Surroundings { env: env.clone(), name: node.name.clone(), registry, peers, settings };
+    let term = watch::Sender::new(None::<Term>);
+    let (for_clients, for_standbys, tasks) = (term.subscribe(), term.subscribe(), env.clone());
+    let server = Server::new(env, Some(cluster))
+        .serve(move |call: ControlCall| match &*for_clients.borrow() {
+            Some(term) => term.calls.send(call).unwrap_or_else(|unsent| unsent.0.fail(&Error::NotLeader)),
+            None => call.fail(&Error::NotLeader),
+        })
+        .serve(move |StandbyCall::Follow(call)| tasks.spawn(vouch(call, for_standbys.clone())).detach());
+    let mut candidate = Candidate { around, node, logs, term, duels: 0 };
+    tokio::select! {
+        biased;
+        never = server.run(listener) => match never {},
+        Err(error) = candidate.run() => error,
+    }
+}
+
+/// Keeps a standby told of this controller's standing, for as long as it has a term.
+async fn vouch(Inbound { request, responder, .. }: Inbound<Follow>, mut term: watch::Receiver<Option<Term>>) {
+    while responder.ready().await {
+        let standing =
+            term.borrow_and_update().as_ref().filter(|it| it.epoch >= request.epoch).map(|it| it.standing);
+        if standing.is_none_or(|standing| responder.push(&standing, &[]).is_err()) {
+            return responder.fail(&Error::NotLeader);
+        }
+        tokio::select! {
+            biased;
+            () = responder.left() => return,
+            changed = term.changed() => if changed.is_err() { return },
+        }
+    }
+}
+
+impl Candidate {
+    async fn run(&mut self) -> Result<Infallible> {
+        loop {
+            let epoch = self.stand_by().await?.next();
+            let (calls, inbox) = mpsc::unbounded_channel();
+            self.term.send_replace(Some(Term { epoch, standing: Standing::Sound, calls }));
+            let mut has_led = false;
+            let stopped = tokio::select! {
+                biased;
+                Err(stopped) = self.serve_term(epoch, inbox, &mut has_led) => stopped,
+                later = owner_after(&self.around, epoch) => Stopped::Superseded(later?.epoch),
+            };
+            self.term.send_replace(None);
+            if let Stopped::Failed(error) = stopped {
+                return Err(error);
+            }
+            if has_led {
+                tracing::warn!(%epoch, "no longer leading");
+                self.around.env.count("controller_deposed");
+                self.duels += 1;
+            }
+        }
+    }
+
+    async fn serve_term(
+        &self,
+        epoch: OwnerEpoch,
+        inbox: mpsc::UnboundedReceiver<ControlCall>,
+        has_led: &mut bool,
+    ) -> Result<Infallible, Stopped> {
+        let last_wait = std::sync::Mutex::new(String::new());
+        let waiting = |reason: String| {
+            if last_wait.lock().is_ok_and(|mut last| std::mem::replace(&mut *last, reason.clone()) != reason)
+            {
+                tracing::info!("taking over; waiting for {reason}");
+            }
+        };
+        let log = Log::take_over(&self.logs, LogId::Controller, epoch, &waiting).await?;
+        *has_led = true;
+        let replicated = Replicated::recover(log, &waiting).await?;
+        tracing::info!(%epoch, "leading");
+        self.around.env.count("controller_took_over");
+        let note_standing = |standing| {
+            self.term.send_if_modified(|term| {
+                term.as_mut().is_some_and(|term| std::mem::replace(&mut term.standing, standing) != standing)
+            });
+        };
+        Err(lead(&self.around, replicated, inbox, note_standing).await)
+    }
+
+    /// Waits until the log's owner has failed, and gives its epoch.
+    async fn stand_by(&mut self) -> Result<OwnerEpoch> {
+        let Some(found) = self.around.registry.get_patiently::<LogRecord>(&LogId::Controller).await? else {
+            return Ok(OwnerEpoch(0));
+        };
+        let (around, mut owner) = (self.around.clone(), found.value.owner);
+        loop {
+            let epoch = owner.epoch;
+            owner = tokio::select! {
+                biased;
+                later = owner_after(&around, epoch) => later?,
+                () = self.outlast(&owner) => return Ok(epoch),
+            };
+        }
+    }
+
+    /// A controller that cannot reach the log servers would only depose one that can, so it does not claim.
+    async fn outlast(&mut self, owner: &Owner) {
+        let (env, patience) = (self.around.env.clone(), self.around.settings.patience);
+        let began = env.now();
+        loop {
+            let is_own = owner.address == self.node.address;
+            if !is_own {
+                self.follow(owner).await;
+            }
+            if (is_own || env.now() - began >= self.restraint()) && reaches_log_servers(&self.around).await {
+                return;
+            }
+            env.sleep(patience / 4).await;
+        }
+    }
+
+    /// Two controllers that are cut off from each other would otherwise take the log from each other without end.
+    fn restraint(&self) -> Duration {
+        let patiences = self.duels.checked_sub(1).map_or(0, |earlier| FIRST_RESTRAINT << earlier.min(16));
+        self.around.settings.patience * patiences.min(LONGEST_RESTRAINT)
+    }
+
+    /// Returns when the owner has missed a chance to answer, or has long lacked log servers that answer here.
+    async fn follow(&mut self, owner: &Owner) {
+        let Surroundings { env, peers, settings, .. } = &self.around;
+        let mut chance = settings.patience;
+        loop {
+            let mut standings =
+                peers.get(&owner.address).subscribe(&Follow { epoch: owner.epoch }, FOLLOW_WINDOW_BYTES);
+            let Some(Some(Ok((mut standing, _)))) = env.timeout(chance, standings.next()).await else {
+                return;
+            };
+            (self.duels, chance) = (0, settings.patience / 4);
+            loop {
+                tokio::select! {
+                    biased;
+                    next = standings.next() => match next {
+                        Some(Ok((next, _))) => standing = next,
+                        _ => break,
+                    },
+                    () = keep_reaching_log_servers(&self.around), if standing == Standing::WithoutQuorum => return,
+                }
+            }
+        }
+    }
+}
+
+/// Waits until the registry shows an owner later than `epoch`.
+async fn owner_after(around: &Surroundings, epoch: OwnerEpoch) -> Result<Owner> {
+    let (registry, mut backoff) = (&around.registry, Backoff::default());
+    loop {
+        let found = registry.get_patiently::<LogRecord>(&LogId::Controller).await?;
+        let revision = found.as_ref().map(|found| found.revision).unwrap_or_default();
+        if let Some(later) = found.filter(|found| found.value.owner.epoch > epoch) {
+            return Ok(later.value.owner);
+        }
+        match registry.watch_one::<LogRecord>(&LogId::Controller, revision).await {
+            Ok(()) => backoff.reset(),
+            Err(_) => backoff.wait(&around.env).await,
+        }
+    }
+}
+
+async fn reaches_log_servers(around: &Surroundings) -> bool {
+    let Ok(servers) = survey_log_servers(around).await else { return false };
+    let quorum = around.settings.log.copies / 2 + 1;
+    servers.filter(|server| std::future::ready(server.room.is_some())).take(quorum).count().await == quorum
+}
+
+async fn keep_reaching_log_servers(around: &Surroundings) {
+    let mut streak = 0;
+    while streak < QUORUM_GRACE {
+        around.env.sleep(around.settings.patience).await;
+        streak = if reaches_log_servers(around).await { streak + 1 } else { 0 };
+    }
+}

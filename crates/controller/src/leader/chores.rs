@@ -1,0 +1,144 @@
+//! What a leader does unasked: timeouts, sweeps, retention, autoscaling and evening out load.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Autoscale, StreamId};
+
+use super::Leader;
+use crate::policy::{Autoscaler, SAMPLES_PER_WINDOW, Sample, Spread};
+use crate::state::{PlacementChange, Record, State, Stream, Uptime};
+
+pub struct Chores {
+    next_tick: Instant,
+    swept: Uptime,
+    sampled: Uptime,
+    retained: Uptime,
+    autoscalers: BTreeMap<StreamId, Autoscaler>,
+}
+
+impl Chores {
+    pub fn new(state: &State, now: Instant) -> Self {
+        let uptime = state.clock.uptime;
+        Self {
+            next_tick: now,
+            swept: uptime,
+            sampled: uptime,
+            retained: uptime,
+            autoscalers: BTreeMap::new(),
+        }
+    }
+}
+
+/// Gives the time since `last` and starts it again, if that is at least `interval`.
+fn lap(last: &mut Uptime, interval: Duration, now: Uptime) -> Option<Duration> {
+    (now.since(*last) >= interval && now > *last).then(|| now.since(std::mem::replace(last, now)))
+}
+
+impl Leader {
+    /// Gives the time of the next tick.
+    pub(super) fn do_chores(&mut self) -> Instant {
+        if self.now >= self.chores.next_tick {
+            self.chores.next_tick = self.now + self.around.settings.tick;
+            self.journal.hurry();
+            self.waits.expire_map_waits(self.now);
+            if self.require_log().is_ok() {
+                self.tick();
+                self.follow_changes();
+            }
+        }
+        self.chores.next_tick
+    }
+
+    fn tick(&mut self) {
+        self.place_containers();
+        while let Some(abort) = self.state().transactions.next_timeout(self.uptime) {
+            self.around.env.count("transaction_timed_out");
+            self.propose(abort);
+        }
+        self.tend_groups();
+        let (settings, now) = (self.around.settings.clone(), self.uptime);
+        if lap(&mut self.chores.swept, settings.sweep_interval, now).is_some() {
+            self.propose_any(self.state().admit_sweep(now - settings.outcome_memory));
+        }
+        if let Some(span) =
+            lap(&mut self.chores.sampled, settings.load_window / SAMPLES_PER_WINDOW as u32, now)
+        {
+            let streams = &self.journal.state().streams;
+            self.hosts.meter.sample(span, streams);
+            self.hosts.spread = Spread::measure(streams, &self.hosts.meter);
+            self.autoscale();
+            self.even_out_load();
+        }
+        if lap(&mut self.chores.retained, settings.retention_interval, now).is_some() {
+            self.enforce_retention();
+            if self.state().transactions.unfinished() > 0 {
+                // Or else each new leader would start their timeouts again from the last record.
+                self.log_clock();
+            }
+        }
+    }
+
+    fn streams_where(&self, wanted: impl Fn(&Stream) -> bool) -> Vec<StreamId> {
+        self.state().streams.iter().filter(|stream| wanted(stream)).map(Stream::id).collect()
+    }
+
+    fn enforce_retention(&mut self) {
+        for stream in self.streams_where(|stream| stream.has_expired_events(self.uptime)) {
+            self.around.env.count("retention_enforced");
+            self.propose(Record::Retain(stream));
+        }
+        for stream in self.streams_where(|stream| stream.has_retention() && stream.is_published()) {
+            self.propose_any(self.state().admit_cut(&[stream], &self.around.settings.limits).ok());
+        }
+    }
+
+    fn autoscale(&mut self) {
+        let mut autoscalers = std::mem::take(&mut self.chores.autoscalers);
+        let goals =
+            self.state().streams.iter().filter_map(|stream| Some((stream.id(), stream.settings.autoscale?)));
+        for (id, goal) in goals.collect::<Vec<(StreamId, Autoscale)>>() {
+            let mut autoscaler = autoscalers.remove(&id).unwrap_or_default();
+            let stream = self.state().streams.get(id).expect("it was just listed");
+            let sample = stream.latest.segments.iter().map(|segment| {
+                let reading = self.hosts.meter.reading(segment.id);
+                let (events_per_s, hottest_key_share) =
+                    (reading.sampled_events_per_s, reading.hottest_key_share);
+                Sample { range: segment.range, events_per_s, hottest_key_share }
+            });
+            if let Some(ranges) = autoscaler.step(&sample.collect::<Vec<_>>(), goal)
+                && self.may_scale(stream)
+            {
+                tracing::info!(stream = %stream.name, segments = ranges.len(), "scaling with the load");
+                let successors = stream.lacking(ranges);
+                if self.begin_scale(id, None, &successors).is_ok() {
+                    self.around.env.count("stream_autoscaled");
+                }
+            }
+            self.chores.autoscalers.insert(id, autoscaler);
+        }
+    }
+
+    /// Moves segments when a container comes into use or is retired, and at no other time.
+    pub(super) fn even_out_load(&mut self) {
+        let (in_use, state) = (self.containers_in_use(), self.state());
+        let is_due =
+            state.streams.iter().next().is_none() || self.hosts.roster.is_settled(&state.placement, self.now);
+        if in_use == state.placement.spread_over || !is_due {
+            return;
+        }
+        let busy = self.streams_where(|stream| !self.may_scale(stream));
+        for id in self.streams_where(|stream| self.may_scale(stream)) {
+            let stream = self.journal.state().streams.get(id).expect("it was just listed");
+            let successors = self.hosts.spread.even_out(stream, &in_use, &self.hosts.meter);
+            if !successors.is_empty() {
+                tracing::info!(stream = %stream.name, segments = successors.len(), "moving segments");
+                self.around.env.count("segments_moved");
+                self.propose(Record::Scale { stream: id, attempt: None, successors });
+            }
+        }
+        if busy.is_empty() {
+            self.propose(Record::Placement(PlacementChange::SpreadOver(in_use)));
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Sees each commit through verifying and carrying to its decision, and tells its outcome.
+//!
+//! None of this is logged. Verifying and carrying can be repeated, so a new leader does them again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_model::{AbortReason, Participant, Result, StreamId, TxnId};
+use anabranch_platform::Task;
+use anabranch_wire::calls::control::Commit;
+use anabranch_wire::calls::orders::{Carry, FalseReceipt, Piece, Verify};
+use anabranch_wire::rpc::Responder;
+
+use super::Leader;
+use crate::state::{Carried, Change, Record, Step};
+
+#[derive(Default)]
+pub struct Commits {
+    preparations: BTreeMap<TxnId, Preparation>,
+    awaiting_publication: BTreeMap<StreamId, BTreeSet<TxnId>>,
+    /// Commits that a scale has sent back to carry again. The stream's next scale waits for them, and they wait only
+    /// for scales that have begun, so neither starves and there is no cycle.
+    overtaken: BTreeSet<(StreamId, TxnId)>,
+    callers: BTreeMap<TxnId, Vec<Responder<Commit>>>,
+}
+
+#[derive(Default)]
+struct Preparation {
+    /// Shadows to verify and carries to finish.
+    outstanding: usize,
+    carrying: Vec<Task>,
+    carried: Vec<Carried>,
+    carried_in: BTreeSet<StreamId>,
+}
+
+impl Commits {
+    pub fn await_outcome(&mut self, txn: TxnId, responder: Responder<Commit>) {
+        self.callers.entry(txn).or_default().push(responder);
+    }
+
+    pub fn holds_back_scale(&self, stream: StreamId) -> bool {
+        self.overtaken.range((stream, TxnId(0))..(stream.next(), TxnId(0))).next().is_some()
+    }
+
+    pub fn drop_callers(&mut self) {
+        self.callers.clear();
+    }
+}
+
+impl Leader {
+    pub(super) fn resume_commits(&mut self) {
+        let open = self.state().transactions.iter();
+        let open: Vec<(_, Vec<_>)> =
+            open.map(|(txn, it)| (txn, it.receipts.keys().copied().collect())).collect();
+        for (txn, participants) in open.into_iter().filter(|(_, participants)| !participants.is_empty()) {
+            self.around.env.count("commit_resumed");
+            participants.into_iter().for_each(|participant| self.verify(txn, participant));
+            self.take_step(txn);
+        }
+    }
+
+    pub(super) fn verify(&mut self, txn: TxnId, participant: Participant) {
+        let state = self.journal.state();
+        let Ok(transaction) = state.transactions.get(txn) else { return };
+        let preparation = self.commits.preparations.entry(txn).or_default();
+        for (container, shadow, length) in state.shadows_to_verify(txn, &transaction.receipts[&participant]) {
+            self.couriers.verify(container, shadow, length);
+            preparation.outstanding += 1;
+        }
+    }
+
+    pub(super) fn note_verified(&mut self, request: &Verify, false_receipts: &[TxnId]) {
+        self.couriers.note_verified(request.container);
+        false_receipts.iter().for_each(|&txn| self.refuse(txn));
+        for shadows in request.shadows.chunk_by(|a, b| a.0.txn == b.0.txn) {
+            self.note_done(shadows[0].0.txn, shadows.len());
+        }
+    }
+
+    pub(super) fn note_carried(
+        &mut self,
+        txn: TxnId,
+        carry: Carry,
+        answer: Result<Result<Vec<Piece>, FalseReceipt>>,
+    ) {
+        let answer = answer.inspect_err(|error| tracing::warn!(%txn, %error, "cannot carry"));
+        match (answer, self.commits.preparations.get_mut(&txn)) {
+            (Ok(Ok(pieces)), Some(preparation)) => preparation.carried.push((carry, pieces)),
+            _ => self.refuse(txn),
+        }
+        self.note_done(txn, 1);
+    }
+
+    fn refuse(&mut self, txn: TxnId) {
+        if let Some(abort) = self.state().admit_refusal(txn) {
+            self.around.env.count("receipt_refused");
+            self.propose(abort);
+        }
+    }
+
+    fn note_done(&mut self, txn: TxnId, count: usize) {
+        if let Some(preparation) = self.commits.preparations.get_mut(&txn) {
+            preparation.outstanding -= count;
+            self.take_step(txn);
+        }
+    }
+
+    pub(super) fn wake_commits(&mut self, stream: StreamId) {
+        self.commits
+            .awaiting_publication
+            .remove(&stream)
+            .into_iter()
+            .flatten()
+            .for_each(|txn| self.take_step(txn));
+    }
+
+    pub(super) fn take_step(&mut self, txn: TxnId) {
+        let (state, Commits { preparations, overtaken, awaiting_publication, .. }) =
+            (self.journal.state(), &mut self.commits);
+        let is_complete = state.transactions.get(txn).is_ok_and(|transaction| transaction.is_complete());
+        let Some(preparation) = preparations.get_mut(&txn).filter(|it| is_complete && it.outstanding == 0)
+        else {
+            return;
+        };
+        let step = state.next_step(txn, &preparation.carried, &self.around.settings.limits);
+        if !matches!(step, Step::Decide(_)) && !preparation.carried_in.is_empty() {
+            self.around.env.count("carry_overtaken");
+            overtaken.extend(preparation.carried_in.iter().map(|&stream| (stream, txn)));
+        }
+        match step {
+            Step::AwaitPublication(stream) => {
+                self.around.env.count("commit_awaited_publication");
+                awaiting_publication.entry(stream).or_default().insert(txn);
+            }
+            Step::Carry(carries) => {
+                self.around.env.count("commit_carried");
+                let targets = carries.iter().filter_map(|carry| state.streams.segment(carry.targets[0].id));
+                preparation.carried_in.extend(targets.map(|life| life.stream));
+                preparation.outstanding = carries.len();
+                preparation.carrying =
+                    carries.into_iter().map(|carry| self.couriers.carry(txn, carry)).collect();
+            }
+            Step::Decide(record) => {
+                if let Record::Abort(_, AbortReason::PositionConflict) = record {
+                    self.around.env.count("position_conflict");
+                }
+                self.propose(record);
+                self.drop_preparation(txn);
+            }
+        }
+    }
+
+    fn drop_preparation(&mut self, txn: TxnId) {
+        for stream in self.commits.preparations.remove(&txn).into_iter().flat_map(|it| it.carried_in) {
+            if self.commits.overtaken.remove(&(stream, txn)) {
+                self.changes.push_back((Change::Stream(stream), false));
+            }
+        }
+    }
+
+    /// A last merge proves that the decision is durable, so that answer does not wait for the log.
+    pub(super) fn announce_outcome(&mut self, txn: TxnId, is_certain: bool) {
+        self.drop_preparation(txn);
+        let Some(callers) = self.commits.callers.remove(&txn) else { return };
+        let outcome = self.state().transactions.outcome(txn).expect("it has ended");
+        let tell = move || callers.into_iter().for_each(|responder| responder.finish(outcome.clone()));
+        if is_certain { tell() } else { self.journal.when_durable(tell) }
+    }
+}

@@ -1,0 +1,240 @@
+//! Takes orders, verifications and carries to containers.
+//!
+//! A container has one batch of each kind out at a time, so batches grow with load and a dead host holds up only
+//! its own. A call follows its container: it is given up and made again as soon as that moves. Only what is
+//! durable in the controller's log is sent.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anabranch_model::{ContainerId, Error, Lsn, Offset, OrderNumber, OwnerEpoch, Result, ShadowId, TxnId};
+use anabranch_platform::{Backoff, Env, Task};
+use anabranch_wire::calls::orders::{Assign, Carry, Obey, Obeyed, Verify};
+use anabranch_wire::rpc::{Call, Peer};
+use tokio::sync::watch;
+
+use super::journal::Journal;
+use super::{Event, Events, Surroundings};
+use crate::policy::Pace;
+use crate::state::{Progress, State};
+
+/// The host of a container, if it has one that is up.
+type Route = Option<(Peer, OwnerEpoch)>;
+
+pub struct Couriers {
+    around: Surroundings,
+    events: Events,
+    pace: Pace,
+    couriers: BTreeMap<ContainerId, Courier>,
+    /// Oldest first.
+    horizons: VecDeque<Horizon>,
+    /// The entry and the placement's version of the newest horizon.
+    noted: Option<(Lsn, u64)>,
+    assign: watch::Sender<Arc<Assign>>,
+}
+
+/// What may be sent once every entry before `lsn` is durable.
+struct Horizon {
+    lsn: Lsn,
+    /// Each queue's last order, and the last one obeyed.
+    queues: Vec<(ContainerId, OrderNumber, OrderNumber)>,
+    assign: Option<Assign>,
+}
+
+#[derive(Default)]
+struct Courier {
+    route: watch::Sender<Route>,
+    durable: OrderNumber,
+    logged: OrderNumber,
+    obeying: Option<Task>,
+    /// The last answer brought no progress, so the next call should not follow at once.
+    was_in_vain: bool,
+    unverified: VecDeque<(ShadowId, Offset)>,
+    verifying: Option<Task>,
+}
+
+impl Couriers {
+    pub fn new(around: &Surroundings, events: &Events) -> Self {
+        Self {
+            around: around.clone(),
+            events: events.clone(),
+            pace: Pace::new(around.settings.host_calls_per_s, around.env.now()),
+            couriers: BTreeMap::new(),
+            horizons: VecDeque::new(),
+            noted: None,
+            assign: watch::Sender::default(),
+        }
+    }
+
+    pub fn assignments(&self) -> watch::Receiver<Arc<Assign>> {
+        self.assign.subscribe()
+    }
+
+    /// Keeps up with what has become durable.
+    pub fn follow(&mut self, journal: &Journal) {
+        let State { placement, queues, .. } = journal.state();
+        if let Some(lsn) = journal.sent().filter(|&lsn| self.noted.is_none_or(|(noted, _)| noted < lsn)) {
+            let is_new = self
+                .noted
+                .replace((lsn, placement.version))
+                .is_none_or(|(_, noted)| noted < placement.version);
+            let queues =
+                queues.iter().map(|(container, queue)| (container, queue.last(), queue.obeyed())).collect();
+            self.horizons.push_back(Horizon { lsn, queues, assign: is_new.then(|| placement.assign()) });
+        }
+        let durable = self.horizons.partition_point(|horizon| horizon.lsn <= journal.durable());
+        for Horizon { queues, assign, .. } in self.horizons.drain(..durable).collect::<Vec<_>>() {
+            for (container, last, obeyed) in queues {
+                let courier = self.couriers.entry(container).or_default();
+                (courier.durable, courier.logged) = (last, obeyed);
+            }
+            assign.into_iter().for_each(|assign| self.reroute(assign));
+        }
+    }
+
+    fn reroute(&mut self, assign: Assign) {
+        let mut routes = BTreeMap::new();
+        for host in &assign.hosts {
+            for &(container, epoch) in &host.containers {
+                self.couriers.entry(container).or_default();
+                routes.insert(container, (self.around.peers.get(&host.address), epoch));
+            }
+        }
+        self.assign.send_replace(Arc::new(assign));
+        for (container, courier) in &self.couriers {
+            let new = routes.remove(container);
+            let seat = |route: &Route| route.as_ref().map(|(peer, epoch)| (peer.address().clone(), *epoch));
+            if seat(&courier.route.borrow()) != seat(&new) {
+                courier.route.send_replace(new);
+            }
+        }
+    }
+
+    /// Cuts short the pause of calls that found the container still being taken over.
+    pub fn note_serving(&self, container: ContainerId) {
+        self.couriers.get(&container).into_iter().for_each(|courier| courier.route.send_modify(|_| ()));
+    }
+
+    pub fn require_room(&self) -> Result<()> {
+        let limit = self.around.settings.limits.queue_weight;
+        match self.couriers.iter().find(|(_, courier)| courier.unverified.len() >= limit) {
+            Some((container, _)) => Err(Error::Unavailable(format!("container {container} is far behind"))),
+            None => Ok(()),
+        }
+    }
+
+    pub fn verify(&mut self, container: ContainerId, shadow: ShadowId, length: Offset) {
+        self.couriers.entry(container).or_default().unverified.push_back((shadow, length));
+    }
+
+    pub fn carry(&mut self, txn: TxnId, request: Carry) -> Task {
+        let (env, events, request) = (self.around.env.clone(), self.events.clone(), Arc::new(request));
+        let route = self.couriers.entry(request.container).or_default().route.subscribe();
+        self.around.env.spawn(async move {
+            let answer = deliver(&env, route, &*request).await;
+            events.send(Event::Carried(txn, request, answer)).ok();
+        })
+    }
+
+    pub fn note_obeyed(
+        &mut self,
+        state: &State,
+        container: ContainerId,
+        answer: &Obeyed,
+    ) -> Option<Progress> {
+        let courier = self.couriers.get_mut(&container)?;
+        let progress = state.queues.admit_progress(container, answer, courier.durable);
+        (courier.obeying, courier.was_in_vain) = (None, progress.is_none());
+        progress
+    }
+
+    pub fn note_verified(&mut self, container: ContainerId) {
+        self.couriers.entry(container).or_default().verifying = None;
+    }
+
+    /// Sends all that is ready, or says when it will.
+    pub fn dispatch(&mut self, state: &State, now: Instant) -> Option<Instant> {
+        let (wait, weight) = (self.pace.wait_until(now), self.around.settings.limits.batch_weight);
+        for (container, queue) in state.queues.iter() {
+            let Some(courier) = self.couriers.get_mut(&container) else { continue };
+            let has_orders = courier.obeying.is_none() && queue.obeyed() < courier.durable;
+            let has_shadows = courier.verifying.is_none() && !courier.unverified.is_empty();
+            if wait.is_some() && (has_orders || has_shadows) {
+                return wait;
+            }
+            if has_orders {
+                let (first, orders) = (queue.obeyed().next(), queue.batch(courier.durable, weight));
+                courier.obey(
+                    &self.around,
+                    &self.events,
+                    Obey { container, first, orders, logged: courier.logged },
+                );
+            }
+            if has_shadows {
+                let shadows = courier.unverified.drain(..weight.clamp(1, courier.unverified.len())).collect();
+                courier.verify(&self.around, &self.events, Verify { container, shadows });
+            }
+            self.pace.spend(u32::from(has_orders) + u32::from(has_shadows), now);
+        }
+        None
+    }
+}
+
+impl Courier {
+    fn obey(&mut self, around: &Surroundings, events: &Events, request: Obey) {
+        let (env, events, route) = (around.env.clone(), events.clone(), self.route.subscribe());
+        let pause = self.was_in_vain.then_some(around.settings.tick);
+        self.obeying = Some(around.env.spawn(async move {
+            if let Some(pause) = pause {
+                env.count("orders_sent_in_vain");
+                env.sleep(pause).await;
+            }
+            events.send(Event::Obeyed(request.container, insist(&env, route, &request).await)).ok();
+        }));
+    }
+
+    fn verify(&mut self, around: &Surroundings, events: &Events, request: Verify) {
+        let (env, events, route) = (around.env.clone(), events.clone(), self.route.subscribe());
+        self.verifying = Some(around.env.spawn(async move {
+            let false_receipts = insist(&env, route, &request).await;
+            events.send(Event::Verified(Arc::new(request), false_receipts)).ok();
+        }));
+    }
+}
+
+/// For a call that no host has a right to refuse.
+async fn insist<C: Call + Sync>(env: &Env, route: watch::Receiver<Route>, request: &C) -> C::Reply {
+    loop {
+        match deliver(env, route.clone(), request).await {
+            Ok(reply) => return reply,
+            Err(error) => tracing::error!(%error, "a host refused the controller"),
+        }
+        env.sleep(std::time::Duration::from_secs(1)).await;
+    }
+}
+
+/// Calls a container, wherever it goes, until it answers or refuses.
+async fn deliver<C: Call + Sync>(
+    env: &Env,
+    mut route: watch::Receiver<Route>,
+    request: &C,
+) -> Result<C::Reply> {
+    let mut backoff = Backoff::default();
+    loop {
+        let peer = route.borrow_and_update().as_ref().map(|(peer, _)| peer.clone());
+        let attempt = async {
+            let Some(peer) = peer else { return std::future::pending().await };
+            match peer.call(request).await {
+                Err(error) if !error.is_refusal() => backoff.wait(env).await,
+                settled => return Some(settled),
+            }
+            None
+        };
+        tokio::select! {
+            biased;
+            settled = attempt => if let Some(settled) = settled { return settled },
+            Ok(()) = route.changed() => env.count("call_followed_container"),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Calls about reader groups, and noticing members that have stopped polling.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anabranch_model::Generation;
+use anabranch_wire::calls::control::{
+    DeleteGroup, JoinGroup, LeaveGroup, ListGroups, Membership, Poll, Release,
+};
+use anabranch_wire::rpc::{Inbound, Responder};
+
+use super::Leader;
+use crate::policy::Timers;
+
+/// How many patiences a new leader adds to members' timeouts, for them to find it.
+const FAILOVER_GRACE: u32 = 3;
+
+#[derive(Default)]
+pub struct Attendance {
+    members: BTreeMap<Generation, Membership>,
+    expiries: Timers<Generation>,
+    /// A member has one held at most.
+    polls: BTreeMap<Generation, Responder<Poll>>,
+    poll_ends: Timers<Generation>,
+}
+
+impl Attendance {
+    pub fn drop_callers(&mut self) {
+        self.polls.clear();
+    }
+}
+
+impl Leader {
+    pub(super) fn resume_groups(&mut self) {
+        let grace = FAILOVER_GRACE * self.around.settings.patience;
+        for member in self.state().groups.memberships().collect::<Vec<_>>() {
+            self.note_alive(&member, grace);
+        }
+    }
+
+    pub(super) fn tend_groups(&mut self) {
+        while let Some(generation) = self.attendance.poll_ends.pop_due(self.uptime) {
+            self.answer_poll(generation);
+        }
+        while let Some(generation) = self.attendance.expiries.pop_due(self.uptime) {
+            let member = self.attendance.members[&generation].clone();
+            tracing::info!(group = %member.group, member = %member.member, "a member has timed out");
+            self.around.env.count("member_timed_out");
+            self.propose_any(self.state().groups.admit_leave(member));
+        }
+        while let Some(record) = self.state().groups.next_share_out() {
+            self.propose(record);
+        }
+    }
+
+    pub(super) fn note_member_changed(&mut self, member: Membership) {
+        self.answer_poll(member.generation);
+        if self.state().groups.member(&member).is_err() {
+            self.attendance.members.remove(&member.generation);
+            self.attendance.expiries.cancel(member.generation);
+        }
+    }
+
+    fn note_alive(&mut self, member: &Membership, grace: Duration) {
+        if let Ok(timeout) = self.state().groups.member(member).map(|member| member.timeout) {
+            self.attendance.members.entry(member.generation).or_insert_with(|| member.clone());
+            self.attendance.expiries.set(member.generation, self.uptime + timeout + grace);
+        }
+    }
+
+    fn answer_poll(&mut self, generation: Generation) {
+        self.attendance.poll_ends.cancel(generation);
+        if let Some(responder) = self.attendance.polls.remove(&generation) {
+            let share = self.state().share(&self.attendance.members[&generation]);
+            self.journal.answer(responder, share);
+        }
+    }
+
+    pub(super) fn join_group(&mut self, Inbound { request, responder, .. }: Inbound<JoinGroup>) {
+        let admitted = self.enact(self.state().admit_join_group(&request, &self.around.settings.limits));
+        let joined = admitted.and_then(|()| self.state().groups.joined(&request).expect("it was admitted"));
+        joined.iter().for_each(|member| self.note_alive(member, Duration::ZERO));
+        self.journal.answer(responder, joined);
+    }
+
+    pub(super) fn poll(&mut self, Inbound { request: Poll { member, seen }, responder, .. }: Inbound<Poll>) {
+        self.note_alive(&member, Duration::ZERO);
+        match self.state().groups.member(&member).map(|it| (it.version, it.timeout)) {
+            Ok((version, timeout)) if Some(version) == seen => {
+                self.answer_poll(member.generation);
+                self.attendance.polls.insert(member.generation, responder);
+                self.attendance.poll_ends.set(member.generation, self.uptime + timeout / 3);
+            }
+            // The member may be about to go back to this position.
+            _ => self.journal.answer_freshly(responder, self.state().share(&member)),
+        }
+    }
+
+    pub(super) fn release(&mut self, Inbound { request, responder, .. }: Inbound<Release>) {
+        let member = request.member.clone();
+        self.note_alive(&member, Duration::ZERO);
+        let released = self.enact(self.state().groups.admit_release(request));
+        self.journal.answer_freshly(responder, released.and_then(|()| self.state().share(&member)));
+    }
+
+    pub(super) fn leave_group(&mut self, Inbound { request, responder, .. }: Inbound<LeaveGroup>) {
+        self.propose_any(self.state().groups.admit_leave(request.member));
+        self.journal.answer_freshly(responder, Ok(()));
+    }
+
+    pub(super) fn list_groups(&mut self, Inbound { request, responder, .. }: Inbound<ListGroups>) {
+        let length = |segment| self.hosts.meter.length(segment, &self.state().streams);
+        let groups = self.state().describe_groups(request.only.as_ref(), length);
+        self.journal.answer_freshly(responder, Ok(groups));
+    }
+
+    pub(super) fn delete_group(&mut self, Inbound { request, responder, .. }: Inbound<DeleteGroup>) {
+        let result = self.enact(self.state().groups.admit_delete(request.group));
+        self.journal.answer_freshly(responder, result);
+    }
+}

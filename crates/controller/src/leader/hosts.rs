@@ -1,0 +1,118 @@
+//! Acts on what is heard from hosts, and on what is not.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use anabranch_model::{ContainerId, NodeName};
+use anabranch_platform::Task;
+use anabranch_registry::records::HostRecord;
+use anabranch_wire::calls::orders::{Assign, HostReport, Phase};
+use futures::future::select_ok;
+
+use super::monitor::{Monitor, find_hosts};
+use super::{Event, Events, Leader, Surroundings};
+use crate::policy::{Meter, Roster, Spread};
+use crate::state::{PlacementChange, Record, State};
+
+pub struct Hosts {
+    pub roster: Roster,
+    pub meter: Meter,
+    pub spread: Spread,
+    monitors: BTreeMap<NodeName, Task>,
+    /// The containers that each host last said it serves.
+    serving: BTreeMap<NodeName, Vec<ContainerId>>,
+    _finder: Task,
+}
+
+impl Hosts {
+    pub fn new(around: &Surroundings, state: &State, events: &Events) -> Self {
+        let meter = Meter::new(&state.streams);
+        Self {
+            roster: Roster::new(&around.settings, around.env.now()),
+            spread: Spread::measure(&state.streams, &meter),
+            meter,
+            monitors: BTreeMap::new(),
+            serving: BTreeMap::new(),
+            _finder: around.env.spawn(find_hosts(around.clone(), events.clone())),
+        }
+    }
+}
+
+impl Leader {
+    pub(super) fn enrol(&mut self, records: Vec<HostRecord>) {
+        for record in records {
+            let (host, peer) = (record.name.clone(), self.around.peers.get(&record.address));
+            if self.hosts.roster.enrol(record) {
+                let (around, events, assign) =
+                    (self.around.clone(), self.events.clone(), self.couriers.assignments());
+                let monitor = Monitor { around, events, host: host.clone(), peer, assign };
+                self.hosts.monitors.insert(host, self.around.env.spawn(monitor.run()));
+            }
+        }
+        self.place_containers();
+        self.even_out_load();
+    }
+
+    pub(super) fn note_report(&mut self, HostReport { host, containers, .. }: HostReport) {
+        containers.iter().for_each(|container| self.hosts.meter.note(container));
+        let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
+        let serving: Vec<_> = serving.map(|report| report.container).collect();
+        // A container that was serving when first heard of has no calls waiting for it to be.
+        if let Some(before) = self.hosts.serving.insert(host.clone(), serving.clone()) {
+            serving
+                .into_iter()
+                .filter(|it| !before.contains(it))
+                .for_each(|it| self.couriers.note_serving(it));
+        }
+        if self.hosts.roster.note_report(&host, containers, self.now) {
+            self.place_containers();
+        }
+    }
+
+    pub(super) fn call_witnesses(&mut self, host: NodeName, asked: Instant) {
+        let witnesses = self.hosts.roster.witnesses(&host, asked, self.now);
+        if witnesses.is_empty() || !self.state().placement.hosts.contains_key(&host) {
+            return;
+        }
+        // A host answers an assignment that is older than its own, and otherwise ignores it.
+        let calls =
+            select_ok(witnesses.iter().map(|it| self.around.peers.get(&it.address).call(&Assign::default())));
+        let events = self.events.clone();
+        let report = async move { calls.await.map(|_| events.send(Event::Witnessed(host)).is_ok()) };
+        self.around.env.spawn(report).detach();
+    }
+
+    pub(super) fn condemn(&mut self, host: NodeName) {
+        if self.has_quorum
+            && !self.hosts.roster.is_in_touch(&host)
+            && self.state().placement.hosts.contains_key(&host)
+        {
+            tracing::warn!(%host, "a host is down");
+            self.around.env.count("host_declared_down");
+            self.propose(Record::Placement(PlacementChange::HostDown(host)));
+            self.place_containers();
+        }
+    }
+
+    pub(super) fn place_containers(&mut self) {
+        while let Some(change) =
+            self.hosts.roster.next_change(&self.journal.state().placement, &self.hosts.spread, self.now)
+        {
+            match &change {
+                PlacementChange::Move { container, host, epoch } => {
+                    tracing::info!(%container, %host, %epoch, "moving a container");
+                    self.around.env.count("container_moved");
+                }
+                PlacementChange::HostUp { host, address, .. } => {
+                    tracing::info!(%host, %address, "a host is up")
+                }
+                PlacementChange::HostDown(_) | PlacementChange::SpreadOver(_) => {}
+            }
+            self.propose(Record::Placement(change));
+        }
+    }
+
+    pub(super) fn containers_in_use(&self) -> Vec<ContainerId> {
+        self.state().placement.in_use(self.uptime, self.around.settings.retire_time)
+    }
+}

@@ -1,0 +1,152 @@
+//! The state, and the gate on all that is learned from it.
+//!
+//! The state runs ahead of the log. So an answer is held until the records before it are durable, and one that a
+//! deposed leader must not give is held for an entry that was not yet sent when the request arrived.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use anabranch_ledger::{BodyPlace, Machine, Replicated, Urgency};
+use anabranch_model::{Error, Lsn, Result};
+use anabranch_wire::rpc::{Call, Responder};
+
+use crate::policy::Pace;
+use crate::state::{Change, Record, State};
+
+impl Machine for State {
+    const VERSION: u8 = 1;
+    type Record = Record;
+
+    fn apply(&mut self, record: Record, _: BodyPlace) {
+        self.apply(record);
+    }
+}
+
+type Answer = Box<dyn FnOnce() + Send>;
+
+pub struct Journal {
+    replicated: Replicated<State>,
+    pace: Pace,
+    /// The state is durable once every entry before this is.
+    proposed: Lsn,
+    /// The same, for all but what hosts would tell any later leader again.
+    vital: Lsn,
+    /// Something waits for the open batch.
+    urgent: bool,
+    held: VecDeque<(Lsn, Answer)>,
+    /// When the log last moved on, or had nothing to do, and how far it had got.
+    moved: (Instant, Lsn),
+}
+
+impl Journal {
+    pub fn new(replicated: Replicated<State>, writes_per_s: u32, now: Instant) -> Self {
+        let durable = replicated.durable();
+        let (pace, held) = (Pace::new(writes_per_s, now), VecDeque::new());
+        Self {
+            replicated,
+            pace,
+            proposed: durable,
+            vital: durable,
+            urgent: false,
+            held,
+            moved: (now, durable),
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        self.replicated.state()
+    }
+
+    /// Every entry before this is durable.
+    pub fn durable(&self) -> Lsn {
+        self.replicated.durable()
+    }
+
+    /// How far the log must be durable for the present state to be, unless some of that has yet to be sent.
+    pub fn sent(&self) -> Option<Lsn> {
+        (!self.replicated.has_open_batch()).then_some(self.proposed)
+    }
+
+    /// Records that no one is waiting for go with the next that someone is. So a commit costs one entry.
+    pub fn propose(&mut self, record: Record) {
+        let is_note = matches!(record, Record::Clock(_) | Record::Progress(_));
+        self.urgent |= !is_note && !matches!(record, Record::HandIn(..) | Record::Close(_));
+        self.proposed = self.replicated.propose(record, Urgency::Control).next();
+        if !is_note || self.state().changes.iter().any(|change| matches!(change, Change::Stream(_))) {
+            self.vital = self.proposed;
+        }
+    }
+
+    /// For a result that the request's own record proves, or that does no harm if it is out of date.
+    pub fn answer<C: Call>(&mut self, responder: Responder<C>, result: Result<C::Reply>) {
+        match result {
+            Ok(reply) => self.when_durable(move || responder.reply(&reply)),
+            Err(_) => self.answer_freshly(responder, result),
+        }
+    }
+
+    /// For a result that must have been true at some time after the request arrived.
+    pub fn answer_freshly<C: Call>(&mut self, responder: Responder<C>, result: Result<C::Reply>) {
+        self.when_confirmed(move || responder.finish(result));
+    }
+
+    pub fn when_durable(&mut self, answer: impl FnOnce() + Send + 'static) {
+        if self.vital <= self.durable() {
+            return answer();
+        }
+        self.urgent |= self.vital > self.replicated.log().next();
+        self.held.push_back((self.vital, Box::new(answer)));
+    }
+
+    pub fn when_confirmed(&mut self, answer: impl FnOnce() + Send + 'static) {
+        self.urgent = true;
+        self.held.push_back((self.replicated.barrier().next(), Box::new(answer)));
+    }
+
+    /// Has even what no one is waiting for sent.
+    pub fn hurry(&mut self) {
+        self.urgent |= self.replicated.has_open_batch();
+    }
+
+    /// Sends the open batch if that is due, or says when it will be.
+    pub fn flush(&mut self, now: Instant) -> Option<Instant> {
+        let wait = self.pace.wait_until(now).filter(|_| self.urgent);
+        if self.urgent && wait.is_none() {
+            self.urgent = false;
+            self.pace.spend(1, now);
+            self.replicated.flush();
+        }
+        wait
+    }
+
+    pub fn compact(&mut self) {
+        self.replicated.compact();
+    }
+
+    /// Gives up to `limit` of the answers that are due, and says whether there are more.
+    pub fn release(&mut self, limit: usize) -> bool {
+        let durable = self.durable();
+        let due = self.held.iter().take(limit + 1).take_while(|(lsn, _)| *lsn <= durable).count();
+        self.held.drain(..due.min(limit)).for_each(|(_, answer)| answer());
+        due > limit
+    }
+
+    /// Their callers hear that the outcome is unknown.
+    pub fn drop_answers(&mut self) {
+        self.held.clear();
+    }
+
+    /// How long the log has had entries to acknowledge without acknowledging any.
+    pub fn stalled_for(&mut self, now: Instant) -> Duration {
+        let durable = self.durable();
+        if durable > self.moved.1 || durable == self.replicated.log().next() {
+            self.moved = (now, durable);
+        }
+        now - self.moved.0
+    }
+
+    pub fn require_room(&self) -> Result<()> {
+        let is_ready = self.replicated.log().is_ready();
+        is_ready.then_some(()).ok_or_else(|| Error::Unavailable("the controller's log is far behind".into()))
+    }
+}

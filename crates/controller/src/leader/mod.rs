@@ -1,0 +1,311 @@
+//! A controller's time as leader.
+//!
+//! One task owns the state and takes turns. In each, it handles what hosts and clients have sent, and then sends
+//! what that led to. Calls to hosts run in tasks of their own, which retry until they have an [`Event`] to report.
+//! All that is kept here beside the state can be rebuilt from it, and is, by the next leader.
+
+mod chores;
+mod commits;
+mod couriers;
+mod groups;
+mod hosts;
+mod journal;
+mod monitor;
+mod status;
+mod streams;
+mod transactions;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_ledger::{Progress, Replicated, Stopped};
+use anabranch_model::{ContainerId, Error, NodeName, Result, TxnId};
+use anabranch_platform::Env;
+use anabranch_registry::Registry;
+use anabranch_registry::records::HostRecord;
+use anabranch_wire::calls::control::ControlCall;
+use anabranch_wire::calls::orders::{Carry, FalseReceipt, HostReport, Obeyed, Piece, Verify};
+use anabranch_wire::calls::standby::Standing;
+use anabranch_wire::rpc::Peers;
+use tokio::sync::{mpsc, watch};
+
+use self::journal::Journal;
+use crate::Settings;
+use crate::state::{Change, Clock, Record, State, Uptime};
+
+pub use status::survey_log_servers;
+
+/// How many events, calls or answers a turn takes on, so that heartbeats go out in time under any load.
+const TURN_SIZE: usize = 256;
+
+/// What a controller has whether or not it leads.
+#[derive(Clone)]
+pub struct Surroundings {
+    pub env: Env,
+    pub name: NodeName,
+    pub registry: Registry,
+    pub peers: Arc<Peers>,
+    pub settings: Settings,
+}
+
+/// Each task that sends these waits for something between two of them, which bounds their queue.
+enum Event {
+    Enrolled(Vec<HostRecord>),
+    Reported(HostReport),
+    Broke(NodeName),
+    /// The host has not answered since then.
+    Missed(NodeName, Instant),
+    /// Another host answered after that.
+    Witnessed(NodeName),
+    Obeyed(ContainerId, Obeyed),
+    Verified(Arc<Verify>, Vec<TxnId>),
+    Carried(TxnId, Arc<Carry>, Result<Result<Vec<Piece>, FalseReceipt>>),
+}
+
+type Events = mpsc::UnboundedSender<Event>;
+
+struct Leader {
+    around: Surroundings,
+    journal: Journal,
+    events: Events,
+    /// When this turn began.
+    now: Instant,
+    uptime: Uptime,
+    has_quorum: bool,
+    /// Not yet acted on. Each is marked if it follows from what a host did, and so holds whatever the log does.
+    changes: VecDeque<(Change, bool)>,
+    /// Calls that were waiting for a stream, and can now be tried again.
+    woken: VecDeque<ControlCall>,
+    hosts: hosts::Hosts,
+    couriers: couriers::Couriers,
+    waits: streams::Waits,
+    commits: commits::Commits,
+    attendance: groups::Attendance,
+    chores: chores::Chores,
+}
+
+/// Serves `calls` until the log has another owner. Each connection bounds how many of its calls are unanswered.
+pub async fn lead(
+    around: &Surroundings,
+    replicated: Replicated<State>,
+    mut calls: mpsc::UnboundedReceiver<ControlCall>,
+    note_standing: impl Fn(Standing),
+) -> Stopped {
+    let (env, mut progress) = (&around.env, replicated.log().watch());
+    let (sender, mut events) = mpsc::unbounded_channel();
+    let mut leader = Leader::new(around, replicated, sender);
+    let (mut first_event, mut first_call) = (events.recv().await, None);
+    let mut alarm = (leader.now, env.sleep_until(leader.now));
+    loop {
+        if let Err(stopped) = leader.begin_turn(&mut progress) {
+            return stopped;
+        }
+        note_standing(if leader.has_quorum { Standing::Sound } else { Standing::WithoutQuorum });
+        for event in first_event
+            .take()
+            .into_iter()
+            .chain(std::iter::from_fn(|| events.try_recv().ok()))
+            .take(TURN_SIZE)
+        {
+            leader.handle_event(event);
+        }
+        leader
+            .handle_calls(first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_recv().ok())));
+        let wake_at = leader.end_turn();
+        if wake_at <= leader.now || !(events.is_empty() && calls.is_empty()) {
+            tokio::task::yield_now().await;
+            continue;
+        }
+        if wake_at != alarm.0 {
+            alarm = (wake_at, env.sleep_until(wake_at));
+        }
+        tokio::select! {
+            biased;
+            _ = progress.changed() => progress.mark_changed(),
+            Some(event) = events.recv() => first_event = Some(event),
+            Some(call) = calls.recv() => first_call = Some(call),
+            () = &mut alarm.1 => alarm.0 = leader.now,
+        }
+    }
+}
+
+impl Leader {
+    fn new(around: &Surroundings, replicated: Replicated<State>, events: Events) -> Self {
+        let (now, state) = (around.env.now(), replicated.state());
+        let mut leader = Self {
+            around: around.clone(),
+            now,
+            uptime: state.clock.uptime,
+            has_quorum: true,
+            changes: VecDeque::new(),
+            woken: VecDeque::new(),
+            hosts: hosts::Hosts::new(around, state, &events),
+            couriers: couriers::Couriers::new(around, &events),
+            waits: streams::Waits::default(),
+            commits: commits::Commits::default(),
+            attendance: groups::Attendance::default(),
+            chores: chores::Chores::new(state, now),
+            journal: Journal::new(replicated, around.settings.log_writes_per_s, now),
+            events,
+        };
+        leader.resume_groups();
+        leader.resume_commits();
+        leader
+    }
+
+    fn state(&self) -> &State {
+        self.journal.state()
+    }
+
+    fn begin_turn(&mut self, progress: &mut watch::Receiver<Progress>) -> Result<(), Stopped> {
+        let has_moved = progress.has_changed().unwrap_or(true);
+        let Progress { stopped, has_quorum, .. } = progress.borrow_and_update().clone();
+        stopped.map_or(Ok(()), Err)?;
+        if has_moved {
+            self.journal.compact();
+        }
+        self.has_quorum = has_quorum;
+        if !has_quorum {
+            self.drop_callers();
+        }
+        let (before, Settings { tick, patience, .. }) = (self.now, &self.around.settings);
+        self.now = self.around.env.now();
+        let is_stalled = self.journal.stalled_for(self.now) > *patience;
+        if has_quorum && !is_stalled && self.hosts.roster.is_reachable() {
+            // A longer gap between turns means that this process was not running.
+            self.uptime = self.uptime + Duration::min(self.now - before, 2 * *tick);
+        }
+        Ok(())
+    }
+
+    /// There may well be another leader, so no one should wait for this one.
+    fn drop_callers(&mut self) {
+        self.journal.drop_answers();
+        self.woken.clear();
+        self.waits.drop_callers();
+        self.commits.drop_callers();
+        self.attendance.drop_callers();
+    }
+
+    /// Gives the time of the next turn, should nothing arrive before it.
+    fn end_turn(&mut self) -> Instant {
+        let next_tick = self.do_chores();
+        let next_flush = self.journal.flush(self.now);
+        self.couriers.follow(&self.journal);
+        let next_dispatch = self.couriers.dispatch(self.journal.state(), self.now);
+        if self.journal.release(TURN_SIZE) || !self.woken.is_empty() {
+            return self.now;
+        }
+        next_flush.into_iter().chain(next_dispatch).fold(next_tick, Instant::min)
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Enrolled(records) => self.enrol(records),
+            Event::Reported(report) => self.note_report(report),
+            Event::Broke(host) => self.hosts.roster.note_break(&host),
+            Event::Missed(host, asked) => self.call_witnesses(host, asked),
+            Event::Witnessed(host) => self.condemn(host),
+            Event::Obeyed(container, answer) => {
+                let progress = self.couriers.note_obeyed(self.journal.state(), container, &answer);
+                self.propose_any(progress.map(Record::Progress));
+            }
+            Event::Verified(request, false_receipts) => self.note_verified(&request, &false_receipts),
+            Event::Carried(txn, request, answer) => {
+                self.note_carried(txn, Arc::unwrap_or_clone(request), answer)
+            }
+        }
+        self.follow_changes();
+    }
+
+    fn handle_calls(&mut self, mut new: impl Iterator<Item = ControlCall>) {
+        // The first new call is already out of its channel, so it must be taken in this turn.
+        self.woken.extend(new.next());
+        for _ in 0..TURN_SIZE {
+            let Some(call) = self.woken.pop_front().or_else(|| new.next()) else { return };
+            match self.require_log() {
+                Err(error) if !matches!(call, ControlCall::GetStatus(_)) => call.fail(&error),
+                _ => self.handle_call(call),
+            }
+            self.follow_changes();
+        }
+    }
+
+    fn require_log(&self) -> Result<()> {
+        if !self.has_quorum {
+            return Err(Error::Unavailable("too few log servers answer the controller".into()));
+        }
+        self.journal.require_room()
+    }
+
+    fn handle_call(&mut self, call: ControlCall) {
+        match call {
+            ControlCall::CreateStream(call) => self.create_stream(call),
+            ControlCall::OpenStream(call) => self.open_stream(call),
+            ControlCall::GetMap(call) => self.get_map(call),
+            ControlCall::ListStreams(call) => self.list_streams(call),
+            ControlCall::DescribeStream(call) => self.describe_stream(call),
+            ControlCall::ConfigureStream(call) => self.configure_stream(call),
+            ControlCall::DeleteStream(call) => self.delete_stream(call),
+            ControlCall::Scale(call) => self.scale(call),
+            ControlCall::GetHead(call) => self.get_head(call),
+            ControlCall::TakeCut(call) => self.take_cut(call),
+            ControlCall::GetSegments(call) => self.get_segments(call),
+
+            ControlCall::Begin(call) => self.begin(call),
+            ControlCall::JoinTxn(call) => self.join_transaction(call),
+            ControlCall::Renew(call) => self.renew(call),
+            ControlCall::HandIn(call) => self.hand_in(call),
+            ControlCall::Commit(call) => self.commit(call),
+            ControlCall::Abort(call) => self.abort(call),
+            ControlCall::GetOutcome(call) => self.get_outcome(call),
+            ControlCall::ListTxns(call) => self.list_transactions(call),
+
+            ControlCall::JoinGroup(call) => self.join_group(call),
+            ControlCall::Poll(call) => self.poll(call),
+            ControlCall::Release(call) => self.release(call),
+            ControlCall::LeaveGroup(call) => self.leave_group(call),
+            ControlCall::ListGroups(call) => self.list_groups(call),
+            ControlCall::DeleteGroup(call) => self.delete_group(call),
+
+            ControlCall::GetStatus(call) => self.get_status(call),
+        }
+    }
+
+    fn propose(&mut self, record: Record) {
+        let is_certain = matches!(record, Record::Progress(_));
+        self.log_clock();
+        self.journal.propose(record);
+        self.changes.extend(self.journal.state().changes.iter().map(|change| (change.clone(), is_certain)));
+    }
+
+    fn propose_any(&mut self, record: Option<Record>) {
+        record.into_iter().for_each(|record| self.propose(record));
+    }
+
+    /// Proposes what admission gave, if anything.
+    fn enact(&mut self, admitted: Result<Option<Record>>) -> Result<()> {
+        admitted.map(|record| self.propose_any(record))
+    }
+
+    fn log_clock(&mut self) {
+        if self.state().clock.uptime != self.uptime || self.state().clock.wall == Default::default() {
+            self.journal
+                .propose(Record::Clock(Clock { uptime: self.uptime, wall: self.around.env.wall_clock() }));
+        }
+    }
+
+    fn follow_changes(&mut self) {
+        while let Some((change, is_certain)) = self.changes.pop_front() {
+            match change {
+                Change::Stream(stream) => self.wake_stream(stream),
+                Change::Cut(id, cut) => self.waits.answer_cut(id, &cut),
+                Change::HandedIn(txn, participant) => self.verify(txn, participant),
+                Change::Complete(txn) => self.take_step(txn),
+                Change::Ended(txn) => self.announce_outcome(txn, is_certain),
+                Change::Member(member) => self.note_member_changed(member),
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The tasks that find hosts, listen to them and keep them told of their containers.
+
+use std::sync::Arc;
+
+use anabranch_model::NodeName;
+use anabranch_platform::Backoff;
+use anabranch_registry::records::HostRecord;
+use anabranch_wire::calls::orders::{Assign, Report};
+use anabranch_wire::rpc::Peer;
+use futures::StreamExt;
+use tokio::sync::watch;
+
+use super::{Event, Events, Surroundings};
+
+const REPORT_WINDOW_BYTES: u32 = 1 << 20;
+
+pub async fn find_hosts(around: Surroundings, events: Events) {
+    let mut backoff = Backoff::new(around.settings.tick / 4, around.settings.patience);
+    loop {
+        let follow = async {
+            let listing = around.registry.list::<HostRecord>().await?;
+            events.send(Event::Enrolled(listing.entries.into_iter().map(|(_, it)| it.value).collect())).ok();
+            around.registry.watch::<HostRecord>(listing.revision).await
+        };
+        match follow.await {
+            Ok(()) => backoff.reset(),
+            Err(_) => backoff.wait(&around.env).await,
+        }
+    }
+}
+
+pub struct Monitor {
+    pub around: Surroundings,
+    pub events: Events,
+    pub host: NodeName,
+    pub peer: Peer,
+    pub assign: watch::Receiver<Arc<Assign>>,
+}
+
+impl Monitor {
+    /// A broken connection is not yet a miss, since the network alone can break one. The next try decides.
+    pub async fn run(mut self) {
+        let mut backoff = Backoff::new(self.around.settings.tick / 10, self.around.settings.patience / 4);
+        loop {
+            let asked = self.around.env.now();
+            if self.listen().await {
+                self.events.send(Event::Broke(self.host.clone())).ok();
+                backoff.reset();
+            } else {
+                self.events.send(Event::Missed(self.host.clone(), asked)).ok();
+                backoff.wait(&self.around.env).await;
+            }
+        }
+    }
+
+    /// Follows one stream of reports to its end, and says whether there were any.
+    async fn listen(&mut self) -> bool {
+        let Surroundings { env, settings, .. } = &self.around;
+        let request = Report { interval_ms: settings.report_interval.as_millis() as u32 };
+        let mut reports = self.peer.subscribe(&request, REPORT_WINDOW_BYTES);
+        let mut next = loop {
+            let asked = env.now();
+            match env.timeout(settings.patience / 4, reports.next()).await {
+                Some(first) => break first,
+                None => drop(self.events.send(Event::Missed(self.host.clone(), asked))),
+            }
+        };
+        let mut heard = false;
+        // A report that shows an assignment to be missing has it sent again, so its own reply does not matter.
+        while let Some(Ok((report, _))) = next.filter(|it| it.as_ref().is_ok_and(|it| it.0.host == self.host))
+        {
+            heard = true;
+            if report.assigned < self.assign.borrow().version {
+                self.assign.mark_changed();
+            }
+            self.events.send(Event::Reported(report)).ok();
+            next = loop {
+                tokio::select! {
+                    biased;
+                    Ok(()) = self.assign.changed() => drop(self.peer.call(&**self.assign.borrow())),
+                    next = reports.next() => break next,
+                }
+            };
+        }
+        heard
+    }
+}

@@ -1,0 +1,66 @@
+//! The state of the cluster, for people. It does not wait for the log, since it is most wanted when that is stuck.
+
+use anabranch_model::{ContainerId, Error, LogId, Result};
+use anabranch_registry::records::{LogRecord, LogServerRecord};
+use anabranch_wire::calls::control::{GetStatus, LogServerStatus, LogStatus, Status};
+use anabranch_wire::calls::log_server::{LogStart, Survey};
+use anabranch_wire::rpc::Inbound;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, Stream, StreamExt};
+
+use super::{Leader, Surroundings};
+
+impl Leader {
+    pub(super) fn get_status(&mut self, call: Inbound<GetStatus>) {
+        let (around, hosts) = (self.around.clone(), self.hosts.roster.statuses());
+        let open_transactions = self.state().transactions.unfinished() as u64;
+        let status = async move {
+            let mut log_servers: Vec<_> = survey_log_servers(&around).await?.collect().await;
+            log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+            Ok(Status {
+                logs: list_logs(&around).await?,
+                leader: around.name,
+                hosts,
+                log_servers,
+                open_transactions,
+            })
+        };
+        self.around.env.spawn(status.map(|status| call.responder.finish(status))).detach();
+    }
+}
+
+/// Every log server in the registry, as each answers or fails to.
+pub async fn survey_log_servers(
+    around: &Surroundings,
+) -> Result<impl Stream<Item = LogServerStatus> + use<>> {
+    let servers = around.registry.list::<LogServerRecord>().await?.entries.into_iter();
+    let surveys = servers.map(|(_, stored)| {
+        let LogServerRecord { name, machine, address, identity } = stored.value;
+        let survey =
+            around.peers.get(&address).call(&Survey { log: LogId::Controller, start: LogStart::default() });
+        survey.map(move |holdings| {
+            let room =
+                holdings.ok().filter(|holdings| holdings.identity == identity).map(|holdings| holdings.room);
+            LogServerStatus { name, machine, address, room }
+        })
+    });
+    Ok(surveys.collect::<FuturesUnordered<_>>())
+}
+
+async fn list_logs(around: &Surroundings) -> Result<Vec<LogStatus>> {
+    let mut logs = Vec::new();
+    for (key, stored) in around.registry.list::<LogRecord>().await?.entries {
+        let LogRecord { owner, ledgers, .. } = stored.value;
+        let members = ledgers.last().into_iter().flat_map(|ledger| &ledger.members);
+        let servers = members.map(|member| member.server.clone()).collect();
+        logs.push(LogStatus { log: log_named(&key)?, owner: owner.node, epoch: owner.epoch, servers });
+    }
+    logs.sort_unstable_by_key(|status| status.log);
+    Ok(logs)
+}
+
+fn log_named(key: &str) -> Result<LogId> {
+    let container = key.rsplit_once('-').and_then(|(_, number)| number.parse().ok()).map(ContainerId);
+    let log = container.map_or(LogId::Controller, LogId::Container);
+    (log.to_string() == key).then_some(log).ok_or_else(|| Error::Malformed(format!("{key:?} names no log")))
+}

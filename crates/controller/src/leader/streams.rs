@@ -1,0 +1,224 @@
+//! Calls about streams. One that needs an epoch to be published waits for it, and is then handled again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use anabranch_model::{Cut, Error, KeyRange, Result, StreamId, StreamMap, StreamName};
+use anabranch_wire::calls::control::{
+    Attempt, ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, GetHead, GetMap,
+    GetSegments, ListStreams, OpenStream, Scale, SegmentDescription, StreamDescription, StreamSummary,
+    TakeCut,
+};
+use anabranch_wire::rpc::{Call, Inbound, Responder};
+
+use super::Leader;
+use crate::state::{CutId, Record, Stream};
+
+#[derive(Default)]
+pub struct Waits {
+    calls: BTreeMap<StreamId, Vec<ControlCall>>,
+    /// These may wait for an epoch that never comes, so each has a deadline.
+    maps: BTreeMap<StreamId, VecDeque<(Instant, Inbound<GetMap>)>>,
+    cuts: BTreeMap<CutId, Responder<TakeCut>>,
+}
+
+impl Waits {
+    /// Hosts have made the measurements durable, so the cut is true whether or not the controller logs them.
+    pub fn answer_cut(&mut self, id: CutId, cut: &Cut) {
+        self.cuts.remove(&id).into_iter().for_each(|responder| responder.reply(cut));
+    }
+
+    pub fn expire_map_waits(&mut self, now: Instant) {
+        self.maps.retain(|stream, waits| {
+            let expired = waits.partition_point(|&(until, _)| until <= now);
+            for (_, call) in waits.drain(..expired) {
+                call.responder.fail(&Error::Unavailable(format!("stream {stream} has no later epoch yet")));
+            }
+            !waits.is_empty()
+        });
+    }
+
+    pub fn drop_callers(&mut self) {
+        *self = Self::default();
+    }
+
+    fn hold(&mut self, stream: StreamId, call: ControlCall) {
+        self.calls.entry(stream).or_default().push(call);
+    }
+}
+
+impl Leader {
+    /// Commits go first, or a run of scales could keep them waiting for ever.
+    pub(super) fn wake_stream(&mut self, stream: StreamId) {
+        self.wake_commits(stream);
+        self.woken.extend(self.waits.calls.remove(&stream).into_iter().flatten());
+        let maps = self.waits.maps.remove(&stream).into_iter().flatten();
+        self.woken.extend(maps.map(|(_, call)| ControlCall::GetMap(call)));
+    }
+
+    pub(super) fn create_stream(&mut self, call: Inbound<CreateStream>) {
+        let admitted = self.state().streams.admit_create(&call.request, &self.around.settings.limits);
+        let created = admitted.and_then(|ranges| {
+            let Some(ranges) = ranges else { return Ok(()) };
+            let sites = self.hosts.spread.place(&ranges, &[], &self.containers_in_use())?;
+            self.state()
+                .queues
+                .require_room(sites.iter().map(|site| site.1), &self.around.settings.limits)?;
+            self.propose(Record::CreateStream(call.request.clone(), sites));
+            Ok(())
+        });
+        match created {
+            Ok(()) => self.answer_with_map_of(call.request.name.clone(), call, ControlCall::CreateStream),
+            Err(error) => self.journal.answer(call.responder, Err(error)),
+        }
+    }
+
+    pub(super) fn open_stream(&mut self, call: Inbound<OpenStream>) {
+        self.answer_with_map_of(call.request.name.clone(), call, ControlCall::OpenStream);
+    }
+
+    fn answer_with_map_of<C: Call<Reply = StreamMap>>(
+        &mut self,
+        name: StreamName,
+        call: Inbound<C>,
+        again: fn(Inbound<C>) -> ControlCall,
+    ) {
+        match self.state().streams.named(&name).map(|stream| (stream.id(), stream.published.clone())) {
+            Ok((_, Some(map))) => self.journal.when_confirmed(move || call.responder.reply(&map)),
+            Ok((id, None)) => self.waits.hold(id, again(call)),
+            Err(error) => self.journal.answer(call.responder, Err(error)),
+        }
+    }
+
+    pub(super) fn get_map(&mut self, call: Inbound<GetMap>) {
+        let GetMap { stream, after } = call.request;
+        match self.state().streams.get(stream).map(|it| it.published.clone().filter(|map| map.epoch > after))
+        {
+            Ok(Some(map)) => self.journal.when_durable(move || call.responder.reply(&map)),
+            Ok(None) => {
+                let until = self.now + self.around.settings.map_wait;
+                self.waits.maps.entry(stream).or_default().push_back((until, call));
+            }
+            Err(error) => self.journal.answer(call.responder, Err(error)),
+        }
+    }
+
+    pub(super) fn scale(&mut self, call: Inbound<Scale>) {
+        let Scale { attempt, stream: id, plan } = &call.request;
+        let stream = match self.journal.state().streams.get(*id) {
+            Ok(stream) => stream,
+            Err(error) => return self.journal.answer(call.responder, Err(error)),
+        };
+        let is_repeat = stream.made_epoch(*attempt);
+        if !(self.may_scale(stream) || (is_repeat && stream.is_published())) {
+            return self.waits.hold(*id, ControlCall::Scale(call));
+        }
+        let map = stream.latest.clone();
+        match if is_repeat { Ok(Vec::new()) } else { stream.successors(plan, &self.around.settings.limits) } {
+            Ok(ranges) if ranges.is_empty() => {
+                self.journal.when_confirmed(move || call.responder.reply(&map))
+            }
+            ranges => match ranges.and_then(|ranges| self.begin_scale(*id, Some(*attempt), &ranges)) {
+                Ok(()) => self.waits.hold(*id, ControlCall::Scale(call)),
+                Err(error) => self.journal.answer(call.responder, Err(error)),
+            },
+        }
+    }
+
+    pub(super) fn may_scale(&self, stream: &Stream) -> bool {
+        stream.is_published() && !self.commits.holds_back_scale(stream.id())
+    }
+
+    pub(super) fn begin_scale(
+        &mut self,
+        stream: StreamId,
+        attempt: Option<Attempt>,
+        ranges: &[KeyRange],
+    ) -> Result<()> {
+        let (in_use, state) = (self.containers_in_use(), self.journal.state());
+        let successors =
+            self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &in_use)?;
+        state.queues.require_room(successors.iter().map(|site| site.1), &self.around.settings.limits)?;
+        self.propose(Record::Scale { stream, attempt, successors });
+        Ok(())
+    }
+
+    pub(super) fn take_cut(&mut self, call: Inbound<TakeCut>) {
+        let (state, streams) = (self.journal.state(), &call.request.streams);
+        if let Some(&scaling) =
+            streams.iter().find(|&&id| state.streams.get(id).is_ok_and(|it| !it.is_published()))
+        {
+            return self.waits.hold(scaling, ControlCall::TakeCut(call));
+        }
+        match self.enact(state.admit_cut(streams, &self.around.settings.limits).map(Some)) {
+            Ok(()) => drop(self.waits.cuts.insert(self.state().cuts.last(), call.responder)),
+            Err(error) => self.journal.answer(call.responder, Err(error)),
+        }
+    }
+
+    pub(super) fn configure_stream(&mut self, Inbound { request, responder, .. }: Inbound<ConfigureStream>) {
+        let limits = &self.around.settings.limits;
+        let result = self
+            .enact(self.state().streams.admit_configure(request.stream, request.settings, limits).map(Some));
+        self.journal.answer(responder, result);
+    }
+
+    pub(super) fn delete_stream(&mut self, Inbound { request, responder, .. }: Inbound<DeleteStream>) {
+        let result = self.enact(self.state().streams.admit_delete(request.stream));
+        self.journal.answer(responder, result);
+    }
+
+    pub(super) fn get_head(&mut self, Inbound { request, responder, .. }: Inbound<GetHead>) {
+        let streams = &self.state().streams;
+        let head = streams.get(request.stream).map(|stream| streams.head(stream));
+        self.journal.answer_freshly(responder, head);
+    }
+
+    pub(super) fn get_segments(&mut self, Inbound { request, responder, .. }: Inbound<GetSegments>) {
+        let streams = &self.state().streams;
+        let segments = streams.get(request.stream).map(|stream| {
+            streams
+                .history(stream)
+                .filter(|life| life.created <= request.through)
+                .map(|life| life.segment)
+                .collect()
+        });
+        self.journal.answer_freshly(responder, segments);
+    }
+
+    pub(super) fn list_streams(&mut self, call: Inbound<ListStreams>) {
+        let summaries = self.state().streams.iter().map(|stream| self.summarise(stream)).collect();
+        self.journal.answer_freshly(call.responder, Ok(summaries));
+    }
+
+    pub(super) fn describe_stream(&mut self, Inbound { request, responder, .. }: Inbound<DescribeStream>) {
+        let streams = &self.state().streams;
+        let description = streams.named(&request.name).map(|stream| {
+            let segments = streams.history(stream).map(|life| SegmentDescription {
+                segment: life.segment,
+                created: life.created,
+                sealed: life.seal.as_ref().map(|seal| seal.epoch),
+                length: self.hosts.meter.length(life.segment.id, streams),
+            });
+            let epochs = stream.epochs.iter().map(|&(began, _)| began).collect();
+            StreamDescription { summary: self.summarise(stream), epochs, segments: segments.collect() }
+        });
+        self.journal.answer_freshly(responder, description);
+    }
+
+    fn summarise(&self, stream: &Stream) -> StreamSummary {
+        let (streams, meter, segments) = (&self.state().streams, &self.hosts.meter, &stream.latest.segments);
+        let kept = streams
+            .history(stream)
+            .map(|life| meter.length(life.segment.id, streams).0.saturating_sub(life.start.0));
+        StreamSummary {
+            name: stream.name.clone(),
+            id: stream.id(),
+            epoch: stream.latest.epoch,
+            segments: segments.len() as u32,
+            settings: stream.settings,
+            bytes: kept.sum(),
+            events_per_s: segments.iter().map(|segment| meter.reading(segment.id).events_per_s).sum(),
+        }
+    }
+}

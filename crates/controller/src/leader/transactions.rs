@@ -1,0 +1,79 @@
+//! Calls about transactions.
+
+use anabranch_model::{Error, Result, TxnId};
+use anabranch_wire::calls::control::{
+    Abort, Attempt, Begin, Commit, Enlisted, GetOutcome, HandIn, JoinTxn, ListTxns, Receipt, Renew,
+};
+use anabranch_wire::rpc::Inbound;
+
+use super::Leader;
+use crate::state::Record;
+
+impl Leader {
+    pub(super) fn begin(&mut self, Inbound { request, responder, .. }: Inbound<Begin>) {
+        let enlisted =
+            self.enlist(self.state().admit_begin(&request, &self.around.settings.limits), request.attempt);
+        self.journal.answer(responder, enlisted);
+    }
+
+    pub(super) fn join_transaction(&mut self, Inbound { request, responder, .. }: Inbound<JoinTxn>) {
+        let enlisted =
+            self.enlist(self.state().admit_join(&request, &self.around.settings.limits), request.attempt);
+        self.journal.answer(responder, enlisted);
+    }
+
+    fn enlist(&mut self, admitted: Result<Option<Record>>, attempt: Attempt) -> Result<Enlisted> {
+        self.enact(admitted)?;
+        Ok(self.state().transactions.enlisted(attempt).expect("an admitted attempt is enlisted"))
+    }
+
+    pub(super) fn renew(&mut self, Inbound { request, responder, .. }: Inbound<Renew>) {
+        let Renew { txn, timeout } = request;
+        let result =
+            self.enact(self.state().transactions.get(txn).map(|_| Some(Record::Renew(txn, timeout))));
+        self.journal.answer(responder, result);
+    }
+
+    pub(super) fn hand_in(&mut self, Inbound { request, responder, .. }: Inbound<HandIn>) {
+        let result = self.take_receipt(request.txn, request.receipt);
+        self.journal.answer(responder, result);
+    }
+
+    pub(super) fn commit(&mut self, Inbound { request, responder, .. }: Inbound<Commit>) {
+        let Commit { txn, receipt } = request;
+        if let Some(Err(error)) = receipt.map(|receipt| self.take_receipt(txn, receipt)) {
+            return self.journal.answer(responder, Err(error));
+        }
+        self.propose_any(self.state().transactions.admit_close(txn));
+        match self.state().transactions.outcome(txn) {
+            Some(outcome) => self.journal.answer(responder, outcome),
+            None => self.commits.await_outcome(txn, responder),
+        }
+    }
+
+    fn take_receipt(&mut self, txn: TxnId, receipt: Receipt) -> Result<()> {
+        let record = self.state().admit_receipt(txn, receipt, &self.around.settings.limits)?;
+        match record {
+            Some(Record::Abort(_, reason)) => {
+                self.around.env.count("receipt_refused");
+                self.propose_any(record);
+                Err(Error::Aborted { txn, reason })
+            }
+            Some(_) => self.couriers.require_room().map(|()| self.propose_any(record)),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn abort(&mut self, Inbound { request, responder, .. }: Inbound<Abort>) {
+        let result = self.enact(self.state().transactions.admit_abort(request.txn));
+        self.journal.answer(responder, result);
+    }
+
+    pub(super) fn get_outcome(&mut self, Inbound { request, responder, .. }: Inbound<GetOutcome>) {
+        self.journal.answer_freshly(responder, self.state().transactions.status(request.txn));
+    }
+
+    pub(super) fn list_transactions(&mut self, call: Inbound<ListTxns>) {
+        self.journal.answer_freshly(call.responder, Ok(self.state().transactions.list()));
+    }
+}

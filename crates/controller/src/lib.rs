@@ -1,0 +1,17 @@
+//! The controller: places containers and segments, and gives all commits, scales and cuts one order.
+//!
+//! | module | holds |
+//! | --- | --- |
+//! | `state` | all that is in the log, and every rule that a promise rests on. No I/O |
+//! | `policy` | judgements that may be wrong without harm: who is dead, where load goes, when to scale. No I/O |
+//! | `leader` | the one task that joins those two to clients, hosts and the log |
+//! | `election` | standing by, and taking over |
+
+mod election;
+mod leader;
+mod policy;
+mod settings;
+mod state;
+
+pub use election::run;
+pub use settings::{Limits, Settings};

@@ -1,0 +1,151 @@
+//! Chooses a stream's key ranges from its load.
+//!
+//! Load is averaged over a window as long as the commit interval, so that a stage's burst counts the same at any
+//! moment. Splits go by the latest window, and merges by the busiest recent one. A window can catch one burst too
+//! many, which doubles it, so the two thresholds are more than a factor of two apart and the stream does not flap.
+//! History is kept by key range, and so outlives the segments that it was measured in.
+
+use std::collections::VecDeque;
+
+use anabranch_model::{Autoscale, KeyRange};
+
+use crate::state::merge_cheapest;
+
+pub const SAMPLES_PER_WINDOW: usize = 10;
+/// Each scale makes open transactions carry, so there are at least this many samples between two.
+const SAMPLES_BETWEEN_SCALES: usize = 3;
+/// In targets. Once a segment is over this, all that are over their target are split.
+const SPLIT_ABOVE: f64 = 1.5;
+/// In targets. Neighbours that come to less than this together are merged.
+const MERGE_BELOW: f64 = 0.7;
+/// A segment in which one key has more than this share of the events gains too little from a split.
+const HOT_KEY_SHARE: f64 = 2.0 / 3.0;
+/// Merging waits until it would save one segment in this many.
+const MERGE_WORTH_ONE_IN: usize = 8;
+
+#[derive(Default)]
+pub struct Autoscaler {
+    /// Events a second in each range. The newest first, and two windows at most.
+    samples: VecDeque<Vec<(KeyRange, f64)>>,
+    samples_since_scale: usize,
+}
+
+/// A segment as last sampled.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub range: KeyRange,
+    pub events_per_s: f64,
+    pub hottest_key_share: f64,
+}
+
+/// Loads are in targets.
+struct Candidate {
+    range: KeyRange,
+    load: f64,
+    peak_load: f64,
+    /// What a split could spread out.
+    divisible_load: f64,
+}
+
+impl Autoscaler {
+    /// Takes the next sample of every segment. Gives the ranges that the stream should have, if it should scale.
+    pub fn step(&mut self, segments: &[Sample], goal: Autoscale) -> Option<Vec<KeyRange>> {
+        self.samples
+            .push_front(segments.iter().map(|segment| (segment.range, segment.events_per_s)).collect());
+        self.samples.truncate(2 * SAMPLES_PER_WINDOW);
+        self.samples_since_scale += 1;
+        if self.samples_since_scale < SAMPLES_BETWEEN_SCALES {
+            return None;
+        }
+        let candidates: Vec<_> = segments.iter().map(|segment| self.weigh(segment, goal)).collect();
+        let (min, max) = (goal.min_segments as usize, goal.max_segments as usize);
+        let needed = |load: f64| ((load / SPLIT_ABOVE).ceil() as usize).clamp(min, max);
+        let ranges = if candidates.len() > max {
+            Some(merge(&candidates, max, f64::INFINITY))
+        } else {
+            let peak_load = candidates.iter().map(|it| it.peak_load).sum();
+            split(&candidates, needed(candidates.iter().map(|it| it.load).sum()), max)
+                .or_else(|| self.merge_if_worthwhile(&candidates, needed(peak_load), max))
+        };
+        ranges.inspect(|_| self.samples_since_scale = 0)
+    }
+
+    fn weigh(&self, segment: &Sample, goal: Autoscale) -> Candidate {
+        let mut loads: Vec<_> =
+            self.samples.iter().map(|all| within(all, segment.range) / goal.events_per_s).collect();
+        loads.resize(2 * SAMPLES_PER_WINDOW, 0.0);
+        let mean = |window: &[f64]| window.iter().sum::<f64>() / window.len() as f64;
+        let load = mean(&loads[..SAMPLES_PER_WINDOW]);
+        let spread =
+            if segment.hottest_key_share > HOT_KEY_SHARE { 0.0 } else { 1.0 - segment.hottest_key_share };
+        Candidate {
+            range: segment.range,
+            load,
+            peak_load: loads.windows(SAMPLES_PER_WINDOW).map(mean).fold(0.0, f64::max),
+            divisible_load: load * spread,
+        }
+    }
+
+    fn merge_if_worthwhile(
+        &self,
+        candidates: &[Candidate],
+        needed: usize,
+        max: usize,
+    ) -> Option<Vec<KeyRange>> {
+        if self.samples.len() < 2 * SAMPLES_PER_WINDOW {
+            return None;
+        }
+        let ranges = merge(candidates, needed, MERGE_BELOW);
+        let saved = candidates.len() - ranges.len();
+        let split_lacks_room = candidates.len() == max && candidates.iter().any(Candidate::is_overloaded);
+        let worthwhile =
+            saved * MERGE_WORTH_ONE_IN >= candidates.len() || ranges.len() == needed || split_lacks_room;
+        (saved > 0 && worthwhile).then_some(ranges)
+    }
+}
+
+impl Candidate {
+    fn is_overloaded(&self) -> bool {
+        self.divisible_load > SPLIT_ABOVE
+    }
+}
+
+/// Takes events to be spread evenly over the keys of each sampled range.
+fn within(sample: &[(KeyRange, f64)], range: KeyRange) -> f64 {
+    let first = sample.partition_point(|(sampled, _)| sampled.end() <= range.start());
+    let overlaps = sample[first..].iter().map_while(|&(sampled, rate)| {
+        Some(rate * sampled.intersection(range)?.width() as f64 / sampled.width() as f64)
+    });
+    overlaps.sum()
+}
+
+/// Halves the busiest ranges again and again, so that one step does all that is needed.
+fn split(candidates: &[Candidate], needed: usize, max: usize) -> Option<Vec<KeyRange>> {
+    if candidates.len() >= needed && !candidates.iter().any(Candidate::is_overloaded) {
+        return None;
+    }
+    let mut ranges: Vec<_> = candidates.iter().map(|it| (it.range, it.divisible_load)).collect();
+    while ranges.len() < max {
+        let divisible = ranges.iter().copied().enumerate().filter(|(_, (range, _))| range.width() > 1);
+        let (at, (range, load)) =
+            divisible.max_by(|(_, a), (_, b)| cost(a.0, a.1).total_cmp(&cost(b.0, b.1)))?;
+        if load <= 1.0 && ranges.len() >= needed {
+            break;
+        }
+        ranges.splice(at..=at, range.divide(2).map(|half| (half, load / 2.0)));
+    }
+    (ranges.len() > candidates.len()).then(|| ranges.into_iter().map(|(range, _)| range).collect())
+}
+
+fn merge(candidates: &[Candidate], count: usize, max_load: f64) -> Vec<KeyRange> {
+    merge_cheapest(
+        candidates.iter().map(|it| (it.range, cost(it.range, it.peak_load))).collect(),
+        count,
+        max_load,
+    )
+}
+
+/// Load, with width to break ties, so that an idle stream is divided evenly.
+fn cost(range: KeyRange, load: f64) -> f64 {
+    load + 0.01 * range.width() as f64 / KeyRange::ALL.width() as f64
+}

@@ -1,0 +1,81 @@
+//! Turns hosts' running counts into each segment's rate.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anabranch_model::{Offset, OwnerEpoch, SegmentId};
+use anabranch_wire::calls::orders::{ContainerReport, SegmentReport};
+
+use crate::state::Streams;
+
+/// The part of a smoothed rate that the latest sample makes up.
+const SMOOTHING: f64 = 0.1;
+
+pub struct Meter {
+    /// Segments up to this one were counting before this leader was there to see it.
+    inherited: SegmentId,
+    gauges: BTreeMap<SegmentId, Gauge>,
+}
+
+struct Gauge {
+    owner: OwnerEpoch,
+    latest: SegmentReport,
+    /// Since the last sample.
+    events: u64,
+    bytes: u64,
+    reading: Reading,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    /// In the last sample alone.
+    pub sampled_events_per_s: f64,
+    pub events_per_s: f64,
+    pub bytes_per_s: f64,
+    pub hottest_key_share: f64,
+}
+
+impl Meter {
+    pub fn new(streams: &Streams) -> Self {
+        Self { inherited: streams.last_segment(), gauges: BTreeMap::new() }
+    }
+
+    pub fn note(&mut self, container: &ContainerReport) {
+        for &report in &container.segments {
+            let nothing = SegmentReport { events: 0, bytes: 0, ..report };
+            let gauge = self.gauges.entry(report.segment).or_insert_with(|| {
+                let latest = if report.segment <= self.inherited { report } else { nothing };
+                Gauge { owner: container.epoch, latest, events: 0, bytes: 0, reading: Reading::default() }
+            });
+            if container.epoch >= gauge.owner {
+                let before = if container.epoch == gauge.owner { gauge.latest } else { nothing };
+                gauge.events += report.events.saturating_sub(before.events);
+                gauge.bytes += report.bytes.saturating_sub(before.bytes);
+                (gauge.owner, gauge.latest) = (container.epoch, report);
+            }
+        }
+    }
+
+    /// Ends a sample that lasted for `span`.
+    pub fn sample(&mut self, span: Duration, streams: &Streams) {
+        self.gauges
+            .retain(|&segment, _| streams.segment(segment).is_some_and(|life| life.final_length().is_none()));
+        for Gauge { latest, events, bytes, reading, .. } in self.gauges.values_mut() {
+            let rate = |count: &mut u64| std::mem::take(count) as f64 / span.as_secs_f64();
+            reading.sampled_events_per_s = rate(events);
+            reading.events_per_s += SMOOTHING * (reading.sampled_events_per_s - reading.events_per_s);
+            reading.bytes_per_s += SMOOTHING * (rate(bytes) - reading.bytes_per_s);
+            reading.hottest_key_share = latest.hottest_key_share.into();
+        }
+    }
+
+    pub fn reading(&self, segment: SegmentId) -> Reading {
+        self.gauges.get(&segment).map(|gauge| gauge.reading).unwrap_or_default()
+    }
+
+    /// Exact for a sealed segment, and otherwise as last reported.
+    pub fn length(&self, segment: SegmentId, streams: &Streams) -> Offset {
+        let sealed = streams.segment(segment).and_then(|life| life.final_length());
+        sealed.or_else(|| Some(self.gauges.get(&segment)?.latest.length)).unwrap_or_default()
+    }
+}

@@ -1,0 +1,15 @@
+//! Judgements that may be wrong without breaking a promise. Nothing here does I/O, and a new leader starts afresh.
+
+mod autoscale;
+mod meter;
+mod pace;
+mod roster;
+mod spread;
+mod timers;
+
+pub use autoscale::{Autoscaler, SAMPLES_PER_WINDOW, Sample};
+pub use meter::Meter;
+pub use pace::Pace;
+pub use roster::Roster;
+pub use spread::Spread;
+pub use timers::Timers;

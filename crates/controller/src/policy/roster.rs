@@ -1,0 +1,265 @@
+//! Which hosts are alive, and where containers should therefore go.
+//!
+//! Silence alone condemns no one, because the fault may be the controller's. A host is declared down only when it
+//! has missed a chance to answer that lay wholly within a time when another host, the *witness*, was in touch.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{ContainerId, NodeName, OwnerEpoch};
+use anabranch_registry::records::HostRecord;
+use anabranch_wire::calls::control::HostStatus;
+use anabranch_wire::calls::orders::{ContainerReport, Phase};
+
+use super::Spread;
+use crate::Settings;
+use crate::state::{Placement, PlacementChange, Seat};
+
+const WITNESSES: usize = 3;
+/// A takeover that is stuck on a second host too is probably waiting for log servers, and moving it would only
+/// start the wait again. It is given this many times as long, and the first host is passed over for as long.
+const STUCK_AGAIN_FACTOR: u32 = 16;
+
+pub struct Roster {
+    settings: Settings,
+    began: Instant,
+    contacts: BTreeMap<NodeName, Contact>,
+    unserved: BTreeMap<ContainerId, Takeover>,
+}
+
+struct Contact {
+    record: HostRecord,
+    link: Link,
+    containers: Vec<ContainerReport>,
+    shunned_until: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+enum Link {
+    Untried,
+    /// After a break it is no witness for a while, since the others may be about to come back as well.
+    Sound {
+        since: Instant,
+        witness_from: Instant,
+    },
+    Broken,
+}
+
+struct Takeover {
+    epoch: OwnerEpoch,
+    since: Instant,
+    was_stuck: bool,
+}
+
+impl Contact {
+    fn sound_for(&self, now: Instant) -> Option<Duration> {
+        let Link::Sound { since, .. } = self.link else { return None };
+        Some(now - since)
+    }
+
+    fn is_shunned(&self, now: Instant) -> bool {
+        self.shunned_until.is_some_and(|until| now < until)
+    }
+
+    fn announce(&self) -> PlacementChange {
+        let HostRecord { name, address, containers, .. } = self.record.clone();
+        PlacementChange::HostUp { host: name, address, containers }
+    }
+}
+
+impl Roster {
+    pub fn new(settings: &Settings, now: Instant) -> Self {
+        Self { settings: settings.clone(), began: now, contacts: BTreeMap::new(), unserved: BTreeMap::new() }
+    }
+
+    /// Gives `true` if the host is new, or at a new address.
+    pub fn enrol(&mut self, record: HostRecord) -> bool {
+        let Some(contact) = self.contacts.get_mut(&record.name) else {
+            let contact =
+                Contact { record, link: Link::Untried, containers: Vec::new(), shunned_until: None };
+            self.contacts.insert(contact.record.name.clone(), contact);
+            return true;
+        };
+        let moved = contact.record.address != record.address;
+        contact.record = record;
+        if moved {
+            (contact.link, contact.containers) = (Link::Broken, Vec::new());
+        }
+        moved
+    }
+
+    /// Gives `true` if anything but load has changed.
+    pub fn note_report(&mut self, host: &NodeName, containers: Vec<ContainerReport>, now: Instant) -> bool {
+        let Some(contact) = self.contacts.get_mut(host) else { return false };
+        let same = |a: &ContainerReport, b: &ContainerReport| {
+            (a.container, a.epoch, &a.phase) == (b.container, b.epoch, &b.phase)
+        };
+        let unchanged = matches!(contact.link, Link::Sound { .. })
+            && containers.len() == contact.containers.len()
+            && containers.iter().zip(&contact.containers).all(|(a, b)| same(a, b));
+        contact.containers = containers;
+        contact.link = match contact.link {
+            Link::Untried => Link::Sound { since: now, witness_from: now },
+            Link::Broken => Link::Sound { since: now, witness_from: now + 2 * self.settings.patience },
+            sound @ Link::Sound { .. } => sound,
+        };
+        !unchanged
+    }
+
+    pub fn note_break(&mut self, host: &NodeName) {
+        if let Some(contact) = self.contacts.get_mut(host) {
+            (contact.link, contact.containers) = (Link::Broken, Vec::new());
+        }
+    }
+
+    /// Who could condemn a host that has not answered since `asked`, by answering now.
+    pub fn witnesses(&self, host: &NodeName, asked: Instant, now: Instant) -> Vec<&HostRecord> {
+        let suspect = self.contacts.get(host).is_some_and(|contact| match contact.link {
+            Link::Untried => now - self.began >= self.settings.patience,
+            Link::Sound { .. } => false,
+            Link::Broken => true,
+        });
+        let qualifies =
+            |it: &&Contact| matches!(it.link, Link::Sound { witness_from, .. } if witness_from <= asked);
+        self.contacts
+            .values()
+            .filter(|it| suspect && qualifies(it))
+            .take(WITNESSES)
+            .map(|it| &it.record)
+            .collect()
+    }
+
+    pub fn is_in_touch(&self, host: &NodeName) -> bool {
+        self.contacts.get(host).is_some_and(|contact| matches!(contact.link, Link::Sound { .. }))
+    }
+
+    /// Clients reach the controller only through hosts.
+    pub fn is_reachable(&self) -> bool {
+        self.contacts.values().any(|contact| matches!(contact.link, Link::Sound { .. }))
+    }
+
+    /// Whether every host that is up has been so for a while.
+    pub fn is_settled(&self, placement: &Placement, now: Instant) -> bool {
+        placement.hosts.keys().all(|host| self.has_settled(host, now))
+    }
+
+    pub fn statuses(&self) -> Vec<HostStatus> {
+        let status = |Contact { record, containers, .. }: &Contact| HostStatus {
+            name: record.name.clone(),
+            machine: record.machine.clone(),
+            address: record.address.clone(),
+            up: self.is_in_touch(&record.name),
+            containers: containers.clone(),
+        };
+        self.contacts.values().map(status).collect()
+    }
+
+    /// The next change that is due. Call it again once that is applied.
+    pub fn next_change(
+        &mut self,
+        placement: &Placement,
+        spread: &Spread,
+        now: Instant,
+    ) -> Option<PlacementChange> {
+        self.next_arrival(placement).or_else(|| {
+            placement.seats.iter().find_map(|(&container, seat)| {
+                let (host, past) = self.next_seat(container, seat, placement, spread, now)?;
+                Some(PlacementChange::Move { container, host, epoch: past.max(seat.epoch).next() })
+            })
+        })
+    }
+
+    /// A new host gets its containers unheard, so that a stream made as a cluster starts is spread over all of it.
+    fn next_arrival(&self, placement: &Placement) -> Option<PlacementChange> {
+        let mut homed = BTreeMap::<_, u32>::new();
+        placement.seats.values().for_each(|seat| *homed.entry(&seat.home).or_default() += 1);
+        let arrived = |contact: &&Contact| {
+            let HostRecord { name, address, containers, .. } = &contact.record;
+            homed.get(name).copied().unwrap_or(0) < *containers
+                || (self.is_in_touch(name) && placement.hosts.get(name) != Some(address))
+        };
+        self.contacts.values().find(arrived).map(Contact::announce)
+    }
+
+    /// Where a container should move to, and an epoch that the move must pass.
+    fn next_seat(
+        &mut self,
+        container: ContainerId,
+        seat: &Seat,
+        placement: &Placement,
+        spread: &Spread,
+        now: Instant,
+    ) -> Option<(NodeName, OwnerEpoch)> {
+        if !placement.hosts.contains_key(&seat.host) {
+            return Some((self.least_loaded(seat, placement, spread, now)?, seat.epoch));
+        }
+        let contact = self.contacts.get(&seat.host).filter(|_| self.is_in_touch(&seat.host))?;
+        let report = contact.containers.iter().find(|it| (it.container, it.epoch) == (container, seat.epoch));
+        match report.map(|report| report.phase.clone()) {
+            Some(Phase::Lost(owner)) => Some((seat.host.clone(), owner)),
+            Some(Phase::Serving) => {
+                self.unserved.remove(&container);
+                (seat.host != seat.home && self.has_settled(&seat.home, now))
+                    .then(|| (seat.home.clone(), seat.epoch))
+            }
+            phase @ (Some(Phase::TakingOver(_)) | None) => {
+                if !self.is_stuck(container, seat, now) {
+                    return None;
+                }
+                let unaware = phase.is_none().then(|| seat.host.clone());
+                Some((self.least_loaded(seat, placement, spread, now).or(unaware)?, seat.epoch))
+            }
+        }
+    }
+
+    /// Gives `true` once for each wait that has run out.
+    fn is_stuck(&mut self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
+        let fresh = |was_stuck| Takeover { epoch: seat.epoch, since: now, was_stuck };
+        let takeover = self.unserved.entry(container).or_insert(fresh(false));
+        if takeover.epoch != seat.epoch {
+            *takeover = fresh(takeover.was_stuck);
+        }
+        let long = self.settings.takeover_patience * STUCK_AGAIN_FACTOR;
+        let stuck =
+            now - takeover.since >= if takeover.was_stuck { long } else { self.settings.takeover_patience };
+        if stuck {
+            *takeover = fresh(true);
+            self.contacts
+                .entry(seat.host.clone())
+                .and_modify(|contact| contact.shunned_until = Some(now + long));
+        }
+        stuck
+    }
+
+    fn has_settled(&self, host: &NodeName, now: Instant) -> bool {
+        self.contacts.get(host).is_some_and(|contact| {
+            contact.sound_for(now).is_some_and(|span| span >= self.settings.settle_time)
+                && !contact.is_shunned(now)
+        })
+    }
+
+    /// Of the other hosts that are in touch.
+    fn least_loaded(
+        &self,
+        seat: &Seat,
+        placement: &Placement,
+        spread: &Spread,
+        now: Instant,
+    ) -> Option<NodeName> {
+        let mut loads = BTreeMap::<_, (usize, u64)>::new();
+        for (&container, seat) in &placement.seats {
+            let (guests, load) = loads.entry(&seat.host).or_default();
+            *guests += usize::from(seat.host != seat.home);
+            *load += spread.load(container) as u64;
+        }
+        let others = placement.hosts.keys().filter(|&host| *host != seat.host && self.is_in_touch(host));
+        let rank = |host: &&NodeName| {
+            (
+                self.contacts[*host].is_shunned(now),
+                **host != seat.home,
+                loads.get(host).copied().unwrap_or_default(),
+            )
+        };
+        others.min_by_key(rank).cloned()
+    }
+}

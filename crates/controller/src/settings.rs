@@ -1,0 +1,97 @@
+//! Every interval and limit. None of them bears on safety, and controllers of one cluster may differ in them.
+
+use std::time::Duration;
+
+use anabranch_ledger::LogSettings;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How long a host or the leader may be silent before it gets a last chance of a quarter as long again.
+    pub patience: Duration,
+    /// The grain of timeouts, and of sharing out a group's keys.
+    pub tick: Duration,
+    /// How often hosts report their load.
+    pub report_interval: Duration,
+    /// How long a takeover may last before another host is given a try.
+    pub takeover_patience: Duration,
+    /// How long a host must have been up to be given its containers back, or other hosts' segments.
+    pub settle_time: Duration,
+    /// How long a host must have been down for segments to be moved out of its containers.
+    pub retire_time: Duration,
+    /// How often containers hear which transactions have ended.
+    pub sweep_interval: Duration,
+    /// How long a transaction's outcome can be asked for.
+    pub outcome_memory: Duration,
+    /// How often a stream with a retention limit is cut and truncated.
+    pub retention_interval: Duration,
+    /// Autoscaling averages load over this long. Make it a multiple of the interval at which stages commit.
+    pub load_window: Duration,
+    /// How long a client that waits for a stream's next epoch is held before it is told to ask again.
+    pub map_wait: Duration,
+    /// Past this rate, orders and verifications wait to be sent in larger batches.
+    pub host_calls_per_s: u32,
+    /// Past this rate, records wait to be logged in larger batches.
+    pub log_writes_per_s: u32,
+    pub limits: Limits,
+    pub log: LogSettings,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub streams: usize,
+    /// In one epoch of one stream.
+    pub segments: u32,
+    /// Kept for one stream's retention. An age of more than this many intervals is enforced more coarsely.
+    pub retention_cuts: usize,
+    pub open_transactions: usize,
+    /// In one transaction.
+    pub participants: usize,
+    /// Shadows and places in one transaction's receipts, and its pieces once carried. They must fit a log entry.
+    pub pieces: usize,
+    pub groups: usize,
+    /// In one group.
+    pub members: usize,
+    /// Orders and their pieces in one container's queue. Past this, whatever would add to it must try again.
+    pub queue_weight: usize,
+    /// Orders and their pieces, or shadows to verify, in one call. A larger order goes alone.
+    pub batch_weight: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            patience: Duration::from_millis(800),
+            tick: Duration::from_millis(100),
+            report_interval: Duration::from_millis(500),
+            takeover_patience: Duration::from_secs(5),
+            settle_time: Duration::from_secs(5),
+            retire_time: Duration::from_secs(120),
+            sweep_interval: Duration::from_secs(1),
+            outcome_memory: Duration::from_secs(600),
+            retention_interval: Duration::from_secs(5),
+            load_window: Duration::from_secs(10),
+            map_wait: Duration::from_secs(2),
+            host_calls_per_s: 4000,
+            log_writes_per_s: 500,
+            limits: Limits::default(),
+            log: LogSettings::default(),
+        }
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            streams: 10_000,
+            segments: 4096,
+            retention_cuts: 2048,
+            open_transactions: 100_000,
+            participants: 10_000,
+            pieces: 400_000,
+            groups: 10_000,
+            members: 10_000,
+            queue_weight: 1_000_000,
+            batch_weight: 20_000,
+        }
+    }
+}

@@ -1,0 +1,385 @@
+//! Reader groups: who holds which keys, and how far those are committed.
+//!
+//! A key has one holder at most. It changes hands only when its holder releases it or is gone, and the next holder
+//! starts from the committed position. A commit may move that position only from where it is, and only for the
+//! holder. So each event is behind exactly one commit, whatever members do.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use anabranch_model::{
+    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Offset, Result, SegmentId, StreamId,
+    TxnId,
+};
+use anabranch_wire::calls::control::{
+    Advance, Attempt, GroupDescription, JoinGroup, MemberDescription, Membership, Release, Share,
+};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::position::{Spots, key_range, moves_forward, span, spots_of, spots_within};
+use super::shares::Dues;
+use super::{Change, Record, State};
+use crate::Limits;
+
+/// How many of a name's earlier joins are recognised if they arrive again late.
+const REMEMBERED_JOINS: usize = 8;
+const MAX_RELEASED_RANGES: usize = 65_536;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Groups {
+    last_generation: Generation,
+    groups: BTreeMap<GroupName, Group>,
+    /// Those whose members or segments have changed since their keys were last shared out.
+    unshared: BTreeSet<GroupName>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Group {
+    stream: StreamId,
+    committed: Spots,
+    members: BTreeMap<MemberName, Member>,
+    /// Who should hold which keys.
+    dues: Dues,
+    /// Held by no one.
+    free: RangeSet<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Member {
+    generation: Generation,
+    pub timeout: Duration,
+    pub version: u64,
+    /// The newest first.
+    joins: VecDeque<Attempt>,
+    held: RangeSet<u64>,
+    due: Option<KeyRange>,
+    /// The undecided ones that it has joined.
+    transactions: BTreeSet<TxnId>,
+}
+
+/// Why a transaction's advances cannot be committed.
+pub enum Conflict {
+    Certain(AbortReason),
+    /// Two positions may yet prove the same, once the lengths of this stream's sealed segments are known.
+    UntilPublished(StreamId),
+}
+
+impl Member {
+    fn membership(&self, group: &GroupName, name: &MemberName) -> Membership {
+        Membership { group: group.clone(), member: name.clone(), generation: self.generation }
+    }
+
+    fn wanted(&self) -> Vec<KeyRange> {
+        let mut wanted = self.held.clone();
+        self.due.into_iter().for_each(|due| wanted.remove(span(due)));
+        wanted.iter().map(key_range).collect()
+    }
+
+    fn holds(&self, range: KeyRange) -> bool {
+        self.held.gaps(&span(range)).next().is_none()
+    }
+}
+
+impl Group {
+    fn take_back(&mut self, name: &MemberName, ranges: &[KeyRange]) {
+        let member = self.members.get_mut(name).expect("an admitted record names a member");
+        for &range in ranges {
+            let held = member.held.overlapping(span(range));
+            self.free.extend(held.filter_map(|held| key_range(held).intersection(range)).map(span));
+            member.held.remove(span(range));
+        }
+    }
+
+    /// Gives free keys to whoever is due them, and a new version to those members and to `changed`.
+    fn grant(&mut self, group: &GroupName, mut changed: BTreeSet<MemberName>, changes: &mut Vec<Change>) {
+        for free in self.free.iter().map(key_range).collect::<Vec<_>>() {
+            for (keys, name) in self.dues.within(free) {
+                self.free.remove(span(keys));
+                self.members.get_mut(name).expect("only members are due keys").held.insert(span(keys));
+                changed.insert(name.clone());
+            }
+        }
+        for name in changed {
+            let member = self.members.get_mut(&name).expect("only members change");
+            member.version += 1;
+            changes.push(Change::Member(member.membership(group, &name)));
+        }
+    }
+}
+
+impl Groups {
+    pub fn member(&self, membership: &Membership) -> Result<&Member> {
+        let Membership { group, member, generation } = membership;
+        let found = self.groups.get(group).and_then(|group| group.members.get(member));
+        (found.filter(|found| found.generation == *generation))
+            .ok_or_else(|| Error::Replaced { group: group.clone(), member: member.clone() })
+    }
+
+    pub fn memberships(&self) -> impl Iterator<Item = Membership> {
+        let groups = self.groups.iter();
+        groups.flat_map(|(group, it)| it.members.iter().map(|(name, member)| member.membership(group, name)))
+    }
+
+    /// The answer to a join that has been applied, or `None`.
+    pub fn joined(&self, request: &JoinGroup) -> Option<Result<Membership>> {
+        let JoinGroup { group, member: name, .. } = request;
+        let member = self.groups.get(group)?.members.get(name)?;
+        Some(match member.joins.iter().position(|&join| join == request.attempt)? {
+            0 => Ok(member.membership(group, name)),
+            _ => Err(Error::Replaced { group: group.clone(), member: name.clone() }),
+        })
+    }
+
+    pub fn admit_release(&self, request: Release) -> Result<Option<Record>> {
+        if request.ranges.len() > MAX_RELEASED_RANGES {
+            return Err(Error::Invalid(format!("release {MAX_RELEASED_RANGES} ranges at a time at most")));
+        }
+        let current = self.member(&request.member)?.version == request.version;
+        Ok(current.then_some(Record::Release(request.member, request.ranges)))
+    }
+
+    pub fn admit_leave(&self, member: Membership) -> Option<Record> {
+        self.member(&member).is_ok().then_some(Record::LeaveGroup(member))
+    }
+
+    pub fn admit_delete(&self, name: GroupName) -> Result<Option<Record>> {
+        match self.groups.get(&name).map(|group| group.members.len()) {
+            None => Ok(None),
+            Some(0) => Ok(Some(Record::DeleteGroup(name))),
+            Some(members) => {
+                Err(Error::Invalid(format!("group {name} has {members} members; stop them first")))
+            }
+        }
+    }
+
+    pub fn next_share_out(&self) -> Option<Record> {
+        self.unshared.first().cloned().map(Record::ShareOut)
+    }
+
+    pub(super) fn reading(&self, stream: StreamId) -> Vec<GroupName> {
+        self.groups.iter().filter(|(_, group)| group.stream == stream).map(|(name, _)| name.clone()).collect()
+    }
+
+    pub(super) fn note_scaled(&mut self, stream: StreamId) {
+        self.unshared.extend(self.reading(stream));
+    }
+
+    pub(super) fn note_enlisted(&mut self, member: &Membership, txn: TxnId) {
+        self.find_mut(member).expect("only a member enlists").transactions.insert(txn);
+    }
+
+    pub(super) fn note_decided(&mut self, member: &Membership, txn: TxnId) {
+        if let Some(member) = self.find_mut(member) {
+            member.transactions.remove(&txn);
+        }
+    }
+
+    pub(super) fn advance(&mut self, advance: &Advance) {
+        let committed = &mut self.group_mut(&advance.member.group).committed;
+        committed.extend(spots_of(&advance.to).map(|(range, spot)| (span(range), spot)));
+    }
+
+    fn group_mut(&mut self, name: &GroupName) -> &mut Group {
+        self.groups.get_mut(name).expect("an admitted record names a group that exists")
+    }
+
+    fn find_mut(&mut self, member: &Membership) -> Option<&mut Member> {
+        self.groups.get_mut(&member.group)?.members.get_mut(&member.member)
+    }
+}
+
+impl State {
+    /// Gives no record for a repeat.
+    pub fn admit_join_group(&self, request: &JoinGroup, limits: &Limits) -> Result<Option<Record>> {
+        if self.groups.joined(request).is_some() {
+            return Ok(None);
+        }
+        let invalid = |rule: String| Err(Error::Invalid(format!("group {} {rule}", request.group)));
+        self.streams.get(request.stream)?;
+        if request.timeout.is_zero() {
+            return invalid("needs each member to have a timeout".into());
+        }
+        match (self.groups.groups.get(&request.group), &request.start) {
+            (Some(group), _) if group.stream != request.stream => {
+                return invalid(format!("reads {}", self.streams.get(group.stream)?.name));
+            }
+            (Some(Group { members, .. }), _)
+                if members.len() >= limits.members && !members.contains_key(&request.member) =>
+            {
+                return invalid(format!("has {} members already", limits.members));
+            }
+            (None, _) if self.groups.groups.len() >= limits.groups => {
+                return invalid(format!("would be over the limit of {} groups; delete one", limits.groups));
+            }
+            (None, Some(start)) => {
+                self.streams.require_position(request.stream, start)?;
+                let keys: u64 = start.places.iter().map(|place| place.range.width()).sum();
+                if keys != KeyRange::ALL.width() || start.places.len() > limits.pieces / 4 {
+                    return invalid("must start at a position that covers every key".into());
+                }
+                return Ok(Some(Record::JoinGroup(request.clone())));
+            }
+            _ => {}
+        }
+        Ok(Some(Record::JoinGroup(JoinGroup { start: None, ..request.clone() })))
+    }
+
+    pub fn share(&self, membership: &Membership) -> Result<Share> {
+        let (member, group) = (self.groups.member(membership)?, &self.groups.groups[&membership.group]);
+        let spots = member.held.iter().flat_map(|keys| spots_within(&group.committed, key_range(keys)));
+        Ok(Share {
+            version: member.version,
+            position: self.streams.position(group.stream, spots),
+            wanted: member.wanted(),
+        })
+    }
+
+    pub fn describe_groups(
+        &self,
+        only: Option<&GroupName>,
+        length: impl Fn(SegmentId) -> Offset,
+    ) -> Vec<GroupDescription> {
+        let describe_member = |(name, member): (&MemberName, &Member)| MemberDescription {
+            name: name.clone(),
+            generation: member.generation,
+            ranges: member.held.iter().map(key_range).collect(),
+            waiting: member.due.is_some_and(|due| !member.holds(due)),
+        };
+        let describe = |(name, group): (&GroupName, &Group)| GroupDescription {
+            name: name.clone(),
+            stream: self.streams.get(group.stream).expect("a stream outlives its groups").name.clone(),
+            position: self.streams.position(group.stream, spots_within(&group.committed, KeyRange::ALL)),
+            lag_bytes: self.lag_bytes(group, &length),
+            members: group.members.iter().map(describe_member).collect(),
+        };
+        self.groups
+            .groups
+            .iter()
+            .filter(|(name, _)| only.is_none_or(|only| only == *name))
+            .map(describe)
+            .collect()
+    }
+
+    /// Takes a segment's bytes to be spread evenly over its keys.
+    fn lag_bytes(&self, group: &Group, length: impl Fn(SegmentId) -> Offset) -> u64 {
+        let stream = self.streams.get(group.stream).expect("a stream outlives its groups");
+        let mut lag = 0.0;
+        for segment in self.streams.history(stream).map(|life| life.segment) {
+            for (keys, spot) in spots_within(&group.committed, segment.range) {
+                let read = if spot.segment == segment.id { spot.offset.0 } else { 0 };
+                let unread =
+                    if spot.segment <= segment.id { length(segment.id).0.saturating_sub(read) } else { 0 };
+                lag += unread as f64 * keys.width() as f64 / segment.range.width() as f64;
+            }
+        }
+        lag as u64
+    }
+
+    pub(super) fn check_advances<'a>(
+        &self,
+        advances: impl Iterator<Item = &'a Advance>,
+    ) -> Result<(), Conflict> {
+        const CONFLICT: Conflict = Conflict::Certain(AbortReason::PositionConflict);
+        let mut moved = BTreeMap::<_, RangeSet<u64>>::new();
+        for Advance { member, from, to } in advances {
+            let holder =
+                self.groups.member(member).map_err(|_| Conflict::Certain(AbortReason::MemberReplaced))?;
+            let group = &self.groups.groups[&member.group];
+            for position in [from, to] {
+                self.streams.require_position(group.stream, position).map_err(|_| CONFLICT)?;
+            }
+            let moved = moved.entry(&member.group).or_default();
+            for place in &from.places {
+                if !holder.holds(place.range) || moved.overlaps(&span(place.range)) {
+                    return Err(CONFLICT);
+                }
+                moved.insert(span(place.range));
+            }
+            let committed = from.places.iter().flat_map(|place| spots_within(&group.committed, place.range));
+            let (committed, from) = (self.streams.meaning(committed), self.streams.meaning(spots_of(from)));
+            if !(from.iter().eq(committed.iter())
+                && moves_forward(&from, &self.streams.meaning(spots_of(to))))
+            {
+                let published = self.streams.get(group.stream).is_ok_and(|stream| stream.is_published());
+                return Err(if published { CONFLICT } else { Conflict::UntilPublished(group.stream) });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn join_group(&mut self, request: JoinGroup) {
+        let JoinGroup { attempt, group: name, stream, member, start, timeout } = request;
+        let group = self.groups.groups.entry(name.clone()).or_insert_with(|| {
+            let start = start
+                .unwrap_or_else(|| self.streams.head(self.streams.get(stream).expect("it was admitted")));
+            let committed = spots_of(&start).map(|(range, spot)| (span(range), spot)).collect();
+            let free = [span(KeyRange::ALL)].into();
+            Group { stream, committed, members: BTreeMap::new(), dues: Dues::default(), free }
+        });
+        match group.members.get(&member).map(|replaced| replaced.membership(&name, &member)) {
+            Some(replaced) => self.dismiss(replaced, AbortReason::MemberReplaced),
+            None => drop(self.groups.unshared.insert(name.clone())),
+        }
+        let generation = self.groups.last_generation.next();
+        self.groups.last_generation = generation;
+        let joined = self.groups.group_mut(&name).members.entry(member.clone()).or_default();
+        (joined.generation, joined.timeout) = (generation, timeout);
+        joined.joins.push_front(attempt);
+        joined.joins.truncate(REMEMBERED_JOINS);
+        // A replacement has read nothing yet, so whoever waits for its keys need wait no longer.
+        let wanted = joined.wanted();
+        self.release(&Membership { group: name, member, generation }, &wanted);
+    }
+
+    pub(super) fn share_out(&mut self, name: &GroupName) {
+        self.groups.unshared.remove(name);
+        let group = self.groups.group_mut(name);
+        let segments =
+            self.streams.get(group.stream).expect("a stream outlives its groups").latest.segments.len();
+        let newcomers = group.members.iter().filter(|(_, member)| member.due.is_none());
+        group.dues.share_out(newcomers.map(|(name, _)| name.clone()).collect(), segments);
+        let mut changed = BTreeSet::new();
+        for (due, name) in group.dues.within(KeyRange::ALL) {
+            let member = group.members.get_mut(name).expect("only members are due keys");
+            let wanted = member.wanted();
+            member.due = Some(due);
+            if member.wanted() != wanted {
+                changed.insert(name.clone());
+            }
+        }
+        group.grant(name, changed, &mut self.changes);
+    }
+
+    pub(super) fn release(&mut self, member: &Membership, ranges: &[KeyRange]) {
+        let group = self.groups.group_mut(&member.group);
+        group.take_back(&member.member, ranges);
+        group.grant(&member.group, [member.member.clone()].into(), &mut self.changes);
+    }
+
+    pub(super) fn leave_group(&mut self, member: &Membership) {
+        self.dismiss(member.clone(), AbortReason::MemberReplaced);
+        self.groups.unshared.insert(member.group.clone());
+        let group = self.groups.group_mut(&member.group);
+        group.take_back(&member.member, &[KeyRange::ALL]);
+        let gone = group.members.remove(&member.member).expect("an admitted record names a member");
+        gone.due.into_iter().for_each(|due| group.dues.vacate(due));
+        group.grant(&member.group, BTreeSet::new(), &mut self.changes);
+    }
+
+    pub(super) fn delete_group(&mut self, name: &GroupName) {
+        let members = self.groups.group_mut(name).members.iter();
+        for member in members.map(|(member, it)| it.membership(name, member)).collect::<Vec<_>>() {
+            self.dismiss(member, AbortReason::StreamDeleted);
+        }
+        self.groups.groups.remove(name);
+        self.groups.unshared.remove(name);
+    }
+
+    /// Aborts all that a member has joined.
+    fn dismiss(&mut self, member: Membership, reason: AbortReason) {
+        let joined = std::mem::take(&mut self.groups.find_mut(&member).expect("it is a member").transactions);
+        joined.into_iter().for_each(|txn| self.abort(txn, reason));
+        self.changes.push(Change::Member(member));
+    }
+}

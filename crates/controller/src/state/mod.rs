@@ -1,0 +1,160 @@
+//! All that the controller's log holds. Nothing here does I/O, reads a clock or draws a number.
+//!
+//! A request is first *admitted*, which checks it against the state and gives a [`Record`] or an error. The record
+//! is then applied, which cannot fail. Every check therefore belongs to admission, and a replay repeats none.
+
+mod clock;
+mod commit;
+mod cuts;
+mod groups;
+mod placement;
+mod position;
+mod queues;
+mod retention;
+mod scale;
+mod shares;
+mod streams;
+mod transactions;
+
+use std::time::Duration;
+
+use anabranch_model::{
+    AbortReason, ContainerId, Cut, GroupName, KeyRange, Participant, StreamId, StreamSettings, TxnId,
+};
+use anabranch_wire::calls::control::{Attempt, Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt};
+use anabranch_wire::calls::orders::{Order, Piece};
+use serde::{Deserialize, Serialize};
+
+pub use clock::{Clock, Uptime};
+pub use commit::{Carried, Step};
+pub use cuts::CutId;
+pub use placement::{Placement, PlacementChange, Seat};
+pub use queues::Progress;
+pub use scale::merge_cheapest;
+pub use streams::{Stream, Streams};
+
+/// A segment to be created.
+pub type Site = (KeyRange, ContainerId);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// The time of the records that follow.
+    Clock(Clock),
+    Placement(PlacementChange),
+    Progress(Progress),
+
+    CreateStream(CreateStream, Vec<Site>),
+    ConfigureStream(StreamId, StreamSettings),
+    DeleteStream(StreamId),
+    /// Seals whatever the successors overlap. A scale that no client asked for has no attempt.
+    Scale {
+        stream: StreamId,
+        attempt: Option<Attempt>,
+        successors: Vec<Site>,
+    },
+    Cut {
+        streams: Vec<StreamId>,
+        retention_cuts: usize,
+    },
+    Retain(StreamId),
+
+    Begin(Begin),
+    JoinTxn(JoinTxn),
+    Renew(TxnId, Duration),
+    HandIn(TxnId, Receipt),
+    Close(TxnId),
+    /// The receipts name the other pieces.
+    Commit {
+        txn: TxnId,
+        carried: Vec<Piece>,
+    },
+    Abort(TxnId, AbortReason),
+    Sweep {
+        forget_before: Uptime,
+    },
+
+    JoinGroup(JoinGroup),
+    ShareOut(GroupName),
+    Release(Membership, Vec<KeyRange>),
+    LeaveGroup(Membership),
+    DeleteGroup(GroupName),
+}
+
+/// What a record did that someone may be waiting for.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change {
+    /// The stream has published an epoch, or is gone.
+    Stream(StreamId),
+    Cut(CutId, Cut),
+    HandedIn(TxnId, Participant),
+    /// Joining is closed, and every receipt is in.
+    Complete(TxnId),
+    /// It is aborted, or committed and merged everywhere.
+    Ended(TxnId),
+    /// The member has joined or gone, or its share has a new version.
+    Member(Membership),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct State {
+    pub clock: Clock,
+    pub placement: Placement,
+    pub queues: queues::Queues,
+    pub streams: Streams,
+    pub cuts: cuts::Cuts,
+    pub transactions: transactions::Transactions,
+    pub groups: groups::Groups,
+    /// Made by the latest record.
+    #[serde(skip)]
+    pub changes: Vec<Change>,
+}
+
+impl State {
+    pub fn apply(&mut self, record: Record) {
+        self.changes.clear();
+        match record {
+            Record::Clock(clock) => self.clock = clock,
+            Record::Placement(change) => self.placement.apply(change, self.clock.uptime),
+            Record::Progress(progress) => self.note_progress(progress),
+
+            Record::CreateStream(request, sites) => self.create_stream(request, &sites),
+            Record::ConfigureStream(stream, settings) => self.streams.stream_mut(stream).settings = settings,
+            Record::DeleteStream(stream) => self.delete_stream(stream),
+            Record::Scale { stream, attempt, successors } => self.scale(stream, attempt, &successors),
+            Record::Cut { streams, retention_cuts } => self.begin_cut(&streams, retention_cuts),
+            Record::Retain(stream) => self.retain(stream),
+
+            Record::Begin(request) => self.begin(request),
+            Record::JoinTxn(JoinTxn { attempt, txn, member }) => self.enlist(txn, attempt, member),
+            Record::Renew(txn, timeout) => self.transactions.renew(txn, self.clock.uptime + timeout),
+            Record::HandIn(txn, receipt) => self.hand_in(txn, receipt),
+            Record::Close(txn) => self.close(txn),
+            Record::Commit { txn, carried } => self.commit(txn, carried),
+            Record::Abort(txn, reason) => self.abort(txn, reason),
+            Record::Sweep { forget_before } => self.sweep(forget_before),
+
+            Record::JoinGroup(request) => self.join_group(request),
+            Record::ShareOut(group) => self.share_out(&group),
+            Record::Release(member, ranges) => self.release(&member, &ranges),
+            Record::LeaveGroup(member) => self.leave_group(&member),
+            Record::DeleteGroup(group) => self.delete_group(&group),
+        }
+    }
+
+    fn note_progress(&mut self, Progress { container, through, lengths }: Progress) {
+        let mut lengths = lengths.into_iter();
+        while let Some((number, order)) = self.queues.pop_through(container, through) {
+            match order {
+                Order::Create { stream, .. } => self.note_scale_step(stream),
+                Order::Seal { segment, .. } => {
+                    self.note_sealed(segment, lengths.next().expect("a seal has a length"));
+                }
+                Order::Measure { segments } => {
+                    self.note_measured(container, number, lengths.by_ref().take(segments.len()));
+                }
+                Order::Merge { pieces, .. } => self.note_merged(pieces[0].shadow.txn),
+                Order::Truncate { .. } | Order::Delete { .. } | Order::Sweep(_) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Which host serves which container.
+//!
+//! A container has a home, which it leaves only while that host cannot serve it. Every move raises its epoch, so
+//! a wrong guess about who is dead costs a takeover and nothing more.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anabranch_model::{Address, ContainerId, NodeName, OwnerEpoch};
+use anabranch_wire::calls::orders::{Assign, Assignment};
+use serde::{Deserialize, Serialize};
+
+use super::Uptime;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Placement {
+    pub version: u64,
+    /// The hosts that are up.
+    pub hosts: BTreeMap<NodeName, Address>,
+    down_since: BTreeMap<NodeName, Uptime>,
+    pub seats: BTreeMap<ContainerId, Seat>,
+    /// The containers over which segments were last spread.
+    pub spread_over: Vec<ContainerId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seat {
+    pub home: NodeName,
+    pub host: NodeName,
+    pub epoch: OwnerEpoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PlacementChange {
+    /// Makes new containers, until the host is home to this many.
+    HostUp {
+        host: NodeName,
+        address: Address,
+        containers: u32,
+    },
+    HostDown(NodeName),
+    Move {
+        container: ContainerId,
+        host: NodeName,
+        epoch: OwnerEpoch,
+    },
+    SpreadOver(Vec<ContainerId>),
+}
+
+impl Placement {
+    pub fn homed_at(&self, host: &NodeName) -> usize {
+        self.seats.values().filter(|seat| seat.home == *host).count()
+    }
+
+    /// The containers that should have segments: all but those whose home has been down for `retire_time`.
+    pub fn in_use(&self, now: Uptime, retire_time: Duration) -> Vec<ContainerId> {
+        let retired = |home| self.down_since.get(home).is_some_and(|&since| now.since(since) >= retire_time);
+        self.seats.iter().filter(|(_, seat)| !retired(&seat.home)).map(|(&container, _)| container).collect()
+    }
+
+    pub fn assign(&self) -> Assign {
+        let mut hosts: BTreeMap<_, _> = (self.hosts.iter())
+            .map(|(host, address)| {
+                (host, Assignment { host: host.clone(), address: address.clone(), containers: Vec::new() })
+            })
+            .collect();
+        for (&container, seat) in &self.seats {
+            if let Some(assignment) = hosts.get_mut(&seat.host) {
+                assignment.containers.push((container, seat.epoch));
+            }
+        }
+        Assign { version: self.version, hosts: hosts.into_values().collect() }
+    }
+
+    pub fn apply(&mut self, change: PlacementChange, now: Uptime) {
+        self.version += 1;
+        match change {
+            PlacementChange::HostUp { host, address, containers } => {
+                for _ in self.homed_at(&host)..containers as usize {
+                    let seat = Seat { home: host.clone(), host: host.clone(), epoch: OwnerEpoch(1) };
+                    self.seats.insert(ContainerId(self.seats.len() as u32), seat);
+                }
+                self.down_since.remove(&host);
+                self.hosts.insert(host, address);
+            }
+            PlacementChange::HostDown(host) => {
+                self.hosts.remove(&host);
+                self.down_since.insert(host, now);
+            }
+            PlacementChange::Move { container, host, epoch } => {
+                let seat = self.seats.get_mut(&container).expect("only a container that exists is moved");
+                assert!(epoch > seat.epoch, "a move raises the epoch");
+                (seat.host, seat.epoch) = (host, epoch);
+            }
+            PlacementChange::SpreadOver(containers) => self.spread_over = containers,
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What positions mean.
+//!
+//! One position can be written in many ways: its keys may be cut into places anywhere, and the end of a sealed
+//! segment is also the start of its successors. Positions are compared only after both differences are removed.
+
+use std::ops::Range;
+
+use anabranch_model::{Error, KeyRange, Offset, Place, Position, Result, SegmentId, StreamId};
+use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
+
+use super::Streams;
+
+/// A place without its keys. For any one key, a later spot is a greater one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Spot {
+    pub segment: SegmentId,
+    pub offset: Offset,
+}
+
+/// How far each key has been read. Neighbouring keys at the same spot are always one entry.
+pub type Spots = RangeMap<u64, Spot>;
+
+pub fn span(range: KeyRange) -> Range<u64> {
+    range.start()..range.end()
+}
+
+pub fn key_range(span: &Range<u64>) -> KeyRange {
+    KeyRange::new(span.start, span.end).expect("a span of keys is not empty")
+}
+
+pub fn spots_of(position: &Position) -> impl Iterator<Item = (KeyRange, Spot)> {
+    position
+        .places
+        .iter()
+        .map(|place| (place.range, Spot { segment: place.segment.id, offset: place.offset }))
+}
+
+pub fn spots_within(spots: &Spots, range: KeyRange) -> impl Iterator<Item = (KeyRange, Spot)> {
+    let overlapping = spots.overlapping(span(range));
+    overlapping.filter_map(move |(keys, &spot)| Some((key_range(keys).intersection(range)?, spot)))
+}
+
+impl Streams {
+    /// Checks all that can be checked of a position without asking a host.
+    pub(super) fn require_position(&self, stream: StreamId, position: &Position) -> Result<()> {
+        let real = |place: &Place| {
+            self.segment(place.segment.id).is_some_and(|life| {
+                (life.stream, life.segment) == (stream, place.segment)
+                    && life.segment.range.covers(place.range)
+                    && life.final_length().is_none_or(|length| place.offset <= length)
+            })
+        };
+        let ordered = position.places.is_sorted_by(|a, b| a.range.end() <= b.range.start());
+        if position.stream != stream || !ordered || !position.places.iter().all(real) {
+            return Err(Error::Invalid(format!("that is not a position in stream {stream}")));
+        }
+        Ok(())
+    }
+
+    /// The one way to write a valid position: each key as far on as it can be without passing an event.
+    pub(super) fn meaning(&self, spots: impl Iterator<Item = (KeyRange, Spot)>) -> Spots {
+        let (mut unsettled, mut meaning) = (spots.collect::<Vec<_>>(), Spots::new());
+        while let Some((range, spot)) = unsettled.pop() {
+            let seal = self.segment(spot.segment).and_then(|life| life.seal.as_ref());
+            match seal.filter(|seal| seal.length == Some(spot.offset)) {
+                None => meaning.insert(span(range), spot),
+                Some(seal) => unsettled.extend(seal.successors.iter().filter_map(|next| {
+                    Some((next.range.intersection(range)?, Spot { segment: next.id, offset: Offset(0) }))
+                })),
+            }
+        }
+        meaning
+    }
+
+    pub(super) fn position(
+        &self,
+        stream: StreamId,
+        spots: impl Iterator<Item = (KeyRange, Spot)>,
+    ) -> Position {
+        let place = |(range, spot): (KeyRange, Spot)| {
+            let segment = self.segment(spot.segment).expect("a stream outlives its groups").segment;
+            Place { range, segment, offset: spot.offset }
+        };
+        Position { stream, places: spots.map(place).collect() }
+    }
+}
+
+/// Whether `to` has the same keys as `from`, and has gone back in none.
+pub fn moves_forward(from: &Spots, to: &Spots) -> bool {
+    let keys = |spots: &Spots| spots.gaps(&span(KeyRange::ALL)).collect::<Vec<_>>();
+    keys(from) == keys(to)
+        && to.iter().all(|(keys, spot)| from.overlapping(keys).all(|(_, earlier)| earlier <= spot))
+}

@@ -1,0 +1,135 @@
+//! A stream's head, and how it moves on.
+//!
+//! The head only ever moves to a cut, so no transaction is kept in part. What lies before it is truncated a round
+//! later, so a reader that has just been told the head has time to start from it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use anabranch_model::{Epoch, Offset, Place, Position, Retention, Segment, StreamId};
+use anabranch_wire::calls::orders::Order;
+use serde::{Deserialize, Serialize};
+
+use super::{State, Stream, Streams, Uptime};
+
+#[derive(Serialize, Deserialize)]
+pub struct Retained {
+    head: Milestone,
+    /// All before the head has been truncated.
+    truncated: bool,
+    /// Past the head, oldest first.
+    milestones: VecDeque<Milestone>,
+}
+
+/// A cut that the head may move to.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Milestone {
+    /// Every event before it was readable by then.
+    at: Uptime,
+    epoch: Epoch,
+    /// In the epoch's segments, in key order.
+    offsets: Vec<Offset>,
+    /// All that the stream ever took before it.
+    bytes: u64,
+}
+
+impl Retained {
+    pub(super) fn from_the_start(segments: usize) -> Self {
+        let head = Milestone { offsets: vec![Offset(0); segments], ..Milestone::default() };
+        Self { head, truncated: true, milestones: VecDeque::new() }
+    }
+
+    fn newest(&self) -> &Milestone {
+        self.milestones.back().unwrap_or(&self.head)
+    }
+
+    /// How many milestones the head may pass.
+    fn expired(&self, Retention { age, bytes }: Retention, now: Uptime) -> usize {
+        self.milestones.partition_point(|milestone| {
+            age.is_some_and(|age| now.since(milestone.at) >= age)
+                || bytes.is_some_and(|bytes| self.newest().bytes - milestone.bytes >= bytes)
+        })
+    }
+}
+
+impl Milestone {
+    /// The start of a published stream's present segments.
+    pub(super) fn opening(stream: &Stream) -> Self {
+        Self { epoch: stream.latest.epoch, bytes: stream.sealed_bytes, ..Self::default() }
+    }
+
+    pub(super) fn advanced_to(self, position: &Position, at: Uptime) -> Self {
+        let offsets: Vec<_> = position.places.iter().map(|place| place.offset).collect();
+        let bytes = self.bytes + offsets.iter().map(|offset| offset.0).sum::<u64>();
+        Self { at, epoch: self.epoch, offsets, bytes }
+    }
+}
+
+impl Stream {
+    pub fn has_retention(&self) -> bool {
+        self.settings.retention != Retention::default()
+    }
+
+    /// Whether a `Retain` record would do anything.
+    pub fn has_expired_events(&self, now: Uptime) -> bool {
+        !self.retained.truncated || self.retained.expired(self.settings.retention, now) > 0
+    }
+
+    /// Past `limit`, drops the milestone that leaves the shortest gap, which keeps them evenly spaced.
+    pub(super) fn note_milestone(&mut self, milestone: Milestone, limit: usize) {
+        if !self.has_retention() || milestone.bytes <= self.retained.newest().bytes {
+            return;
+        }
+        let milestones = &mut self.retained.milestones;
+        milestones.push_back(milestone);
+        let gap = |&at: &usize| milestones[at + 1].at.since(milestones[at - 1].at);
+        if milestones.len() > limit
+            && let Some(crowded) = (1..milestones.len() - 1).min_by_key(gap)
+        {
+            milestones.remove(crowded);
+        }
+    }
+}
+
+impl Streams {
+    pub fn head(&self, stream: &Stream) -> Position {
+        let Milestone { epoch, offsets, .. } = &stream.retained.head;
+        let mut segments: Vec<_> = (self.history(stream))
+            .filter(|life| {
+                life.created <= *epoch && life.seal.as_ref().is_none_or(|seal| seal.epoch > *epoch)
+            })
+            .map(|life| life.segment)
+            .collect();
+        segments.sort_unstable_by_key(|segment| segment.range);
+        let places = segments.into_iter().zip(offsets);
+        let places = places.map(|(segment, &offset)| Place { range: segment.range, segment, offset });
+        Position { stream: stream.id(), places: places.collect() }
+    }
+
+    /// The segments that have events before the head, each with where those end.
+    fn before_head(&self, stream: &Stream) -> Vec<(Segment, Offset)> {
+        let head = self.head(stream).places.into_iter();
+        let head: BTreeMap<_, _> = head.map(|place| (place.segment.id, place.offset)).collect();
+        let expired = self.history(stream).filter_map(|life| {
+            let passed = life.seal.as_ref().filter(|seal| seal.epoch <= stream.retained.head.epoch);
+            let end = head.get(&life.segment.id).copied().or_else(|| passed?.length)?;
+            (end > life.start).then_some((life.segment, end))
+        });
+        expired.collect()
+    }
+}
+
+impl State {
+    pub(super) fn retain(&mut self, id: StreamId) {
+        let stream = self.streams.get(id).expect("an admitted record names a stream that exists");
+        for (segment, offset) in self.streams.before_head(stream) {
+            self.streams.segment_mut(segment.id).expect("a stream's segments exist").start = offset;
+            self.queues.push(segment.container, Order::Truncate { segment: segment.id, offset });
+        }
+        let Stream { settings, retained, .. } = self.streams.stream_mut(id);
+        let expired = retained.expired(settings.retention, self.clock.uptime);
+        retained.truncated = expired == 0;
+        if let Some(head) = retained.milestones.drain(..expired).next_back() {
+            retained.head = head;
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! A transaction's life: who has joined it, what they handed in, and how it ended.
+//!
+//! Ids are never used again, and a transaction leaves `open` by exactly one record. So a late or repeated request
+//! finds the one outcome, or that it has been forgotten, and can never touch a later transaction.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use anabranch_model::{AbortReason, CommitNumber, Error, GroupName, Participant, Result, Timestamp, TxnId};
+use anabranch_wire::calls::control::{
+    Attempt, Begin, Enlisted, JoinTxn, Membership, Receipt, TxnStatus, TxnSummary,
+};
+use anabranch_wire::calls::orders::OpenTransactions;
+use serde::{Deserialize, Serialize};
+
+use super::{Change, Record, State, Uptime};
+use crate::Limits;
+
+type Round = (GroupName, u64);
+type Outcome = Result<CommitNumber, AbortReason>;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Transactions {
+    last: TxnId,
+    pub(super) last_commit: CommitNumber,
+    open: BTreeMap<TxnId, Transaction>,
+    /// Of those that are not complete. Once every receipt is in, any delay is the store's own.
+    deadlines: BTreeSet<(Uptime, TxnId)>,
+    /// Those that can still be joined.
+    rounds: BTreeMap<Round, TxnId>,
+    merging: BTreeMap<TxnId, Merging>,
+    outcomes: BTreeMap<TxnId, Outcome>,
+    /// Kept as long as the outcome, so that a delayed request does not enlist a participant who will never speak.
+    attempts: BTreeMap<Attempt, Enlisted>,
+    /// What to forget, oldest first.
+    ended: VecDeque<(Uptime, TxnId, Vec<Attempt>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Transaction {
+    began: Timestamp,
+    deadline: Uptime,
+    round: Option<Round>,
+    closed: bool,
+    /// One for each participant.
+    attempts: Vec<Attempt>,
+    members: Vec<Membership>,
+    pub receipts: BTreeMap<Participant, Receipt>,
+    /// The shadows and places in the receipts.
+    pub(super) pieces: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Merging {
+    commit: CommitNumber,
+    containers_left: usize,
+    began: Timestamp,
+    attempts: Vec<Attempt>,
+}
+
+impl Transaction {
+    pub fn is_complete(&self) -> bool {
+        self.closed && self.receipts.len() == self.attempts.len()
+    }
+
+    pub(super) fn has_joined(&self, participant: Participant) -> bool {
+        (participant.0 as usize) < self.attempts.len()
+    }
+}
+
+impl Transactions {
+    /// The transaction if it is undecided. Otherwise, why it is too late to change it.
+    pub fn get(&self, txn: TxnId) -> Result<&Transaction> {
+        self.open
+            .get(&txn)
+            .ok_or_else(|| self.outcome(txn).and_then(Result::err).unwrap_or(Error::Closed(txn)))
+    }
+
+    /// The undecided ones.
+    pub fn iter(&self) -> impl Iterator<Item = (TxnId, &Transaction)> {
+        self.open.iter().map(|(&txn, transaction)| (txn, transaction))
+    }
+
+    pub fn unfinished(&self) -> usize {
+        self.open.len() + self.merging.len()
+    }
+
+    pub fn enlisted(&self, attempt: Attempt) -> Option<Enlisted> {
+        self.attempts.get(&attempt).copied()
+    }
+
+    pub fn status(&self, txn: TxnId) -> Result<TxnStatus> {
+        Ok(match (self.open.get(&txn), self.outcomes.get(&txn)) {
+            (Some(Transaction { closed: false, .. }), _) => TxnStatus::Open,
+            (Some(_), _) => TxnStatus::Committing,
+            (None, Some(&Ok(commit))) => TxnStatus::Committed(commit),
+            (None, Some(&Err(reason))) => TxnStatus::Aborted(reason),
+            (None, None) if self.merging.contains_key(&txn) => TxnStatus::Committing,
+            (None, None) if (1..=self.last.0).contains(&txn.0) => TxnStatus::Forgotten,
+            (None, None) => return Err(Error::NotFound(format!("transaction {txn}"))),
+        })
+    }
+
+    /// The answer to a commit request, once there is one.
+    pub fn outcome(&self, txn: TxnId) -> Option<Result<CommitNumber>> {
+        Some(match self.status(txn) {
+            Ok(TxnStatus::Open | TxnStatus::Committing) => return None,
+            Ok(TxnStatus::Committed(commit)) => Ok(commit),
+            Ok(TxnStatus::Aborted(reason)) => Err(Error::Aborted { txn, reason }),
+            Ok(TxnStatus::Forgotten) => Err(Error::Forgotten(format!("transaction {txn}"))),
+            Err(error) => Err(error),
+        })
+    }
+
+    pub fn list(&self) -> Vec<TxnSummary> {
+        let open =
+            self.open.iter().map(|(&txn, open)| (txn, open.began, open.attempts.len(), open.receipts.len()));
+        let merging =
+            self.merging.iter().map(|(&txn, it)| (txn, it.began, it.attempts.len(), it.attempts.len()));
+        let summarise = |(txn, began, participants, receipts): (_, _, usize, usize)| TxnSummary {
+            txn,
+            status: self.status(txn).expect("it is listed"),
+            began,
+            participants: participants as u32,
+            receipts: receipts as u32,
+        };
+        let mut list: Vec<_> = open.chain(merging).map(summarise).collect();
+        list.sort_unstable_by_key(|summary| summary.txn);
+        list
+    }
+
+    pub fn admit_close(&self, txn: TxnId) -> Option<Record> {
+        self.open.get(&txn).filter(|open| !open.closed).map(|_| Record::Close(txn))
+    }
+
+    pub fn admit_abort(&self, txn: TxnId) -> Result<Option<Record>> {
+        match self.get(txn) {
+            Ok(_) => Ok(Some(Record::Abort(txn, AbortReason::Requested))),
+            Err(Error::Aborted { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn next_timeout(&self, now: Uptime) -> Option<Record> {
+        let &(_, txn) = self.deadlines.first().filter(|&&(deadline, _)| deadline <= now)?;
+        Some(Record::Abort(txn, AbortReason::TimedOut))
+    }
+
+    pub(super) fn renew(&mut self, txn: TxnId, deadline: Uptime) {
+        let earlier = std::mem::replace(&mut self.open_mut(txn).deadline, deadline);
+        if self.deadlines.remove(&(earlier, txn)) {
+            self.deadlines.insert((deadline, txn));
+        }
+    }
+
+    pub(super) fn open_mut(&mut self, txn: TxnId) -> &mut Transaction {
+        self.open.get_mut(&txn).expect("an admitted record names an undecided transaction")
+    }
+
+    fn decided(&self) -> u64 {
+        self.last.0 - self.open.len() as u64
+    }
+}
+
+impl State {
+    /// Gives no record for a repeat.
+    pub fn admit_begin(&self, request: &Begin, limits: &Limits) -> Result<Option<Record>> {
+        let Begin { attempt, member, .. } = request.clone();
+        if self.transactions.enlisted(attempt).is_some() {
+            return Ok(None);
+        }
+        if request.timeout.is_zero() || (request.round.is_some() && member.is_none()) {
+            return Err(Error::Invalid("a transaction needs a timeout, and a round needs a member".into()));
+        }
+        if let Some(&txn) = round_of(request).and_then(|round| self.transactions.rounds.get(&round)) {
+            return self.admit_join(&JoinTxn { attempt, txn, member }, limits);
+        }
+        member.map(|member| self.groups.member(&member)).transpose()?;
+        if self.transactions.unfinished() >= limits.open_transactions {
+            return Err(Error::Unavailable(format!("{} transactions are open", limits.open_transactions)));
+        }
+        Ok(Some(Record::Begin(request.clone())))
+    }
+
+    /// Gives no record for a repeat.
+    pub fn admit_join(&self, request: &JoinTxn, limits: &Limits) -> Result<Option<Record>> {
+        if self.transactions.enlisted(request.attempt).is_some() {
+            return Ok(None);
+        }
+        request.member.as_ref().map(|member| self.groups.member(member)).transpose()?;
+        let transaction = self.transactions.get(request.txn)?;
+        if transaction.closed {
+            return Err(Error::Closed(request.txn));
+        }
+        if transaction.attempts.len() >= limits.participants {
+            return Err(Error::Invalid(format!(
+                "a transaction has {} participants at most",
+                limits.participants
+            )));
+        }
+        Ok(Some(Record::JoinTxn(request.clone())))
+    }
+
+    /// Gives no record if there is nothing to sweep or to forget.
+    pub fn admit_sweep(&self, forget_before: Uptime) -> Option<Record> {
+        let forgettable = self.transactions.ended.front().is_some_and(|&(at, ..)| at < forget_before);
+        (forgettable || self.queues.need_sweep(self.transactions.decided()))
+            .then_some(Record::Sweep { forget_before })
+    }
+
+    pub(super) fn begin(&mut self, request: Begin) {
+        let (txn, deadline) = (self.transactions.last.next(), self.clock.uptime + request.timeout);
+        let transaction = Transaction {
+            began: self.clock.wall,
+            deadline,
+            round: round_of(&request),
+            closed: false,
+            attempts: Vec::new(),
+            members: Vec::new(),
+            receipts: BTreeMap::new(),
+            pieces: 0,
+        };
+        self.transactions.last = txn;
+        self.transactions.deadlines.insert((deadline, txn));
+        self.transactions.rounds.extend(transaction.round.clone().map(|round| (round, txn)));
+        self.transactions.open.insert(txn, transaction);
+        self.enlist(txn, request.attempt, request.member);
+    }
+
+    pub(super) fn enlist(&mut self, txn: TxnId, attempt: Attempt, member: Option<Membership>) {
+        let transaction = self.transactions.open_mut(txn);
+        let participant = Participant(transaction.attempts.len() as u32);
+        transaction.attempts.push(attempt);
+        if let Some(member) = member {
+            self.groups.note_enlisted(&member, txn);
+            transaction.members.push(member);
+        }
+        self.transactions.attempts.insert(attempt, Enlisted { txn, participant });
+    }
+
+    pub(super) fn close(&mut self, txn: TxnId) {
+        let transaction = self.transactions.open_mut(txn);
+        transaction.closed = true;
+        if let Some(round) = transaction.round.take() {
+            self.transactions.rounds.remove(&round);
+        }
+        self.note_if_complete(txn);
+    }
+
+    pub(super) fn note_if_complete(&mut self, txn: TxnId) {
+        let transaction = &self.transactions.open[&txn];
+        if transaction.is_complete() {
+            self.transactions.deadlines.remove(&(transaction.deadline, txn));
+            self.changes.push(Change::Complete(txn));
+        }
+    }
+
+    pub(super) fn abort(&mut self, txn: TxnId, reason: AbortReason) {
+        let attempts = self.take_decided(txn).attempts;
+        self.end(txn, Err(reason), attempts);
+    }
+
+    pub(super) fn await_merges(&mut self, txn: TxnId, commit: CommitNumber, containers_left: usize) {
+        let Transaction { began, attempts, .. } = self.take_decided(txn);
+        match containers_left {
+            0 => self.end(txn, Ok(commit), attempts),
+            _ => drop(
+                self.transactions.merging.insert(txn, Merging { commit, containers_left, began, attempts }),
+            ),
+        }
+    }
+
+    pub(super) fn note_merged(&mut self, txn: TxnId) {
+        let merging = self.transactions.merging.get_mut(&txn).expect("a merge is of a committed transaction");
+        merging.containers_left -= 1;
+        if merging.containers_left == 0 {
+            let Merging { commit, attempts, .. } =
+                self.transactions.merging.remove(&txn).expect("it was found");
+            self.end(txn, Ok(commit), attempts);
+        }
+    }
+
+    /// A committed transaction counts as ended here, because its merges are ahead of the sweep in every queue.
+    pub(super) fn sweep(&mut self, forget_before: Uptime) {
+        let transactions = &mut self.transactions;
+        let open = transactions.open.keys().copied().collect();
+        self.queues.sweep(
+            transactions.decided(),
+            &Arc::new(OpenTransactions { next: transactions.last.next(), open }),
+        );
+        let forgotten = transactions.ended.partition_point(|&(at, ..)| at < forget_before);
+        for (_, txn, attempts) in transactions.ended.drain(..forgotten) {
+            transactions.outcomes.remove(&txn);
+            for attempt in attempts {
+                transactions.attempts.remove(&attempt);
+            }
+        }
+    }
+
+    fn take_decided(&mut self, txn: TxnId) -> Transaction {
+        let transaction = self.transactions.open.remove(&txn).expect("a transaction is decided once");
+        self.transactions.deadlines.remove(&(transaction.deadline, txn));
+        if let Some(round) = &transaction.round {
+            self.transactions.rounds.remove(round);
+        }
+        transaction.members.iter().for_each(|member| self.groups.note_decided(member, txn));
+        transaction
+    }
+
+    fn end(&mut self, txn: TxnId, outcome: Outcome, attempts: Vec<Attempt>) {
+        self.transactions.outcomes.insert(txn, outcome);
+        self.transactions.ended.push_back((self.clock.uptime, txn, attempts));
+        self.changes.push(Change::Ended(txn));
+    }
+}
+
+fn round_of(request: &Begin) -> Option<Round> {
+    Some((request.member.as_ref()?.group.clone(), request.round?))
+}

@@ -1,0 +1,24 @@
+//! What a standby controller asks of the one that leads.
+
+use anabranch_model::OwnerEpoch;
+use serde::{Deserialize, Serialize};
+
+crate::service! {
+    StandbyCall = 7 {
+        1: Follow -> Standing,
+    }
+}
+
+/// A stream of replies: one at once, and one at each change. It fails when the server neither leads nor is taking
+/// over at `epoch` or later.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Follow {
+    pub epoch: OwnerEpoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Sound,
+    /// Too few log servers answer it.
+    WithoutQuorum,
+}
