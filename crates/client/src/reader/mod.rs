@@ -2,6 +2,8 @@
 
 mod cursor;
 mod subscription;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Deref;

@@ -1,6 +1,8 @@
 //! Transactions: events for any streams, which appear all together or not at all.
 
 mod shadows;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

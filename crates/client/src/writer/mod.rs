@@ -2,6 +2,8 @@
 
 mod lane;
 mod queue;
+#[cfg(test)]
+mod tests;
 mod writers;
 
 use std::pin::Pin;

@@ -1,0 +1,150 @@
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Error, Event, Offset, Participant, SegmentId, TxnId};
+use anabranch_wire::calls::control::Enlisted;
+use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome, Source};
+use bytes::Bytes;
+use fastrand::Rng;
+
+use super::shadows::{Halt, Pacing, Shadows};
+use crate::append::{Appender, Layout, Parcel};
+use crate::testing::{Epochs, KEYS, SECOND, by_key, event, padded_event, some_instant, take_any};
+
+const PACING: Pacing = Pacing { linger: Duration::from_secs(2), window_bytes: 2 << 20, flush_at: None };
+
+/// The store's rules on shadows.
+struct Store {
+    epochs: Epochs,
+    shadows: BTreeMap<SegmentId, Vec<u8>>,
+}
+
+impl Store {
+    fn new(cuts: &[u64], pacing: Pacing) -> (Self, Shadows) {
+        let (epochs, who) = (Epochs::new(cuts), Enlisted { txn: TxnId(1), participant: Participant(0) });
+        let shadows = Shadows::new(who, epochs.latest(), pacing);
+        (Self { epochs, shadows: BTreeMap::new() }, shadows)
+    }
+
+    fn append(&mut self, parcel: &Parcel) -> Outcome {
+        let append = parcel.ticket.append;
+        let shadow = self.shadows.entry(append.segment).or_default();
+        if matches!(append.source, Source::Shadow { offset, .. } if offset.0 == shadow.len() as u64) {
+            shadow.extend(parcel.body.concat());
+        }
+        let mark = Offset(shadow.len() as u64);
+        Outcome::Shadow { mark, length: mark, sealed: self.epochs.is_sealed(append.segment) }
+    }
+
+    /// Serves what is due, and gives the appends' sizes.
+    fn serve(&mut self, now: Instant, shadows: &mut Shadows) -> Vec<usize> {
+        let parcels = shadows.take(now);
+        let serve = |parcel: Parcel| {
+            shadows.answer(now, parcel.ticket, self.append(&parcel));
+            parcel.ticket.append.bytes as usize
+        };
+        parcels.into_iter().map(serve).collect()
+    }
+
+    /// Verifies the receipt, and gives the events in the order of a merge.
+    fn commit(self, shadows: &Shadows) -> Vec<Event> {
+        let lengths = self.shadows.iter().map(|(&segment, bytes)| (segment, Offset(bytes.len() as u64)));
+        assert!(shadows.lengths().eq(lengths), "the receipt is false");
+        let mut bytes = Bytes::from_iter(self.shadows.into_values().flatten());
+        std::iter::from_fn(|| (!bytes.is_empty()).then(|| Event::split_from(&mut bytes).unwrap())).collect()
+    }
+}
+
+#[test]
+fn the_receipt_is_true_and_keys_keep_their_order_whatever_the_network_and_the_scales_do() {
+    for seed in 0..3000 {
+        let (mut rng, mut now) = (Rng::with_seed(seed), some_instant());
+        let pacing = Pacing { linger: SECOND / 20, window_bytes: rng.usize(..500), flush_at: None };
+        let (mut store, mut shadows) = Store::new(&[4], pacing);
+        let (mut written, mut requests, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+        for step in 0.. {
+            assert!(step < 100_000, "seed {seed} is stuck");
+            now += SECOND / 100;
+            match rng.u8(..100) {
+                0..20 if step < 300 => {
+                    written.push(event(rng.u64(..KEYS), step));
+                    shadows.push(now, &written[written.len() - 1]);
+                }
+                0..20 if shadows.is_flushed() => break,
+                20..40 => requests.extend(shadows.take(now).into_iter().map(|parcel| (true, parcel))),
+                40..60 => take_any(&mut rng, &mut requests).into_iter().for_each(|(awaited, parcel)| {
+                    let outcome = store.append(&parcel);
+                    replies.extend(awaited.then_some((parcel.ticket, outcome)));
+                }),
+                60..65 => take_any(&mut rng, &mut requests).into_iter().for_each(|(awaited, parcel)| {
+                    replies.extend(awaited.then_some((parcel.ticket, Outcome::Failed(Error::NotLeader))));
+                    requests.extend(rng.bool().then_some((false, parcel)));
+                }),
+                65..90 => take_any(&mut rng, &mut replies).into_iter().for_each(|(ticket, outcome)| {
+                    shadows.answer(now, ticket, outcome);
+                }),
+                90..93 => store.epochs.scale_at_random(&mut rng),
+                _ if shadows.outdated().is_some() => {
+                    shadows.adopt(now, Layout::new(store.epochs.latest(), vec![]))
+                }
+                _ => {}
+            }
+        }
+        requests.iter().for_each(|(_, late)| _ = store.append(late));
+        assert_eq!(by_key(&store.commit(&shadows)), by_key(&written), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_participant_that_is_told_of_a_seal_moves_to_the_successors() {
+    let (now, (mut store, mut shadows)) = (some_instant(), Store::new(&[], PACING));
+    store.epochs.scale(&[4]);
+    shadows.push(now, &event(0, 1));
+    store.serve(now + PACING.linger, &mut shadows);
+    assert_eq!(shadows.outdated(), Some(store.epochs.maps[0].epoch));
+    shadows.adopt(now, Layout::new(store.epochs.latest(), vec![]));
+    shadows.push(now, &event(0, 2));
+    assert_eq!(Vec::from_iter(shadows.lengths().map(|(segment, _)| segment.0)), [1, 2]);
+}
+
+#[test]
+fn a_burst_goes_in_large_appends_within_the_window_and_the_buffer() {
+    let (now, (mut store, mut shadows)) = (some_instant(), Store::new(&[1, 2, 3, 4, 5, 6, 7], PACING));
+    let events: Vec<_> = (0..KEYS).map(|key| padded_event(key, 0, 1000)).collect();
+    let (mut written_bytes, mut sent_bytes) = (0, 0);
+    for event in events.iter().cycle().take(50_000) {
+        while !shadows.has_room() {
+            let sizes = store.serve(now, &mut shadows);
+            assert!(sizes.iter().all(|bytes| (MAX_APPEND_BYTES - 2000..=MAX_APPEND_BYTES).contains(bytes)));
+            assert!((1..=PACING.window_bytes + MAX_APPEND_BYTES).contains(&sizes.iter().sum()));
+            sent_bytes += sizes.iter().sum::<usize>();
+        }
+        shadows.push(now, event);
+        written_bytes += event.encoded().len();
+        assert!(written_bytes - sent_bytes < 9 << 20);
+    }
+}
+
+#[test]
+fn gathering_gets_shorter_as_the_flush_comes_near() {
+    let start = some_instant();
+    let (mut store, mut shadows) = Store::new(&[], Pacing { flush_at: Some(start + SECOND * 6), ..PACING });
+    let mut sent_at_ms = Vec::new();
+    for (ms, now) in (0..6000).map(|ms| (ms, start + Duration::from_millis(ms))) {
+        sent_at_ms.extend(store.serve(now, &mut shadows).iter().map(|_| ms));
+        shadows.push(now, &event(0, ms));
+    }
+    assert_eq!(sent_at_ms, [2000, 4000, 5500, 5875]);
+}
+
+#[test]
+fn a_transaction_that_has_ended_sends_nothing_more() {
+    let (now, (_, mut shadows)) = (some_instant(), Store::new(&[], PACING));
+    shadows.push(now, &event(0, 1));
+    shadows.flush(now);
+    let ticket = shadows.take(now)[0].ticket;
+    shadows.push(now, &event(0, 2));
+    shadows.answer(now, ticket, Outcome::Ended);
+    shadows.push(now, &event(0, 3));
+    assert_eq!((shadows.halt(), shadows.due(), shadows.is_idle()), (Some(&Halt::Ended), None, true));
+}

@@ -1,0 +1,78 @@
+mod random;
+mod store;
+mod stories;
+
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Error, ErrorKind, Event, Result, Sequence, Timestamp, WriterId};
+use anabranch_wire::calls::events::Outcome;
+use tokio::sync::oneshot;
+
+use super::lane::Pending;
+use super::queue::Failure;
+use super::writers::Writers;
+use crate::append::{Appender, StoreClock};
+use store::Store;
+
+const LINGER: Duration = Duration::from_millis(2);
+
+fn lost() -> Outcome {
+    Outcome::Failed(Error::Interrupted("lost".into()))
+}
+
+/// One life of one writer, in a client of its own.
+struct Life {
+    id: WriterId,
+    writers: Writers,
+    failure: Failure,
+    written: Vec<(Event, oneshot::Receiver<Result<()>>)>,
+}
+
+impl Life {
+    /// The store's clock reads 1 at `origin`.
+    fn new(id: WriterId, store: &Store, origin: Instant) -> Self {
+        let layout = store.layout(store.epochs.maps.len() - 1, named(id));
+        let writers = Writers::new(layout, StoreClock::new(Timestamp(1), origin), LINGER);
+        Self { id, writers, failure: Failure::default(), written: Vec::new() }
+    }
+
+    /// The event's time is its sequence number.
+    fn write(&mut self, now: Instant, event: Event) {
+        let (pending, acked) = Pending::new(Sequence(event.time().0), event.clone(), now, None);
+        self.writers.push(self.id, &self.failure, pending);
+        self.written.push((event, acked));
+    }
+
+    /// Gives the latest epoch to a writer that has asked for one.
+    fn follow(&mut self, now: Instant, store: &Store) {
+        if self.writers.outdated().is_some() {
+            self.writers.adopt(now, store.layout(store.epochs.maps.len() - 1, named(self.id)));
+        }
+    }
+
+    /// Runs without faults until nothing is unacknowledged.
+    fn settle(&mut self, now: &mut Instant, store: &mut Store) {
+        for _ in 0..1000 {
+            self.follow(*now, store);
+            if self.writers.is_idle() {
+                return;
+            }
+            *now = self.writers.due().expect("a writer is stuck").max(*now);
+            for parcel in self.writers.take(*now) {
+                self.writers.answer(*now, parcel.ticket, store.append(&parcel));
+            }
+        }
+        panic!("a writer goes round in circles");
+    }
+
+    /// What became of each event. All must have been settled.
+    fn fates(self) -> Vec<(Event, Result<(), ErrorKind>)> {
+        let fate =
+            |mut acked: oneshot::Receiver<Result<()>>| acked.try_recv().unwrap().map_err(|it| it.kind());
+        self.written.into_iter().map(|(event, acked)| (event, fate(acked))).collect()
+    }
+}
+
+fn named(id: WriterId) -> Option<WriterId> {
+    matches!(id, WriterId::Named(_)).then_some(id)
+}

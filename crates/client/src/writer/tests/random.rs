@@ -1,0 +1,160 @@
+//! Writers against a network that loses, delays and reorders, while the stream scales.
+
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Error, ErrorKind, Event, Timestamp, WriterId};
+use anabranch_wire::calls::events::Outcome;
+use fastrand::Rng;
+
+use super::{Life, Store, lost, named};
+use crate::append::{Appender, Parcel, Ticket};
+use crate::testing::{KEYS, by_key, event, some_instant, take_any};
+
+const SEEDS: u64 = 4000;
+const STEPS: u32 = 300;
+
+struct Run {
+    rng: Rng,
+    origin: Instant,
+    now: Instant,
+    store: Store,
+    outbox: Vec<Event>,
+    lives: Vec<Life>,
+    /// With the life that awaits the answer, unless it has given up on it.
+    requests: Vec<(Option<usize>, Parcel)>,
+    replies: Vec<(usize, Ticket, Outcome)>,
+}
+
+impl Run {
+    fn new(seed: u64, id: WriterId) -> Self {
+        let (mut rng, now, store) = (Rng::with_seed(seed), some_instant(), Store::new(&[4]));
+        let outbox = (1..=40).map(|number| event(rng.u64(..KEYS), 2 * number + rng.u64(..2))).collect();
+        let lives = vec![Life::new(id, &store, now)];
+        Self { rng, origin: now, now, store, outbox, lives, requests: Vec::new(), replies: Vec::new() }
+    }
+
+    fn step(&mut self) {
+        self.now += Duration::from_millis(self.rng.u64(..10));
+        let index = self.rng.usize(..self.lives.len());
+        let life = &mut self.lives[index];
+        match self.rng.u8(..100) {
+            0..20 if life.failure.get().is_none() => {
+                self.outbox.get(life.written.len()).inspect(|&event| life.write(self.now, event.clone()));
+            }
+            20..40 => {
+                self.requests.extend(life.writers.take(self.now).into_iter().map(|it| (Some(index), it)))
+            }
+            40..65 => self.deliver_request(),
+            65..90 => self.deliver_reply(),
+            90..93 => self.store.epochs.scale_at_random(&mut self.rng),
+            93.. => {
+                let Some(epoch) = life.writers.outdated() else { return };
+                let later = self.rng.usize(epoch.0 as usize + 1..self.store.epochs.maps.len());
+                life.writers.adopt(self.now, self.store.layout(later, named(life.id)));
+            }
+            _ => {}
+        }
+    }
+
+    fn deliver_request(&mut self) {
+        let Some((waiting, parcel)) = take_any(&mut self.rng, &mut self.requests) else { return };
+        let ticket = parcel.ticket;
+        let outcome = match self.rng.u8(..12) {
+            0 => Outcome::Failed(Error::NotOwner(ticket.append.container)),
+            1 => lost(),
+            2 => {
+                self.requests.push((None, parcel));
+                lost()
+            }
+            3 => {
+                self.store.append(&parcel);
+                lost()
+            }
+            _ => self.store.append(&parcel),
+        };
+        self.replies.extend(waiting.map(|life| (life, ticket, outcome)));
+    }
+
+    fn deliver_reply(&mut self) {
+        if let Some((life, ticket, outcome)) = take_any(&mut self.rng, &mut self.replies) {
+            self.lives[life].writers.answer(self.now, ticket, outcome);
+        }
+    }
+
+    /// Checks what was stored against what each life was told, and gives every fate.
+    fn finish(mut self) -> Vec<Result<(), ErrorKind>> {
+        while !self.requests.is_empty() || !self.replies.is_empty() {
+            self.deliver_request();
+            self.deliver_reply();
+        }
+        self.lives.iter_mut().for_each(|life| life.settle(&mut self.now, &mut self.store));
+        let (stored, meant) = (by_key(self.store.events()), by_key(&self.outbox));
+        for (key, numbers) in &stored {
+            assert!(meant[key].starts_with(numbers), "{numbers:?} were stored of {:?}", meant[key]);
+        }
+        let check = |(event, fate): (Event, _)| {
+            let is_stored = stored.get(&event.key_hash()).is_some_and(|it| it.contains(&event.time().0));
+            match fate {
+                Ok(()) => assert!(is_stored, "an acknowledged event is missing"),
+                Err(ErrorKind::Unknown) => {}
+                Err(_) => assert!(!is_stored, "an event was stored, though its writer was told otherwise"),
+            }
+            fate
+        };
+        self.lives.into_iter().flat_map(Life::fates).map(check).collect()
+    }
+}
+
+/// Does `meddle` between steps, and gives the fates from all seeds.
+fn fates(id: WriterId, meddle: impl Fn(&mut Run)) -> Vec<Result<(), ErrorKind>> {
+    let run = |seed| {
+        println!("seed {seed}");
+        let mut run = Run::new(seed, id);
+        for _ in 0..STEPS {
+            run.step();
+            meddle(&mut run);
+        }
+        run.finish()
+    };
+    (0..SEEDS).flat_map(run).collect()
+}
+
+#[test]
+fn every_event_is_stored_once_and_in_order_whatever_the_network_and_the_scales_do() {
+    let fates = fates(WriterId::Anonymous([1; 16]), |_| ());
+    assert!(fates.len() > 100_000 && fates.iter().all(Result::is_ok));
+}
+
+#[test]
+fn a_named_writer_may_replay_its_outbox_while_its_earlier_lives_still_write() {
+    let id = WriterId::named("till");
+    let fates = fates(id, |run| {
+        if run.rng.u8(..100) == 0 {
+            run.lives.push(Life::new(id, &run.store, run.origin));
+        }
+    });
+    assert!(fates.len() > 100_000 && fates.iter().all(Result::is_ok));
+}
+
+#[test]
+fn when_marks_expire_nothing_is_doubled_and_every_error_is_true() {
+    let fates = fates(WriterId::Anonymous([1; 16]), |run| {
+        if run.rng.u8(..30) == 0 {
+            run.store.expire_marks(Timestamp(0) + (run.now - run.origin));
+        }
+    });
+    for fate in [Ok(()), Err(ErrorKind::Unknown), Err(ErrorKind::NotApplied)] {
+        assert!(fates.contains(&fate), "no event ended as {fate:?}");
+    }
+}
+
+#[test]
+fn a_writer_that_gives_up_leaves_no_gap_and_every_error_is_true() {
+    let fates = fates(WriterId::Anonymous([1; 16]), |run| {
+        let cutoff = run.now - Duration::from_millis(400);
+        run.lives[0].writers.give_up(cutoff, &Error::Unavailable("too late".into()));
+    });
+    for fate in [Ok(()), Err(ErrorKind::Unknown), Err(ErrorKind::NotApplied)] {
+        assert!(fates.contains(&fate), "no event ended as {fate:?}");
+    }
+}

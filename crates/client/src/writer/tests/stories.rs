@@ -1,0 +1,215 @@
+//! One situation each, step by step.
+
+use std::time::Instant;
+
+use anabranch_model::{Error, ErrorKind, Sequence, Timestamp, WriterId};
+use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome, Source};
+
+use super::{LINGER, Life, Pending, Store, lost};
+use crate::append::{Appender, Parcel};
+use crate::testing::{SECOND, event, padded_event, some_instant};
+
+struct Story {
+    origin: Instant,
+    now: Instant,
+    store: Store,
+    life: Life,
+}
+
+impl Story {
+    fn new(cuts: &[u64]) -> Self {
+        Self::of(WriterId::Anonymous([1; 16]), cuts)
+    }
+
+    fn of(id: WriterId, cuts: &[u64]) -> Self {
+        let (now, store) = (some_instant(), Store::new(cuts));
+        Self { origin: now, now, life: Life::new(id, &store, now), store }
+    }
+
+    /// Writes events, given as (key, number), and takes exactly `N` appends.
+    fn send<const N: usize>(&mut self, events: &[(u64, u64)]) -> [Parcel; N] {
+        events.iter().for_each(|&(key, number)| self.life.write(self.now, event(key, number)));
+        self.now += SECOND;
+        let parcels = self.life.writers.take(self.now);
+        parcels.try_into().unwrap_or_else(|parcels: Vec<_>| panic!("{} appends were sent", parcels.len()))
+    }
+
+    fn answer(&mut self, parcel: &Parcel, outcome: Outcome) {
+        self.life.writers.answer(self.now, parcel.ticket, outcome);
+        self.life.follow(self.now, &self.store);
+    }
+
+    fn deliver(&mut self, parcel: &Parcel) {
+        let outcome = self.store.append(parcel);
+        self.answer(parcel, outcome);
+    }
+
+    fn deliver_but_lose_the_reply(&mut self, parcel: &Parcel) {
+        self.store.append(parcel);
+        self.answer(parcel, lost());
+    }
+
+    fn expire_marks(&mut self) {
+        self.store.expire_marks(Timestamp(u64::MAX));
+    }
+
+    /// The numbers of the events stored, and the fates of those written.
+    fn end(mut self) -> (Vec<u64>, Vec<Result<(), ErrorKind>>) {
+        self.life.settle(&mut self.now, &mut self.store);
+        let fates = self.life.fates().into_iter().map(|(_, fate)| fate).collect();
+        (self.store.events().map(|event| event.time().0).collect(), fates)
+    }
+}
+
+#[test]
+fn appends_in_flight_on_both_sides_of_a_merge_then_a_second_seal() {
+    let mut story = Story::new(&[4]);
+    let [left, right] = story.send(&[(0, 1), (7, 2)]);
+    story.store.epochs.scale(&[]);
+    story.deliver(&right);
+    let [] = story.send(&[(7, 3)]);
+    story.deliver(&left);
+    let [merged] = story.send(&[]);
+    story.deliver_but_lose_the_reply(&merged);
+    story.store.epochs.scale(&[2]);
+    let [_probe] = story.send(&[(0, 4)]);
+    assert_eq!(story.end(), (vec![1, 2, 3, 4], vec![Ok(()); 4]));
+}
+
+#[test]
+fn keys_that_a_scale_did_not_touch_do_not_wait() {
+    let mut story = Story::new(&[2, 4]);
+    let [first, _unanswered] = story.send(&[(0, 1), (3, 2)]);
+    story.store.epochs.scale(&[4]);
+    story.deliver(&first);
+    let [other] = story.send(&[(0, 3), (7, 4)]);
+    assert_eq!(other.body, [event(7, 4).encoded().clone()]);
+}
+
+#[test]
+fn a_lost_acknowledgement_then_a_seal_stores_the_event_once() {
+    let mut story = Story::new(&[]);
+    let [first] = story.send(&[(0, 1)]);
+    let [second] = story.send(&[(0, 2)]);
+    story.deliver_but_lose_the_reply(&first);
+    story.store.epochs.scale(&[4]);
+    story.deliver(&second);
+    assert_eq!(story.end(), (vec![1, 2], vec![Ok(()); 2]));
+}
+
+#[test]
+fn a_lost_acknowledgement_then_a_restart_and_a_scale_stores_the_event_once() {
+    let mut story = Story::of(WriterId::named("till"), &[]);
+    let [first] = story.send(&[(0, 1), (7, 2)]);
+    story.deliver_but_lose_the_reply(&first);
+    story.store.epochs.scale(&[4]);
+    story.life = Life::new(story.life.id, &story.store, story.origin);
+    let [new] = story.send(&[(0, 1), (7, 2), (7, 3)]);
+    story.deliver(&new);
+    assert_eq!(story.end(), (vec![1, 2, 3], vec![Ok(()); 3]));
+}
+
+#[test]
+fn an_append_that_overtakes_another_is_sent_again_behind_it() {
+    let mut story = Story::new(&[]);
+    let [slow] = story.send(&[(0, 1)]);
+    let [fast] = story.send(&[(0, 2)]);
+    story.deliver(&fast);
+    let [both] = story.send(&[]);
+    story.deliver(&both);
+    story.deliver(&slow);
+    assert_eq!(story.end(), (vec![1, 2], vec![Ok(()); 2]));
+}
+
+#[test]
+fn a_stale_event_that_cannot_have_been_stored_is_stamped_again() {
+    let mut story = Story::new(&[]);
+    let [first] = story.send(&[(0, 1)]);
+    story.deliver(&first);
+    story.life.write(story.now, event(0, 2));
+    story.life.writers.flush(story.life.id, story.now);
+    let late = story.life.writers.take(story.now).remove(0);
+    story.expire_marks();
+    assert_eq!(story.store.append(&late), Outcome::Stale);
+    story.answer(&late, Outcome::Stale);
+    assert_eq!(story.end(), (vec![1, 2], vec![Ok(()); 2]));
+}
+
+#[test]
+fn a_stale_event_that_may_have_been_stored_stops_its_writer() {
+    let mut story = Story::new(&[]);
+    let [first] = story.send(&[(0, 1)]);
+    story.deliver_but_lose_the_reply(&first);
+    story.expire_marks();
+    story.life.write(story.now, event(0, 2));
+    assert_eq!(story.end(), (vec![1], vec![Err(ErrorKind::Unknown), Err(ErrorKind::NotApplied)]));
+}
+
+#[test]
+fn a_sealed_segment_that_has_forgotten_a_mark_does_not_clear_an_older_event() {
+    let mut story = Story::new(&[]);
+    let [old] = story.send(&[(0, 1)]);
+    story.store.append(&old);
+    story.expire_marks();
+    story.store.epochs.scale(&[4]);
+    let [fresh] = story.send(&[(0, 2)]);
+    story.deliver(&fresh);
+    story.answer(&old, lost());
+    assert_eq!(story.end(), (vec![1], vec![Err(ErrorKind::Unknown), Err(ErrorKind::NotApplied)]));
+}
+
+#[test]
+fn a_refusal_is_reported_as_one_only_for_events_that_cannot_have_been_stored() {
+    let mut story = Story::new(&[4]);
+    let [refused, _unanswered] = story.send(&[(0, 1), (7, 2)]);
+    story.answer(&refused, Outcome::Failed(Error::NotFound("the stream".into())));
+    assert!(story.life.failure.get().is_some());
+    assert_eq!(story.end().1, [Err(ErrorKind::Refused), Err(ErrorKind::Unknown)]);
+}
+
+#[test]
+fn a_failing_container_gets_only_probes_and_the_backlog_goes_when_one_is_answered() {
+    let mut story = Story::new(&[]);
+    let [first] = story.send(&[(0, 1), (0, 2)]);
+    story.answer(&first, lost());
+    let [stuck] = story.send(&[(0, 3)]);
+    let [answered] = story.send(&[(0, 4)]);
+    assert_eq!((stuck.body.len(), answered.body.len()), (1, 1));
+    story.deliver(&answered);
+    assert_eq!(story.life.writers.take(story.now)[0].body.len(), 3);
+}
+
+#[test]
+fn unanswered_probes_are_bounded() {
+    let mut story = Story::new(&[]);
+    let [first] = story.send(&[(0, 1)]);
+    story.answer(&first, lost());
+    let probes = (1..1000).flat_map(|turn| story.life.writers.take(story.now + SECOND * turn));
+    assert_eq!(probes.count(), 32);
+}
+
+#[test]
+fn writers_linger_together_and_leave_no_timer_when_done() {
+    let Story { now, mut store, life: Life { mut writers, .. }, .. } = Story::new(&[]);
+    for id in 0..100 {
+        let (pending, _) = Pending::new(Sequence(1), event(0, 1), now + LINGER * u32::from(id) / 100, None);
+        writers.push(WriterId::Anonymous([id; 16]), &Default::default(), pending);
+    }
+    assert_eq!(writers.due(), Some(now + LINGER));
+    assert!(writers.take(now + LINGER / 2).is_empty());
+    for parcel in writers.take(now + LINGER) {
+        writers.answer(now + LINGER, parcel.ticket, store.append(&parcel));
+    }
+    assert_eq!((store.events().count(), writers.is_idle(), writers.due()), (100, true, None));
+}
+
+#[test]
+fn a_large_batch_goes_at_once_as_a_chain_of_appends() {
+    let Story { now, mut life, .. } = Story::new(&[]);
+    (1..=3).for_each(|number| life.write(now, padded_event(0, number, MAX_APPEND_BYTES * 2 / 5)));
+    let link = |parcel: Parcel| match parcel.ticket.append.source {
+        Source::Writer(append) => (append.previous.0, append.first.0, append.last.0),
+        _ => unreachable!(),
+    };
+    assert_eq!(Vec::from_iter(life.writers.take(now).into_iter().map(link)), [(0, 1, 2), (2, 3, 3)]);
+}
