@@ -79,13 +79,20 @@ impl Lane {
     }
 
     /// The next append, if anything is unsent. An event keeps its stamp for as long as it may have been stored.
-    pub fn send(&mut self, writer: WriterId, dose: Dose, stamp: Timestamp) -> Option<Parcel> {
+    pub fn send(
+        &mut self,
+        writer: WriterId,
+        acknowledged: Sequence,
+        dose: Dose,
+        stamp: Timestamp,
+    ) -> Option<Parcel> {
         let (from, most_bytes) = if dose == Dose::All { (self.sent, MAX_APPEND_BYTES) } else { (0, 0) };
         self.events.get(self.sent)?;
         let first = self.events[from].sequence;
         let previous = from.checked_sub(1).map_or(Sequence(0), |before| self.events[before].sequence);
         let (oldest_stamp, newest_stamp) = (Timestamp(u64::MAX), Timestamp(0));
-        let mut sequenced = Sequenced { writer, previous, first, last: first, oldest_stamp, newest_stamp };
+        let mut sequenced =
+            Sequenced { writer, previous, first, last: first, acknowledged, oldest_stamp, newest_stamp };
         let (mut body, mut bytes) = (Vec::new(), 0);
         for pending in self.events.range_mut(from..) {
             let encoded = pending.event.encoded();

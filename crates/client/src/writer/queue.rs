@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use anabranch_model::{Error, Segment, SegmentId};
+use anabranch_model::{Error, Segment, SegmentId, Sequence};
 use tokio::sync::oneshot;
 
 use super::lane::{Lane, Pending};
@@ -87,8 +87,16 @@ impl Queue {
     }
 
     pub fn has_waited_since(&self, cutoff: Instant) -> bool {
-        let oldest = self.lanes.iter().filter_map(|lane| lane.events.front());
-        oldest.chain(self.waiting.first()).any(|pending| pending.accepted_at <= cutoff)
+        self.fronts().any(|pending| pending.accepted_at <= cutoff)
+    }
+
+    /// All the writer's events up to this one are stored. One that fails takes the rest of the queue with it.
+    pub fn acknowledged(&self) -> Sequence {
+        Sequence(self.fronts().map(|pending| pending.sequence.0 - 1).min().unwrap_or(0))
+    }
+
+    fn fronts(&self) -> impl Iterator<Item = &Pending> {
+        self.lanes.iter().filter_map(|lane| lane.events.front()).chain(self.waiting.first())
     }
 
     pub fn fail(&mut self, cause: &Error) {

@@ -101,10 +101,10 @@ impl Appender for Writers {
     fn take(&mut self, now: Instant) -> Vec<Parcel> {
         let (mut parcels, stamp) = (Vec::new(), self.clock.stamp(now));
         self.gates.release(now, |(writer, segment), dose| {
-            let Some(lane) = self.queues.get_mut(&writer).and_then(|queue| queue.lane(segment)) else {
-                return 0;
-            };
-            let appends = std::iter::from_fn(|| lane.send(writer, dose, stamp));
+            let Some(queue) = self.queues.get_mut(&writer) else { return 0 };
+            let acknowledged = queue.acknowledged();
+            let Some(lane) = queue.lane(segment) else { return 0 };
+            let appends = std::iter::from_fn(|| lane.send(writer, acknowledged, dose, stamp));
             let before = parcels.len();
             parcels.extend(appends.take(if dose == Dose::Probe { 1 } else { usize::MAX }));
             parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()

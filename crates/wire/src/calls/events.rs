@@ -60,6 +60,9 @@ pub struct Sequenced {
     pub previous: Sequence,
     pub first: Sequence,
     pub last: Sequence,
+    /// All the writer's events up to this one are known to be stored, in whichever segments of the stream. It is
+    /// less than `first`. A container takes it as the least of the writer's marks, and forgets those below it.
+    pub acknowledged: Sequence,
     /// The lowest and highest of the events' stamps. An event is stamped before it is first sent, with the
     /// store's time as best known (see [`Written::stamp`]), and keeps that stamp for as long as it may have been
     /// stored. A named writer's stamps are ignored.
