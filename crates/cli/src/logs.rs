@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use anabranch_ledger::LogSettings;
+use anabranch_ledger::{LogSettings, Node};
+use anabranch_model::{Address, Machine, NodeName, Result};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
@@ -10,6 +11,14 @@ use crate::units;
 
 #[derive(Args)]
 pub struct LogArgs {
+    /// Unique among the cluster's nodes of this role
+    #[arg(long)]
+    name: NodeName,
+
+    /// What it fails together with. It prefers the log server that names the same machine. By default, its name
+    #[arg(long)]
+    machine: Option<Machine>,
+
     /// How many log servers keep each entry. A majority of them acknowledges it
     #[arg(long, default_value = "3", value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|it| it.parse::<usize>()))]
     copies: usize,
@@ -20,6 +29,11 @@ pub struct LogArgs {
 }
 
 impl LogArgs {
+    pub fn owner_at(&self, address: Address) -> Result<Node> {
+        let machine = self.machine.clone().map_or_else(|| self.name.as_str().parse(), Ok)?;
+        Ok(Node { name: self.name.clone(), machine, address })
+    }
+
     pub fn settings(&self) -> LogSettings {
         LogSettings { copies: self.copies, believe_after: self.believe_after, ..LogSettings::default() }
     }

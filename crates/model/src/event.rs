@@ -13,6 +13,7 @@ use crate::{Checksum, Error, KeyHash, Result, Timestamp};
 
 pub const MAX_PAYLOAD_BYTES: usize = 8 << 20;
 pub const MAX_KEY_BYTES: usize = 1024;
+pub const MAX_EVENT_BYTES: usize = EventHeader::BYTES + MAX_KEY_BYTES + MAX_PAYLOAD_BYTES;
 const CHECKSUM_BYTES: usize = 4;
 
 /// Enough of an event to route it or step over it.

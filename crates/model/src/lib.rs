@@ -12,7 +12,7 @@ mod time;
 
 pub use checksum::Checksum;
 pub use error::{AbortReason, Error, ErrorKind, Result};
-pub use event::{Event, EventHeader, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
+pub use event::{Event, EventHeader, MAX_EVENT_BYTES, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
 pub use ids::*;
 pub use keys::{KeyHash, KeyRange};
 pub use names::{Address, GroupName, Machine, MemberName, NodeName, StreamName};

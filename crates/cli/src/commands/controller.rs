@@ -3,8 +3,6 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anabranch_ledger::Node;
-use anabranch_model::{Machine, NodeName};
 use anyhow::Result;
 use clap::Args;
 
@@ -14,14 +12,6 @@ use crate::units;
 
 #[derive(Args)]
 pub struct Settings {
-    /// Unique among the cluster's controllers
-    #[arg(long)]
-    name: NodeName,
-
-    /// What it fails together with. By default, the controller's name
-    #[arg(long)]
-    machine: Option<Machine>,
-
     /// How long a host or the leader may be silent before it is given a last chance. By default, 800ms
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     patience: Option<Duration>,
@@ -60,11 +50,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     };
     settings.node.run(async |env| -> Result<Infallible> {
         let listener = settings.node.listen(&env).await?;
-        let node = Node {
-            name: settings.name.clone(),
-            machine: settings.machine.clone().map_or_else(|| settings.name.as_str().parse(), Ok)?,
-            address: settings.node.advertised(&*listener)?,
-        };
+        let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
         announce(&listener.address());
         Err(anabranch_controller::run(&env, settings.registry.connect(&env), listener, node, chosen)
             .await

@@ -52,6 +52,11 @@ impl<C: Call> Responder<C> {
         self.credit_when(|left| left > 0).await.is_some()
     }
 
+    /// How much more a stream's caller has room for.
+    pub fn credit_bytes(&self) -> u64 {
+        self.debt.credit.as_ref().and_then(|credit| *credit.borrow()).map_or(0, |left| left.max(0) as u64)
+    }
+
     /// Waits until a stream's caller has left.
     pub async fn left(&self) {
         self.credit_when(|_| false).await;

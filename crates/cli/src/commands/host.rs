@@ -1,0 +1,76 @@
+//! `anabranch host`.
+
+use std::time::Duration;
+
+use anabranch_storage::Location;
+use anyhow::{Result, ensure};
+use clap::{Args, value_parser};
+
+use crate::logs::LogArgs;
+use crate::node::{NodeArgs, RegistryArgs, announce};
+use crate::units;
+
+const MIN_MEMORY_BYTES: u64 = 200_000_000;
+
+#[derive(Args)]
+pub struct Settings {
+    /// Long-term storage: a directory, s3://bucket/prefix, or file-store://host:port,host:port
+    #[arg(long, value_name = "LOCATION")]
+    long_term: Location,
+
+    /// The most memory to use. By default, 4GB
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
+    memory: Option<u64>,
+
+    /// How many containers to have. With more --threads as well, they use more cores
+    #[arg(long, default_value = "1", value_parser = value_parser!(u32).range(1..=64))]
+    containers: u32,
+
+    /// How long a busy container gathers appends for one write to its log. By default, 4ms
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    gather: Option<Duration>,
+
+    /// How long a quiet stream's events stay in the log before they are tiered. By default, 10s
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    tier_after: Option<Duration>,
+
+    /// How long an anonymous writer's retries can be checked. By default, 1h
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    marks_for: Option<Duration>,
+
+    /// The most anonymous writers that a container remembers, and named ones that it accepts. By default, 400000
+    #[arg(long, value_name = "COUNT")]
+    max_writers: Option<usize>,
+
+    #[command(flatten)]
+    logs: LogArgs,
+
+    #[command(flatten)]
+    registry: RegistryArgs,
+
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    let defaults = anabranch_host::Settings::default();
+    let chosen = anabranch_host::Settings {
+        containers: settings.containers,
+        memory_bytes: settings.memory.unwrap_or(defaults.memory_bytes),
+        gather: settings.gather.unwrap_or(defaults.gather),
+        tier_after: settings.tier_after.unwrap_or(defaults.tier_after),
+        marks_for: settings.marks_for.unwrap_or(defaults.marks_for),
+        max_writers: settings.max_writers.unwrap_or(defaults.max_writers),
+        log: settings.logs.settings(),
+        ..defaults
+    };
+    ensure!(chosen.memory_bytes >= MIN_MEMORY_BYTES, "a host needs --memory of at least 200MB");
+    settings.node.run(async |env| {
+        let storage = settings.long_term.connect(&env)?;
+        let listener = settings.node.listen(&env).await?;
+        let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
+        announce(&listener.address());
+        Ok(anabranch_host::run(&env, node, settings.registry.connect(&env), storage, listener, chosen)
+            .await?)
+    })
+}

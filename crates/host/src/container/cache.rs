@@ -1,0 +1,142 @@
+//! Recent bytes, kept within a budget. Everything here can be read again from the log or from an object.
+//!
+//! What this owner wrote and what it had to fetch have separate shares, so a reader that catches up cannot push
+//! out the tail. Each goes first in, first out, as streams do. What a reader holds stays valid after eviction.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Lsn, StreamId};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tokio::sync::OnceCell;
+
+use crate::state::ObjectNumber;
+
+/// One part in this many is for what was fetched.
+const FETCHED_SHARE: u64 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct BlockId {
+    pub stream: StreamId,
+    pub object: ObjectNumber,
+    pub index: u64,
+}
+
+/// Filled by whoever first needs it, while the others wait.
+pub(super) type Block = Arc<OnceCell<Bytes>>;
+
+pub(super) struct Cache {
+    budget_bytes: Arc<AtomicU64>,
+    keep_blocks_for: Duration,
+    written: Part,
+    fetched: Part,
+}
+
+#[derive(Default)]
+struct Part {
+    entries: BTreeMap<Lsn, Bytes>,
+    blocks: FxHashMap<BlockId, Block>,
+    /// Oldest first, each with its size and when it came.
+    block_order: VecDeque<(BlockId, u64, Instant)>,
+    entry_bytes: u64,
+    block_bytes: u64,
+}
+
+impl Cache {
+    pub fn new(budget_bytes: Arc<AtomicU64>, keep_blocks_for: Duration) -> Self {
+        Self { budget_bytes, keep_blocks_for, written: Part::default(), fetched: Part::default() }
+    }
+
+    pub fn fetched_budget_bytes(&self) -> u64 {
+        self.budget_bytes.load(Relaxed) / FETCHED_SHARE
+    }
+
+    pub fn entry(&self, lsn: Lsn) -> Option<&Bytes> {
+        self.written.entries.get(&lsn).or_else(|| self.fetched.entries.get(&lsn))
+    }
+
+    pub fn block(&self, id: BlockId) -> Option<&Block> {
+        self.written.blocks.get(&id).or_else(|| self.fetched.blocks.get(&id))
+    }
+
+    pub fn add_entries(&mut self, entries: impl Iterator<Item = (Lsn, Bytes)>) {
+        entries.for_each(|(lsn, body)| self.written.add_entry(lsn, body));
+        self.evict();
+    }
+
+    /// Makes room first, because these may well be the oldest entries here.
+    pub fn add_fetched_entries(&mut self, entries: impl Iterator<Item = (Lsn, Bytes)>) {
+        self.evict();
+        entries.for_each(|(lsn, body)| self.fetched.add_entry(lsn, body));
+    }
+
+    pub fn add_block(&mut self, id: BlockId, bytes: Bytes, now: Instant) {
+        self.written.add_block(id, bytes.len() as u64, Arc::new(bytes.into()), now);
+        self.evict();
+    }
+
+    /// The block if it is here, or else an empty one that counts as `bytes`, for the caller to fill.
+    pub fn block_to_fetch(&mut self, id: BlockId, bytes: u64, now: Instant) -> Block {
+        self.block(id).cloned().unwrap_or_else(|| {
+            let block = Block::default();
+            self.fetched.add_block(id, bytes, block.clone(), now);
+            self.evict();
+            block
+        })
+    }
+
+    /// Drops what has been tiered, and blocks that have had their time. Memory that is reused is far cheaper than new.
+    pub fn drop_entries_before(&mut self, lsn: Lsn, now: Instant) {
+        for part in [&mut self.written, &mut self.fetched] {
+            while part.entries.first_key_value().is_some_and(|(oldest, _)| *oldest < lsn) {
+                part.drop_oldest_entry();
+            }
+            while part.block_order.front().is_some_and(|(.., added)| *added + self.keep_blocks_for < now) {
+                part.drop_oldest_block();
+            }
+        }
+    }
+
+    fn evict(&mut self) {
+        let fetched_bytes = self.fetched_budget_bytes();
+        self.fetched.evict_to(fetched_bytes);
+        self.written.evict_to(fetched_bytes * (FETCHED_SHARE - 1));
+    }
+}
+
+impl Part {
+    fn add_entry(&mut self, lsn: Lsn, body: Bytes) {
+        self.entry_bytes += body.len() as u64;
+        self.entry_bytes -= self.entries.insert(lsn, body).map_or(0, |old| old.len() as u64);
+    }
+
+    fn add_block(&mut self, id: BlockId, bytes: u64, block: Block, now: Instant) {
+        self.blocks.insert(id, block);
+        self.block_order.push_back((id, bytes, now));
+        self.block_bytes += bytes;
+    }
+
+    fn drop_oldest_entry(&mut self) {
+        self.entry_bytes -= self.entries.pop_first().map_or(0, |(_, body)| body.len() as u64);
+    }
+
+    fn drop_oldest_block(&mut self) {
+        if let Some((id, bytes, _)) = self.block_order.pop_front() {
+            self.blocks.remove(&id);
+            self.block_bytes -= bytes;
+        }
+    }
+
+    /// Takes from whichever kind has more, so that neither starves the other.
+    fn evict_to(&mut self, budget_bytes: u64) {
+        while self.entry_bytes + self.block_bytes > budget_bytes {
+            match self.entry_bytes > self.block_bytes {
+                true => self.drop_oldest_entry(),
+                false => self.drop_oldest_block(),
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Deletes objects that nothing refers to.
+//!
+//! An owner that has been replaced may still be doing this, so it goes only by what was durable in its own log, and
+//! never touches a later owner's objects. What was unreferenced then is unreferenced for ever.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anabranch_ledger::Urgency;
+use anabranch_model::{Offset, Result, StreamId};
+
+use super::Container;
+use super::object::ObjectName;
+use crate::state::{Archived, ObjectNumber, State};
+
+/// Storage is listed once in this many rounds, for what earlier owners have left there, and after a stream's deletion.
+const ROUNDS_PER_LISTING: u32 = 120;
+
+pub(super) async fn collect(container: Arc<Container>) {
+    let mut collector = Collector { container: &container, floors: BTreeMap::new(), rounds_until_listing: 0 };
+    loop {
+        container.env.sleep(container.settings.collect_interval).await;
+        if let Err(error) = collector.round().await {
+            tracing::debug!(container = %container.id, %error, "cannot collect objects yet");
+        }
+    }
+}
+
+struct Collector<'a> {
+    container: &'a Container,
+    /// Each stream's objects before this one have been deleted.
+    floors: BTreeMap<StreamId, ObjectNumber>,
+    rounds_until_listing: u32,
+}
+
+impl Collector<'_> {
+    async fn round(&mut self) -> Result<()> {
+        let container = self.container;
+        let mut floors = BTreeMap::new();
+        for stream in container.inspect(|state| Vec::from_iter(state.shelves().keys().copied())) {
+            floors.insert(stream, self.oldest_in_use(stream).await?);
+        }
+        let lost_a_stream = self.floors.keys().any(|stream| !floors.contains_key(stream));
+        if lost_a_stream || self.rounds_until_listing == 0 {
+            let listed = container.storage.list(&ObjectName::folder(container.id)).await?;
+            let names = listed.iter().filter_map(|name| ObjectName::parse(container.id, name));
+            self.delete(
+                container
+                    .inspect(|state| names.filter(|name| self.is_garbage(state, &floors, name)).collect()),
+            )
+            .await?;
+            self.rounds_until_listing = ROUNDS_PER_LISTING;
+        } else {
+            self.delete(container.inspect(|state| self.released(state, &floors))).await?;
+            self.rounds_until_listing -= 1;
+        }
+        self.floors = floors;
+        Ok(())
+    }
+
+    async fn delete(&self, names: Vec<ObjectName>) -> Result<()> {
+        if !names.is_empty() {
+            self.container.durably(Urgency::Control, |_| Ok(())).await?;
+        }
+        for name in names {
+            self.container.storage.delete(&name.to_string()).await?;
+            self.container.env.count("object_deleted");
+        }
+        Ok(())
+    }
+
+    /// The objects between the last round's floors and these.
+    fn released(&self, state: &State, floors: &BTreeMap<StreamId, ObjectNumber>) -> Vec<ObjectName> {
+        let numbers = floors.iter().flat_map(|(&stream, floor)| {
+            let last = self.floors.get(&stream).copied().unwrap_or_default();
+            (last.0..floor.0).map(move |number| (stream, ObjectNumber(number)))
+        });
+        numbers
+            .filter_map(|(stream, number)| self.container.object_name(state, stream, number).ok())
+            .collect()
+    }
+
+    fn is_garbage(
+        &self,
+        state: &State,
+        floors: &BTreeMap<StreamId, ObjectNumber>,
+        name: &ObjectName,
+    ) -> bool {
+        let own = self.container.epoch;
+        let Some(shelf) = state.shelves().get(&name.stream) else { return name.maker <= own };
+        match shelf.maker(name.number) == Some(name.maker) {
+            true => floors.get(&name.stream).is_some_and(|floor| name.number < *floor),
+            // An upload of this owner's may be about to count. An earlier owner's never will.
+            false => name.maker < own,
+        }
+    }
+
+    /// The oldest object that the stream refers to, or will.
+    async fn oldest_in_use(&self, stream: StreamId) -> Result<ObjectNumber> {
+        let (mut oldest, mut cut_pages) = (ObjectNumber(u64::MAX), Vec::new());
+        // A page that is partly truncated must be opened, or it would keep all that it ever referred to.
+        let mut note = |items: &[Archived], head: Offset, cut_pages: &mut Vec<_>| {
+            for item in items.iter().filter(|item| item.end() > head) {
+                let cut_page = item.page().filter(|_| item.start < head);
+                oldest = oldest.min(cut_page.map_or(item.oldest_object(), |page| page.object));
+                cut_pages.extend(cut_page.map(|page| (page, head)));
+            }
+        };
+        let in_runs = self.container.inspect(|state| {
+            for (_, segment) in state.segments().filter(|(_, segment)| segment.stream == stream) {
+                note(&segment.archive, segment.head, &mut cut_pages);
+            }
+            let next = state.shelves().get(&stream).map_or(ObjectNumber(0), |shelf| shelf.next_object());
+            state
+                .runs()
+                .of_stream(stream)
+                .filter_map(|(_, run)| run.tiered.front())
+                .fold(next, |oldest, extent| oldest.min(extent.within))
+        });
+        while let Some((page, head)) = cut_pages.pop() {
+            note(&self.container.page(stream, page).await?, head, &mut cut_pages);
+        }
+        Ok(oldest.min(in_runs))
+    }
+}

@@ -1,0 +1,256 @@
+//! The path of an append: admitted, judged, applied, gathered into an entry, and answered once that is durable.
+//!
+//! Every answer waits for an entry that was sent after its request arrived, even "not stored". So an owner that
+//! has been replaced, and does not know it, can say nothing at all.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anabranch_ledger::{Progress, Replicated, Urgency};
+use anabranch_model::{ContainerId, Error, Lsn, SegmentId};
+use anabranch_platform::Env;
+use anabranch_wire::calls::events::{Outcome, Source};
+use anabranch_wire::calls::orders::SegmentReport;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use super::admission::{Admission, Lane};
+use super::cache::Cache;
+use super::load::Load;
+use super::tails::Tails;
+use super::throttle::Throttle;
+use crate::Settings;
+use crate::state::{Record, State, Verdict};
+use crate::write::{Pending, Slot};
+
+/// Appends outside transactions may have this many times the bulk window in flight.
+const DIRECT_WINDOWS: u64 = 4;
+
+pub(super) struct Core {
+    id: ContainerId,
+    env: Env,
+    settings: Arc<Settings>,
+    machine: Replicated<State>,
+    standing: Standing,
+    admission: Admission,
+    throttle: Throttle,
+    /// Each with the entry that it waits for, in order.
+    waiters: VecDeque<(Lsn, Waiter)>,
+    pub tails: Tails,
+    loads: FxHashMap<SegmentId, Load>,
+    last_flush: Instant,
+    /// The oldest body that the durable state needs, and what that will be when the log reaches each later point.
+    oldest_body: Lsn,
+    later_oldest_bodies: VecDeque<(Lsn, Lsn)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Serving,
+    /// Too few log servers answer. Clients are sent away, because the container may be alive elsewhere.
+    WithoutQuorum,
+    Closed,
+}
+
+enum Waiter {
+    Append(Slot, Outcome),
+    Barrier(oneshot::Sender<()>),
+}
+
+impl Core {
+    pub fn new(id: ContainerId, machine: Replicated<State>, env: &Env, settings: &Arc<Settings>) -> Self {
+        Self {
+            id,
+            env: env.clone(),
+            settings: settings.clone(),
+            standing: Standing::Serving,
+            admission: Admission::new(settings.queue_bytes()),
+            throttle: Throttle::new(env.now()),
+            waiters: VecDeque::new(),
+            tails: Tails::new(machine.state()),
+            loads: FxHashMap::default(),
+            last_flush: env.now(),
+            oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
+            later_oldest_bodies: VecDeque::new(),
+            machine,
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        self.machine.state()
+    }
+
+    pub fn durable(&self) -> Lsn {
+        self.machine.durable()
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.standing == Standing::Serving
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.throttle.is_limiting() && (!self.admission.is_empty() || !self.throttle.allows())
+    }
+
+    pub fn segment_reports(&self) -> Vec<SegmentReport> {
+        let open = self.state().segments().filter(|(_, segment)| !segment.is_sealed());
+        open.map(|(id, segment)| self.loads.get(&id).unwrap_or(&Load::default()).report(id, segment.length))
+            .collect()
+    }
+
+    pub fn propose(&mut self, record: Record, urgency: Urgency) -> Lsn {
+        self.machine.propose(record, urgency)
+    }
+
+    /// Readers will see `segment` as it now is once `lsn` is durable.
+    pub fn reveal(&mut self, segment: SegmentId, lsn: Lsn) {
+        self.tails.expect(lsn, segment, self.machine.state());
+    }
+
+    /// Drops what was kept beside the state for segments that have been sealed or deleted.
+    pub fn forget_ended_segments(&mut self) {
+        let state = self.machine.state();
+        self.loads.retain(|id, _| state.segment(*id).is_ok_and(|segment| !segment.is_sealed()));
+        self.tails.drop_deleted(state);
+    }
+
+    pub fn barrier(&mut self, urgency: Urgency) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.waiters.push_back((self.machine.barrier_at(urgency), Waiter::Barrier(sender)));
+        receiver
+    }
+
+    /// Takes an append, now or when there is room. Gives whether [`Core::step`] has anything new to think about.
+    pub fn submit(&mut self, pending: Pending) -> bool {
+        let segment = self.state().segment(pending.append.segment);
+        let lane = match segment {
+            _ if !self.is_serving() => Err(Error::NotOwner(self.id)),
+            segment => segment.map(|segment| Lane::of(segment.stream, &pending.append)),
+        };
+        let was_gathering = self.machine.has_open_batch();
+        match lane {
+            Ok(lane) if !self.admission.is_waiting(lane) && self.has_room(lane) => {
+                self.admit(pending);
+                !was_gathering
+            }
+            Ok(lane) => self.admission.push(lane, pending, &self.env),
+            Err(error) => {
+                pending.slot.fail(error);
+                false
+            }
+        }
+    }
+
+    fn has_room(&self, lane: Lane) -> bool {
+        has_room(&self.machine, &self.throttle, &self.settings, lane)
+    }
+
+    fn admit(&mut self, Pending { append, events, slot }: Pending) {
+        let state = self.machine.state();
+        let counts = !matches!(append.source, Source::Carried { .. })
+            && state.segment(append.segment).is_ok_and(|segment| !segment.is_sealed());
+        let mut load = counts.then(|| self.loads.entry(append.segment).or_default());
+        let saw = |key| load.iter_mut().for_each(|load| load.note_event(key));
+        let Verdict { record, outcome } = match state.judge(&append, &events, self.settings.max_writers, saw)
+        {
+            Ok(verdict) => verdict,
+            Err(error) => return slot.fail(error),
+        };
+        slot.raise_stamp(state.marks().fresh_stamp());
+        let lsn = if let Some(record) = record {
+            load.into_iter().for_each(|load| load.note_bytes(append.bytes));
+            self.throttle.spend(events.len());
+            self.machine.propose_with(record, &events, Urgency::Data)
+        } else {
+            self.env.count(if outcome == Outcome::Stale { "append_stale" } else { "append_not_stored" });
+            self.machine.barrier_at(Urgency::Data)
+        };
+        if matches!(append.source, Source::Writer(_)) {
+            self.reveal(append.segment, lsn);
+        }
+        self.waiters.push_back((lsn, Waiter::Append(slot, outcome)));
+    }
+
+    /// Does all that time and the log's progress allow, and says when to come back if nothing else happens.
+    pub fn step(&mut self, now: Instant, progress: &Progress, cache: &Mutex<Cache>) -> Option<Instant> {
+        cache.lock().add_entries(self.machine.take_bodies());
+        self.release(progress.acknowledged);
+        self.note_quorum(progress.has_quorum);
+
+        let index_use =
+            self.state().runs().logged_extents() as f64 / self.settings.max_logged_extents() as f64;
+        if self.throttle.update(now, progress.room, index_use) {
+            self.env.count("throttle_engaged");
+        }
+        while let Some(pending) =
+            self.admission.pop(|lane| has_room(&self.machine, &self.throttle, &self.settings, lane))
+        {
+            self.admit(pending);
+        }
+        let flush_at = self.last_flush + self.settings.gather;
+        if self.machine.has_open_batch() && now >= flush_at {
+            self.machine.flush();
+            self.last_flush = now;
+        }
+        self.compact(progress.acknowledged);
+        cache.lock().drop_entries_before(self.oldest_body, now);
+
+        let refill_at = (!self.admission.is_empty()).then(|| self.throttle.allows_at()).flatten();
+        self.machine.has_open_batch().then_some(flush_at).into_iter().chain(refill_at).min()
+    }
+
+    fn release(&mut self, durable: Lsn) {
+        self.tails.advance(durable);
+        let ready = self.waiters.partition_point(|(lsn, _)| *lsn < durable);
+        for (_, waiter) in self.waiters.drain(..ready) {
+            match waiter {
+                Waiter::Append(slot, outcome) => slot.fill(outcome),
+                Waiter::Barrier(sender) => drop(sender.send(())),
+            }
+        }
+    }
+
+    fn compact(&mut self, durable: Lsn) {
+        if !self.machine.has_open_batch() {
+            let next = self.machine.log().next();
+            if self.later_oldest_bodies.back().is_none_or(|(at, _)| *at < next) {
+                self.later_oldest_bodies.push_back((next, self.state().oldest_body().unwrap_or(next)));
+            }
+        }
+        while let Some((_, oldest)) = self.later_oldest_bodies.pop_front_if(|(at, _)| *at <= durable) {
+            self.oldest_body = oldest;
+        }
+        self.machine.compact_keeping(Some(self.oldest_body));
+    }
+
+    fn note_quorum(&mut self, has_quorum: bool) {
+        match (self.standing, has_quorum) {
+            (Standing::Serving, false) => {
+                self.env.count("container_lost_quorum");
+                self.standing = Standing::WithoutQuorum;
+                self.turn_away();
+            }
+            (Standing::WithoutQuorum, true) => self.standing = Standing::Serving,
+            _ => {}
+        }
+    }
+
+    pub fn close(&mut self) {
+        self.standing = Standing::Closed;
+        self.turn_away();
+    }
+
+    /// What was applied may yet become durable, and its dropped slot says so. What was queued never will.
+    fn turn_away(&mut self) {
+        self.waiters.clear();
+        self.admission.drain().for_each(|pending| pending.slot.fail(Error::NotOwner(self.id)));
+        self.tails.wake_all();
+    }
+}
+
+fn has_room(machine: &Replicated<State>, throttle: &Throttle, settings: &Settings, lane: Lane) -> bool {
+    let window_bytes = settings.bulk_window_bytes * if lane.is_direct { DIRECT_WINDOWS } else { 1 };
+    throttle.allows() && machine.log().unacknowledged_bytes() + (machine.open_bytes() as u64) < window_bytes
+}

@@ -1,0 +1,184 @@
+//! A container at work: its state on its log, its cache, and its objects.
+//!
+//! Requests change the state at once, under one lock (`core`). Their answers, and what readers may see, are held
+//! back until the log has caught up.
+
+mod admission;
+mod cache;
+mod collect;
+mod core;
+mod expiry;
+mod load;
+mod obey;
+mod object;
+mod read;
+mod select;
+mod tails;
+mod throttle;
+mod tiering;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use anabranch_ledger::{LogReader, Progress, Replicated, Stopped, Urgency};
+use anabranch_model::{ContainerId, Error, OwnerEpoch, Result, SegmentId, WriterId};
+use anabranch_platform::Env;
+use anabranch_storage::LongTerm;
+use anabranch_wire::calls::events::Mark;
+use anabranch_wire::calls::orders::{ContainerReport, Phase};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, Semaphore, watch};
+
+use self::cache::Cache;
+use self::core::Core;
+pub(crate) use self::obey::Stranded;
+pub(crate) use self::read::Origin;
+pub(crate) use self::select::Selection;
+use crate::Settings;
+use crate::state::{Record, State};
+use crate::write::Pending;
+
+/// How many blocks of long-term objects are fetched at once.
+const BLOCK_FETCHES: usize = 32;
+
+/// What a host gives each of its containers.
+#[derive(Clone)]
+pub(crate) struct Surroundings {
+    pub env: Env,
+    pub settings: Arc<Settings>,
+    pub storage: Arc<dyn LongTerm>,
+    /// Each container's share, which changes with their number.
+    pub cache_bytes: Arc<AtomicU64>,
+}
+
+pub(crate) struct Container {
+    pub id: ContainerId,
+    epoch: OwnerEpoch,
+    env: Env,
+    settings: Arc<Settings>,
+    storage: Arc<dyn LongTerm>,
+    core: Mutex<Core>,
+    /// Tells the driver that there may be something to do.
+    work: Notify,
+    progress: watch::Receiver<Progress>,
+    cache: Mutex<Cache>,
+    /// One read at a time, since each brings in what the next would probably have asked for.
+    log_reader: tokio::sync::Mutex<LogReader>,
+    block_fetches: Semaphore,
+}
+
+impl Container {
+    pub fn new(id: ContainerId, machine: Replicated<State>, surroundings: Surroundings) -> Self {
+        let Surroundings { env, settings, storage, cache_bytes } = surroundings;
+        Self {
+            id,
+            epoch: machine.log().epoch(),
+            progress: machine.log().watch(),
+            log_reader: machine.log().reader().into(),
+            core: Mutex::new(Core::new(id, machine, &env, &settings)),
+            work: Notify::new(),
+            cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
+            block_fetches: Semaphore::new(BLOCK_FETCHES),
+            env,
+            settings,
+            storage,
+        }
+    }
+
+    /// Works until the log has another owner.
+    pub async fn run(self: &Arc<Self>) -> Stopped {
+        let this = || self.clone();
+        let _chores: [_; 3] = [
+            self.env.spawn(tiering::tier(this())),
+            self.env.spawn(collect::collect(this())),
+            self.env.spawn(expiry::expire_marks(this())),
+        ];
+        let Err(stopped) = self.drive().await;
+        stopped
+    }
+
+    async fn drive(&self) -> Result<Infallible, Stopped> {
+        let mut progress = self.progress.clone();
+        loop {
+            let now = progress.borrow_and_update().clone();
+            let wake_at = self.core.lock().step(self.env.now(), &now, &self.cache);
+            now.stopped.map_or(Ok(()), Err)?;
+            tokio::select! {
+                biased;
+                _ = progress.changed() => {}
+                () = self.work.notified() => {}
+                Some(()) = futures::future::OptionFuture::from(wake_at.map(|at| self.env.sleep_until(at))) => {}
+            }
+        }
+    }
+
+    /// Turns everyone away, for good.
+    pub fn close(&self) {
+        self.core.lock().close();
+    }
+
+    /// The core, unless its answers might be stale or never come.
+    fn serving(&self) -> Result<MutexGuard<'_, Core>> {
+        Some(self.core.lock()).filter(|core| core.is_serving()).ok_or(Error::NotOwner(self.id))
+    }
+
+    pub fn inspect<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        look(self.core.lock().state())
+    }
+
+    pub fn submit(&self, pending: Pending) {
+        if self.core.lock().submit(pending) {
+            self.work.notify_one();
+        }
+    }
+
+    /// Runs `act` now, and gives its result once all that it saw and did is durable under this owner.
+    fn durably<T, Act: FnOnce(&mut Core) -> Result<T>>(
+        &self,
+        urgency: Urgency,
+        act: Act,
+    ) -> impl Future<Output = Result<T>> + use<T, Act> {
+        let begun = self.serving().and_then(|mut core| Ok((act(&mut core)?, core.barrier(urgency))));
+        self.work.notify_one();
+        async move {
+            let (result, durable) = begun?;
+            durable
+                .await
+                .map_err(|_| Error::Interrupted("the container lost its log's quorum, or moved".into()))?;
+            Ok(result)
+        }
+    }
+
+    pub async fn marks(&self, writer: WriterId, segments: &[SegmentId]) -> Result<Vec<Mark>> {
+        let mark = |state: &State, id| {
+            let segment = state.segment(id)?;
+            Ok(Mark { sequence: state.marks().mark(segment.stream, writer, id), sealed: segment.is_sealed() })
+        };
+        self.durably(Urgency::Control, |core| segments.iter().map(|id| mark(core.state(), *id)).collect())
+            .await
+    }
+
+    pub async fn forget(&self, writer: WriterId, segments: &[SegmentId]) -> Result<()> {
+        let forget = |core: &mut Core| {
+            let streams = segments.iter().map(|id| Ok(core.state().segment(*id)?.stream));
+            for stream in streams.collect::<Result<std::collections::BTreeSet<_>>>()? {
+                core.propose(Record::Forget { stream, writer }, Urgency::Control);
+            }
+            Ok(())
+        };
+        self.durably(Urgency::Control, forget).await
+    }
+
+    pub fn report(&self) -> ContainerReport {
+        let core = self.core.lock();
+        ContainerReport {
+            container: self.id,
+            epoch: self.epoch,
+            phase: Phase::Serving,
+            backlog_bytes: core.state().shelves().values().map(crate::state::Shelf::backlog_bytes).sum(),
+            throttled: core.is_throttled(),
+            segments: core.segment_reports(),
+        }
+    }
+}

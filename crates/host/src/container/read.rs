@@ -1,0 +1,237 @@
+//! Gets a segment's or a shadow's bytes, from the cache, the log or an object.
+//!
+//! The bytes are located under the lock and fetched outside it. If they have moved meanwhile, and the old place is
+//! gone, they are located again.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anabranch_ledger::Parts;
+use anabranch_model::{
+    CommitNumber, Error, Lsn, Offset, Result, Segment, SegmentId, ShadowId, StreamId, codec,
+};
+use bytes::Bytes;
+
+use super::Container;
+use super::cache::BlockId;
+use super::object::{BLOCK_BYTES, ObjectName, blocks_of};
+use crate::state::{Located, ObjectNumber, Page, PageRef, State, Whereabouts, locate_in};
+
+/// A read that must go to long-term storage also starts fetching up to this much of what follows.
+const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Origin {
+    Segment(SegmentId),
+    Shadow(ShadowId),
+}
+
+/// Bytes that need not begin or end with an event.
+#[derive(Clone, Debug)]
+pub(crate) struct Chunk {
+    pub offset: Offset,
+    pub commit: Option<CommitNumber>,
+    pub bytes: Bytes,
+}
+
+impl Container {
+    /// Waits until a segment has durable bytes past `offset`, or is sealed. Gives its length, and any successors.
+    pub async fn readable_past(
+        &self,
+        id: SegmentId,
+        offset: Offset,
+    ) -> Result<(Offset, Option<Vec<Segment>>)> {
+        loop {
+            let changed = {
+                let mut core = self.serving()?;
+                core.state().segment(id)?.require_retained(offset)?;
+                let (tail, changed) = core.tails.get(id).clone();
+                if tail.length > offset || tail.sealed {
+                    let successors =
+                        core.state().segment(id)?.successors.as_ref().filter(|_| tail.sealed).cloned();
+                    return Ok((tail.length, successors));
+                }
+                changed.notified_owned()
+            };
+            changed.await;
+        }
+    }
+
+    /// Reads `range`, which must be durable, as must all up to `ahead_to`.
+    pub async fn read(
+        self: &Arc<Self>,
+        origin: Origin,
+        range: Range<Offset>,
+        ahead_to: Offset,
+    ) -> Result<Vec<Chunk>> {
+        let mut located = self.locate(origin, &range)?;
+        loop {
+            let error = match self.fetch(origin, &located, range.end..ahead_to).await {
+                Ok(chunks) => return Ok(chunks),
+                Err(error) => error,
+            };
+            let moved = self.locate(origin, &range)?;
+            if moved == located {
+                return Err(error);
+            }
+            self.env.count("read_located_again");
+            located = moved;
+        }
+    }
+
+    fn locate(&self, origin: Origin, range: &Range<Offset>) -> Result<(StreamId, Vec<Located>)> {
+        let core = self.serving()?;
+        let state = core.state();
+        match origin {
+            Origin::Segment(id) => {
+                let segment = state.segment(id)?;
+                Ok((segment.stream, segment.locate(range, state.runs())?))
+            }
+            Origin::Shadow(id) => {
+                let run = state.shadow(id).filter(|run| run.length >= range.end.0);
+                let run =
+                    run.ok_or_else(|| Error::Unavailable(format!("transaction {} has ended", id.txn)))?;
+                let mut found = Vec::new();
+                run.locate(&(range.start.0..range.end.0), Offset(0), None, &mut found);
+                Ok((run.stream, found))
+            }
+        }
+    }
+
+    async fn fetch(
+        self: &Arc<Self>,
+        origin: Origin,
+        (stream, located): &(StreamId, Vec<Located>),
+        ahead: Range<Offset>,
+    ) -> Result<Vec<Chunk>> {
+        let located = self.open_pages(*stream, located.clone()).await?;
+        if self.prefetch(*stream, &located) && !ahead.is_empty() {
+            self.env.spawn(self.clone().read_ahead(origin, ahead)).detach();
+        }
+        let mut chunks = Vec::with_capacity(located.len());
+        for Located { mut offset, bytes, commit, whereabouts } in located {
+            let mut add = |bytes: Bytes| {
+                let start = offset;
+                offset += bytes.len() as u64;
+                chunks.push(Chunk { offset: start, commit, bytes });
+            };
+            match whereabouts {
+                Whereabouts::Log { lsn, at } => {
+                    add(self.entry_body(lsn).await?.slice(at as usize..(at + bytes) as usize))
+                }
+                Whereabouts::Object { object, at } => {
+                    self.read_object(*stream, object, at, bytes, add).await?
+                }
+                Whereabouts::Page(_) => unreachable!("pages have been opened"),
+            }
+        }
+        Ok(chunks)
+    }
+
+    async fn read_ahead(self: Arc<Self>, origin: Origin, range: Range<Offset>) -> Result<()> {
+        // Every segment may have a reader, and what each fetches must stay in the cache until it is used.
+        let segments =
+            self.inspect(|state| state.segments().filter(|(_, segment)| !segment.is_sealed()).count());
+        let share_bytes = self.cache.lock().fetched_budget_bytes() / 2 / (segments as u64).max(1);
+        let end = range.end.min(range.start + share_bytes.min(MAX_READ_AHEAD_BYTES));
+        let (stream, located) = self.locate(origin, &(range.start..end))?;
+        self.prefetch(stream, &self.open_pages(stream, located).await?);
+        Ok(())
+    }
+
+    /// Starts fetching the blocks that the cache lacks, all at once. Gives whether there were any.
+    fn prefetch(self: &Arc<Self>, stream: StreamId, located: &[Located]) -> bool {
+        let mut missed = false;
+        for located in located {
+            let Whereabouts::Object { object, at } = located.whereabouts else { continue };
+            for (index, _) in blocks_of(at, located.bytes) {
+                let (id, mut cache) = (BlockId { stream, object, index }, self.cache.lock());
+                if cache.block(id).is_none() {
+                    missed = true;
+                    let (block, this) = (cache.block_to_fetch(id, BLOCK_BYTES, self.env.now()), self.clone());
+                    self.env
+                        .spawn(async move { drop(block.get_or_try_init(|| this.fetch_block(id)).await) })
+                        .detach();
+                }
+            }
+        }
+        missed
+    }
+
+    /// Replaces each page by what it says.
+    async fn open_pages(&self, stream: StreamId, mut located: Vec<Located>) -> Result<Vec<Located>> {
+        let mut index = 0;
+        while let Some(&Located { offset, bytes, whereabouts, .. }) = located.get(index) {
+            if let Whereabouts::Page(page) = whereabouts {
+                let mut inner = Vec::new();
+                locate_in(&self.page(stream, page).await?, &(offset..offset + bytes), &mut inner);
+                located.splice(index..=index, inner);
+            } else {
+                index += 1;
+            }
+        }
+        Ok(located)
+    }
+
+    pub(super) async fn page(&self, stream: StreamId, page: PageRef) -> Result<Page> {
+        self.env.count("index_page_read");
+        let mut encoded = Vec::with_capacity(page.bytes as usize);
+        let add = |part: Bytes| encoded.extend_from_slice(&part);
+        self.read_object(stream, page.object, page.at.into(), page.bytes.into(), add).await?;
+        codec::decode(&encoded)
+    }
+
+    async fn read_object(
+        &self,
+        stream: StreamId,
+        object: ObjectNumber,
+        at: u64,
+        bytes: u64,
+        mut add: impl FnMut(Bytes),
+    ) -> Result<()> {
+        for (index, within) in blocks_of(at, bytes) {
+            let id = BlockId { stream, object, index };
+            let block = self.cache.lock().block_to_fetch(id, BLOCK_BYTES, self.env.now());
+            add(block.get_or_try_init(|| self.fetch_block(id)).await?.slice(within));
+        }
+        Ok(())
+    }
+
+    async fn fetch_block(&self, BlockId { stream, object, index }: BlockId) -> Result<Bytes> {
+        let _turn = self.block_fetches.acquire().await;
+        self.env.count("block_fetched");
+        let name = self.inspect(|state| self.object_name(state, stream, object))?;
+        let block =
+            self.storage.get(&name.to_string(), index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES).await?;
+        name.open(index, &block).inspect_err(|error| tracing::error!(%error))
+    }
+
+    pub(super) fn object_name(
+        &self,
+        state: &State,
+        stream: StreamId,
+        number: ObjectNumber,
+    ) -> Result<ObjectName> {
+        let maker = state.shelves().get(&stream).and_then(|shelf| shelf.maker(number));
+        let maker = maker.ok_or_else(|| Error::NotFound(format!("stream {stream}")))?;
+        Ok(ObjectName { container: self.id, stream, number, maker })
+    }
+
+    /// `lsn` must be durable.
+    pub(super) async fn entry_body(&self, lsn: Lsn) -> Result<Bytes> {
+        let cached = || self.cache.lock().entry(lsn).cloned();
+        if let Some(body) = cached() {
+            return Ok(body);
+        }
+        let reader = self.log_reader.lock().await;
+        if let Some(body) = cached() {
+            return Ok(body);
+        }
+        self.env.count("entry_fetched");
+        let durable = self.progress.borrow().acknowledged;
+        let entries = reader.read(lsn..durable, Parts::Whole).await?;
+        let body = entries[0].body.clone();
+        self.cache.lock().add_fetched_entries(entries.into_iter().map(|entry| (entry.info.lsn, entry.body)));
+        Ok(body)
+    }
+}

@@ -1,0 +1,167 @@
+//! Starts a host, and hands each call to the part that answers it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anabranch_ledger::{LogClient, Node};
+use anabranch_model::{BootId, NodeName, Result};
+use anabranch_platform::{Env, Listener};
+use anabranch_registry::records::HostRecord;
+use anabranch_registry::{Registry, Swap};
+use anabranch_storage::LongTerm;
+use anabranch_wire::calls::control::ControlCall;
+use anabranch_wire::calls::events::{EventsCall, ForgetWriter, GetMarks};
+use anabranch_wire::calls::orders::{Obey, OrdersCall};
+use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::Settings;
+use crate::carry::Carries;
+use crate::container::Surroundings;
+use crate::forward::Forwarder;
+use crate::relay::Relay;
+use crate::tenancy::Tenancies;
+
+pub(crate) struct Host {
+    pub env: Env,
+    pub name: NodeName,
+    pub boot: BootId,
+    pub settings: Arc<Settings>,
+    pub surroundings: Surroundings,
+    pub logs: LogClient,
+    pub tenancies: Mutex<Tenancies>,
+    pub phase_changed: Notify,
+    pub relay: Relay,
+    pub carries: Carries,
+    forwarder: Forwarder,
+}
+
+/// Serves until the process ends. Fails only if the registry refuses it.
+pub async fn run(
+    env: &Env,
+    node: Node,
+    registry: Registry,
+    storage: Arc<dyn LongTerm>,
+    listener: Box<dyn Listener>,
+    settings: Settings,
+) -> Result<Infallible> {
+    let cluster = registry.cluster().await?;
+    let Node { name, machine, address } = node.clone();
+    let record =
+        HostRecord { name, machine, address, boot: BootId(env.random()), containers: settings.containers };
+    let mut expected = None;
+    while let Swap::Conflict(found) = registry.swap(&record.name, expected, &record).await? {
+        expected = found.map(|found| found.revision);
+    }
+
+    let peers = PeerSettings { cluster: Some(cluster), patience: settings.patience };
+    let settings = Arc::new(settings);
+    let host = Arc::new(Host {
+        env: env.clone(),
+        name: record.name,
+        boot: record.boot,
+        surroundings: Surroundings {
+            env: env.clone(),
+            settings: settings.clone(),
+            storage,
+            cache_bytes: Arc::default(),
+        },
+        logs: LogClient::new(env, &registry, cluster, node, settings.log.clone()),
+        settings,
+        tenancies: Mutex::default(),
+        phase_changed: Notify::new(),
+        relay: Relay::new(env, peers),
+        carries: Carries::default(),
+        forwarder: Forwarder::default(),
+    });
+    let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
+    let server = Server::new(env, Some(cluster))
+        .serve(move |call| for_events.take_events_call(call))
+        .serve(move |call| for_orders.take_orders_call(call))
+        .serve_unparsed::<ControlCall>(move |call| {
+            let host = for_control.clone();
+            for_control.env.spawn(async move { host.forwarder.forward(call).await }).detach();
+        });
+    tokio::select! {
+        biased;
+        never = server.run(listener) => Ok(never),
+        never = host.forwarder.follow_leader(env, &registry, peers) => Ok(never),
+    }
+}
+
+impl Host {
+    fn take_events_call(self: &Arc<Self>, call: EventsCall) {
+        match call {
+            EventsCall::Write(write) => self.take_write(write),
+            EventsCall::Subscribe(subscribe) => self.env.spawn(self.clone().subscribe(subscribe)).detach(),
+            EventsCall::GetMarks(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.container(request.container) {
+                        Ok(container) => container.marks(request.writer, &request.segments).await,
+                        Err(_) => {
+                            host.owner(request.container, request.relayed)?
+                                .call(&GetMarks { relayed: true, ..request })
+                                .await
+                        }
+                    }
+                })
+            }
+            EventsCall::ForgetWriter(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.container(request.container) {
+                        Ok(container) => container.forget(request.writer, &request.segments).await,
+                        Err(_) => {
+                            host.owner(request.container, request.relayed)?
+                                .call(&ForgetWriter { relayed: true, ..request })
+                                .await
+                        }
+                    }
+                })
+            }
+            EventsCall::GetRoutes(Inbound { responder, .. }) => responder.finish(self.routes()),
+        }
+    }
+
+    fn take_orders_call(self: &Arc<Self>, call: OrdersCall) {
+        match call {
+            OrdersCall::Assign(Inbound { request, responder, .. }) => {
+                self.assign(request);
+                responder.reply(&());
+            }
+            OrdersCall::Report(report) => self.env.spawn(self.clone().report(report)).detach(),
+            OrdersCall::Obey(obey) => self.obey(obey),
+            OrdersCall::Verify(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    host.container(request.container)?.verify(&request.shadows).await
+                });
+            }
+            OrdersCall::Carry(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    host.carry(&host.container(request.container)?, request).await
+                });
+            }
+        }
+    }
+
+    fn obey(self: &Arc<Self>, Inbound { request, responder, .. }: Inbound<Obey>) {
+        let obeying = self.container(request.container).map(|container| (container.obey(request), container));
+        self.answer(responder, |host| async move {
+            let (durable, container) = obeying?;
+            let (obeyed, stranded) = durable.await?;
+            host.forget_carries(&container);
+            for stranded in stranded {
+                host.env.spawn(host.clone().carry_ahead(container.clone(), stranded)).detach();
+            }
+            Ok(obeyed)
+        });
+    }
+
+    fn answer<C: Call, Work>(self: &Arc<Self>, responder: Responder<C>, work: impl FnOnce(Arc<Self>) -> Work)
+    where
+        Work: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let work = work(self.clone());
+        self.env.spawn(async move { responder.finish(work.await) }).detach();
+    }
+}

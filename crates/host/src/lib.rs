@@ -1,0 +1,18 @@
+//! A host: the process that owns containers, and that clients talk to.
+//!
+//! `state/` is what a container's log describes, without I/O. `container/` runs one on its log, its cache and
+//! long-term storage. The files here route each request to the container that it is for, wherever that is.
+
+mod carry;
+mod container;
+mod forward;
+mod host;
+mod relay;
+mod settings;
+mod state;
+mod subscription;
+mod tenancy;
+mod write;
+
+pub use host::run;
+pub use settings::Settings;

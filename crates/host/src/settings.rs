@@ -1,0 +1,76 @@
+//! How a host behaves, and how its memory is shared out.
+
+use std::time::Duration;
+
+use anabranch_ledger::LogSettings;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How many containers it has when no host is down.
+    pub containers: u32,
+    /// The most that the process should use. The cache, the queues and the index each get a share.
+    pub memory_bytes: u64,
+    pub log: LogSettings,
+    /// How long another node that owes an answer may be silent.
+    pub patience: Duration,
+    /// A busy container writes to its log this often. A quiet one writes at once.
+    pub gather: Duration,
+    /// The same, for appends that are relayed to another host.
+    pub relay_gather: Duration,
+    /// How much transactions may have on its way to the log. Other appends wait behind no more than this.
+    pub bulk_window_bytes: u64,
+    /// A stream is tiered when it has this much in the log, or has had anything there for `tier_after`.
+    pub object_bytes: u64,
+    pub tier_after: Duration,
+    /// How many objects a container uploads at once.
+    pub uploads: usize,
+    /// A segment's index is paged out in pages of at least this many extents.
+    pub page_extents: usize,
+    /// How long tiered events stay in the cache, if there is room. Transactions are read only when they commit.
+    pub cache_for: Duration,
+    /// How often objects that retention has released are deleted.
+    pub collect_interval: Duration,
+    /// How long an anonymous writer's retries can be checked, unless there are more than `max_writers`.
+    pub marks_for: Duration,
+    /// The most anonymous writers that a container remembers, and the most named ones that it accepts.
+    pub max_writers: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            containers: 1,
+            memory_bytes: 4_000_000_000,
+            log: LogSettings::default(),
+            patience: Duration::from_secs(1),
+            gather: Duration::from_millis(4),
+            relay_gather: Duration::from_millis(1),
+            bulk_window_bytes: 1 << 20,
+            object_bytes: 16 << 20,
+            tier_after: Duration::from_secs(10),
+            uploads: 2,
+            page_extents: 256,
+            cache_for: Duration::from_secs(15),
+            collect_interval: Duration::from_secs(5),
+            marks_for: Duration::from_secs(3600),
+            max_writers: 400_000,
+        }
+    }
+}
+
+impl Settings {
+    /// For all containers together.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        self.memory_bytes / 5 * 2
+    }
+
+    /// For one container's appends that wait for room, and again for all that are being relayed.
+    pub(crate) fn queue_bytes(&self) -> u64 {
+        self.memory_bytes / 32
+    }
+
+    /// For one container's extents in the log. Their number also bounds a snapshot, and so a takeover's time.
+    pub(crate) fn max_logged_extents(&self) -> u64 {
+        (self.memory_bytes / 512).min(2_000_000)
+    }
+}

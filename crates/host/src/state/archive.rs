@@ -1,0 +1,100 @@
+//! The index of a segment's tiered part.
+//!
+//! Extents are paged out into objects, and pages into higher pages. So what stays in memory grows only with the
+//! logarithm of the segment's history.
+
+use std::ops::Range;
+
+use anabranch_model::{CommitNumber, Offset};
+use serde::{Deserialize, Serialize};
+
+use super::{Located, ObjectNumber, Whereabouts};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Archived {
+    pub start: Offset,
+    pub bytes: u64,
+    pub holder: Holder,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Holder {
+    Events { object: ObjectNumber, at: u32, commit: Option<CommitNumber> },
+    Page(PageRef),
+}
+
+/// Where an encoded [`Page`] lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PageRef {
+    pub object: ObjectNumber,
+    pub at: u32,
+    pub bytes: u32,
+    /// One more than the highest level in it. Events are level 0.
+    pub level: u8,
+    /// The oldest object that anything in it refers to.
+    pub oldest: ObjectNumber,
+}
+
+/// Consecutive parts of a segment.
+pub(crate) type Page = Vec<Archived>;
+
+impl Archived {
+    pub fn end(&self) -> Offset {
+        self.start + self.bytes
+    }
+
+    pub fn page(&self) -> Option<PageRef> {
+        match self.holder {
+            Holder::Events { .. } => None,
+            Holder::Page(page) => Some(page),
+        }
+    }
+
+    pub fn level(&self) -> u8 {
+        self.page().map_or(0, |page| page.level)
+    }
+
+    pub fn oldest_object(&self) -> ObjectNumber {
+        match self.holder {
+            Holder::Events { object, .. } => object,
+            Holder::Page(page) => page.oldest,
+        }
+    }
+}
+
+/// Says where the bytes in `range` are, as far as `archive` has them.
+pub(crate) fn locate_in(archive: &[Archived], range: &Range<Offset>, found: &mut Vec<Located>) {
+    let first = archive.partition_point(|item| item.end() <= range.start);
+    found.extend(archive[first..].iter().take_while(|item| item.start < range.end).map(|item| {
+        let (offset, end) = (item.start.max(range.start), item.end().min(range.end));
+        let (commit, whereabouts) = match item.holder {
+            Holder::Events { object, at, commit } => {
+                (commit, Whereabouts::Object { object, at: u64::from(at) + (offset - item.start) })
+            }
+            Holder::Page(page) => (None, Whereabouts::Page(page)),
+        };
+        Located { offset, bytes: end - offset, commit, whereabouts }
+    }));
+}
+
+/// What to page out next, if anything: enough neighbours of one level, or all of an archive that is `complete`.
+pub(super) fn due_for_paging(
+    archive: &[Archived],
+    page_extents: usize,
+    complete: bool,
+) -> Option<&[Archived]> {
+    if complete {
+        return (archive.len() > 1).then_some(archive);
+    }
+    archive.chunk_by(|a, b| a.level() == b.level()).find(|same| same.len() >= page_extents)
+}
+
+/// Puts `page` in the place of what it covers, unless all of that has been truncated.
+pub(super) fn replace_with(archive: &mut Vec<Archived>, page: Archived) {
+    let covered = archive.partition_point(|item| item.start < page.start)
+        ..archive.partition_point(|item| item.start < page.end());
+    if !covered.is_empty() {
+        archive.splice(covered, [page]);
+        archive.shrink_to(2 * archive.len());
+    }
+}

@@ -1,0 +1,206 @@
+//! Runs: sequences of bytes that only grow, and that stay themselves when a shadow becomes part of a segment.
+//!
+//! A run's extents are in the order in which they were logged. So what has been tiered is always a prefix, and
+//! tiering can name what it moved by run and length, whatever merges happened meanwhile.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use anabranch_ledger::BodyPlace;
+use anabranch_model::{CommitNumber, Lsn, Offset, SegmentId, StreamId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::PageRef;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct RunId(u64);
+
+/// Counts one stream's objects in one container.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct ObjectNumber(pub u64);
+
+/// Bytes of a segment or a shadow, and where to get them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Located {
+    pub offset: Offset,
+    pub bytes: u64,
+    pub commit: Option<CommitNumber>,
+    pub whereabouts: Whereabouts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Whereabouts {
+    Log {
+        lsn: Lsn,
+        at: u64,
+    },
+    Object {
+        object: ObjectNumber,
+        at: u64,
+    },
+    /// This page of the index knows.
+    Page(PageRef),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Extent<In> {
+    /// In the run.
+    pub start: u64,
+    pub bytes: u32,
+    /// An entry's body or an object, and where in it.
+    pub within: In,
+    pub at: u32,
+}
+
+impl<In> Extent<In> {
+    pub fn end(&self) -> u64 {
+        self.start + u64::from(self.bytes)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub stream: StreamId,
+    pub segment: SegmentId,
+    pub length: u64,
+    pub tiered: VecDeque<Extent<ObjectNumber>>,
+    pub logged: VecDeque<Extent<Lsn>>,
+}
+
+impl Run {
+    /// Says where the bytes in `range` are, giving their offsets from `base`.
+    pub fn locate(
+        &self,
+        range: &Range<u64>,
+        base: Offset,
+        commit: Option<CommitNumber>,
+        found: &mut Vec<Located>,
+    ) {
+        let located =
+            |(start, bytes), whereabouts| Located { offset: base + start, bytes, commit, whereabouts };
+        let in_object = |(part, object, at)| located(part, Whereabouts::Object { object, at });
+        let in_log = |(part, lsn, at)| located(part, Whereabouts::Log { lsn, at });
+        found.extend(clip(&self.tiered, range).map(in_object).chain(clip(&self.logged, range).map(in_log)));
+    }
+
+    /// Whether all of it is in entries before `durable`.
+    pub fn is_durable(&self, durable: Lsn) -> bool {
+        self.logged.back().is_none_or(|extent| extent.within < durable)
+    }
+}
+
+/// The parts of `extents` in `range`: each one's start and length, what it is in, and where.
+fn clip<In: Copy>(
+    extents: &VecDeque<Extent<In>>,
+    range: &Range<u64>,
+) -> impl Iterator<Item = ((u64, u64), In, u64)> {
+    let first = extents.partition_point(|extent| extent.end() <= range.start);
+    extents.range(first..).take_while(|extent| extent.start < range.end).map(|extent| {
+        let (start, end) = (extent.start.max(range.start), extent.end().min(range.end));
+        ((start, end - start), extent.within, u64::from(extent.at) + start - extent.start)
+    })
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Runs {
+    runs: FxHashMap<RunId, Run>,
+    next: RunId,
+    logged_extents: u64,
+}
+
+impl Runs {
+    pub fn get(&self, id: RunId) -> &Run {
+        &self.runs[&id]
+    }
+
+    /// In no fixed order.
+    pub fn of_stream(&self, stream: StreamId) -> impl Iterator<Item = (RunId, &Run)> {
+        self.runs.iter().filter(move |(_, run)| run.stream == stream).map(|(id, run)| (*id, run))
+    }
+
+    pub fn logged_extents(&self) -> u64 {
+        self.logged_extents
+    }
+
+    pub(super) fn create(&mut self, stream: StreamId, segment: SegmentId) -> RunId {
+        self.next.0 += 1;
+        let run = Run { stream, segment, length: 0, tiered: VecDeque::new(), logged: VecDeque::new() };
+        self.runs.insert(self.next, run);
+        self.next
+    }
+
+    pub(super) fn remove(&mut self, id: RunId) {
+        self.logged_extents -= self.runs.remove(&id).expect("a run is removed once").logged.len() as u64;
+    }
+
+    /// Changes a run, if it is still there.
+    fn change(&mut self, id: RunId, change: impl FnOnce(&mut Run)) {
+        if let Some(run) = self.runs.get_mut(&id) {
+            self.logged_extents -= run.logged.len() as u64;
+            change(run);
+            self.logged_extents += run.logged.len() as u64;
+        }
+    }
+
+    pub(super) fn append(&mut self, id: RunId, body: BodyPlace) {
+        self.change(id, |run| {
+            match run.logged.back_mut() {
+                Some(last) if last.within == body.lsn && last.at + last.bytes == body.offset => {
+                    last.bytes += body.bytes
+                }
+                _ => run.logged.push_back(Extent {
+                    start: run.length,
+                    bytes: body.bytes,
+                    within: body.lsn,
+                    at: body.offset,
+                }),
+            }
+            run.length += u64::from(body.bytes);
+        });
+    }
+
+    /// Notes that the bytes in `range` now lie at `at` in `object`. Some may have been dropped meanwhile.
+    pub(super) fn note_tiered(&mut self, id: RunId, range: &Range<u64>, object: ObjectNumber, at: u32) {
+        self.change(id, |run| {
+            let moved = run.logged.partition_point(|extent| extent.start < range.end);
+            if moved > 0 {
+                let (start, end) = (run.logged[0].start, run.logged[moved - 1].end());
+                assert!(
+                    range.start <= start && end <= range.end,
+                    "a run is tiered in order, by whole extents"
+                );
+                let at = at + (start - range.start) as u32;
+                run.tiered.push_back(Extent { start, bytes: (end - start) as u32, within: object, at });
+                run.logged.drain(..moved);
+            }
+        });
+    }
+
+    pub(super) fn take_tiered(&mut self, id: RunId) -> VecDeque<Extent<ObjectNumber>> {
+        std::mem::take(&mut self.runs.get_mut(&id).expect("a span has a run").tiered)
+    }
+
+    /// Drops the extents that end at or before `start`.
+    pub(super) fn drop_before(&mut self, id: RunId, start: u64) {
+        self.change(id, |run| {
+            run.tiered.retain(|extent| extent.end() > start);
+            run.logged.retain(|extent| extent.end() > start);
+        });
+    }
+
+    pub(super) fn cut_to(&mut self, id: RunId, length: u64) {
+        fn cut<In>(extents: &mut VecDeque<Extent<In>>, length: u64) {
+            extents.truncate(extents.partition_point(|extent| extent.start < length));
+            if let Some(last) = extents.back_mut() {
+                last.bytes = (last.end().min(length) - last.start) as u32;
+            }
+        }
+        self.change(id, |run| {
+            assert!(length <= run.length, "a piece was verified before it is merged");
+            cut(&mut run.tiered, length);
+            cut(&mut run.logged, length);
+            run.length = length;
+        });
+    }
+}

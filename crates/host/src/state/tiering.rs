@@ -1,0 +1,120 @@
+//! What goes into an object, and what changes once it is durable.
+//!
+//! An object is the planned runs' bytes, sorted by segment, then any pages of the index. Between the plan and its
+//! record, runs may be merged, dropped or truncated. The record names runs, so it stays true through all of that.
+
+use std::ops::Range;
+
+use anabranch_model::{Lsn, OwnerEpoch, SegmentId, StreamId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::archive::{Archived, Holder, PageRef, due_for_paging, replace_with};
+use super::run::{Extent, RunId};
+use super::{ObjectNumber, State};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tiered {
+    pub stream: StreamId,
+    /// The stream needs no entry before this any more.
+    pub before: Lsn,
+    /// `None` if all that those entries held had been dropped.
+    pub object: Option<(ObjectNumber, OwnerEpoch)>,
+    runs: Vec<(RunId, Range<u64>)>,
+    pages: Vec<(SegmentId, Archived)>,
+}
+
+pub(crate) struct Plan {
+    pub record: Tiered,
+    /// Bytes of the log, each with its place in the object as its `start`.
+    pub copies: Vec<Extent<Lsn>>,
+    pub event_bytes: u64,
+    /// What follows the events.
+    pub pages: Vec<u8>,
+}
+
+impl State {
+    /// Plans an object of what `stream` has in `entries`, which must be durable.
+    ///
+    /// `page_extents` must be `None` while an earlier plan with pages is not yet recorded.
+    pub fn plan(
+        &self,
+        stream: StreamId,
+        entries: &Range<Lsn>,
+        object: (ObjectNumber, OwnerEpoch),
+        page_extents: Option<usize>,
+    ) -> Plan {
+        let record =
+            Tiered { stream, before: entries.end, object: None, runs: Vec::new(), pages: Vec::new() };
+        let mut plan = Plan { record, copies: Vec::new(), event_bytes: 0, pages: Vec::new() };
+        let mut runs: Vec<_> =
+            self.runs.of_stream(stream).filter(|(_, run)| !run.logged.is_empty()).collect();
+        runs.sort_unstable_by_key(|(id, run)| (run.segment, *id));
+        for (id, run) in runs {
+            let place = |lsn| run.logged.partition_point(|extent| extent.within < lsn);
+            let taken = place(entries.start)..place(entries.end);
+            if taken.is_empty() {
+                continue;
+            }
+            plan.record.runs.push((id, run.logged[taken.start].start..run.logged[taken.end - 1].end()));
+            for extent in run.logged.range(taken) {
+                plan.copies.push(Extent { start: plan.event_bytes, ..*extent });
+                plan.event_bytes += u64::from(extent.bytes);
+            }
+        }
+        if plan.event_bytes > 0 {
+            plan.record.object = Some(object);
+            if let Some(page_extents) = page_extents {
+                self.plan_pages(&mut plan, object.0, page_extents);
+            }
+        }
+        plan
+    }
+
+    fn plan_pages(&self, plan: &mut Plan, object: ObjectNumber, page_extents: usize) {
+        let stream = plan.record.stream;
+        for (id, segment) in self.segments().filter(|(_, segment)| segment.stream == stream) {
+            let Some(items @ [first, .., last]) =
+                due_for_paging(&segment.archive, page_extents, segment.is_complete())
+            else {
+                continue;
+            };
+            let before = plan.pages.len();
+            codec::encode_into(items, &mut plan.pages);
+            let page = PageRef {
+                object,
+                at: (plan.event_bytes + before as u64) as u32,
+                bytes: (plan.pages.len() - before) as u32,
+                level: items.iter().map(Archived::level).fold(0, u8::max) + 1,
+                oldest: items.iter().map(Archived::oldest_object).fold(object, ObjectNumber::min),
+            };
+            let archived =
+                Archived { start: first.start, bytes: last.end() - first.start, holder: Holder::Page(page) };
+            plan.record.pages.push((id, archived));
+        }
+    }
+
+    pub(super) fn note_tiered(&mut self, tiered: &Tiered) {
+        let Some(shelf) = self.shelves.get_mut(&tiered.stream) else { return };
+        shelf.note_tiered(tiered.before);
+        let Some((object, maker)) = tiered.object else { return };
+        shelf.add_object(object, maker);
+
+        let mut at = 0;
+        for (run, range) in &tiered.runs {
+            self.runs.note_tiered(*run, range, object, at);
+            at += (range.end - range.start) as u32;
+        }
+        for (segment, page) in &tiered.pages {
+            let segment = self.segments.get_mut(segment).expect("segments go only with their stream");
+            replace_with(&mut segment.archive, *page);
+        }
+        for segment in self.segments.values_mut().filter(|segment| segment.stream == tiered.stream) {
+            segment.archive_tiered(&mut self.runs);
+        }
+    }
+
+    /// The oldest entry whose body is still needed.
+    pub fn oldest_body(&self) -> Option<Lsn> {
+        self.shelves.values().filter_map(super::Shelf::oldest_entry).min()
+    }
+}

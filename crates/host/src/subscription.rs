@@ -1,0 +1,95 @@
+//! Pushes a segment's events to a reader, as they become durable and as fast as it takes them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_model::{Error, Result};
+use anabranch_wire::calls::events::{Delivery, Subscribe};
+use anabranch_wire::rpc::{Inbound, Peer, Responder};
+use futures::StreamExt;
+
+use crate::container::{Container, Origin, Selection};
+use crate::host::Host;
+
+/// How much of the segment one delivery covers, as far as the reader has room.
+const DELIVERY_BYTES: u64 = 256 << 10;
+const MIN_DELIVERY_BYTES: u64 = 16 << 10;
+
+impl Host {
+    pub async fn subscribe(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Subscribe>) {
+        let serve = async {
+            match self.container(request.container) {
+                Ok(container) => self.deliver(&container, &request, &responder).await,
+                Err(_) => relay(&self.owner(request.container, request.relayed)?, &request, &responder).await,
+            }
+        };
+        let ended = tokio::select! {
+            biased;
+            ended = serve => ended,
+            () = responder.left() => Ok(()),
+        };
+        match ended {
+            Ok(()) => responder.end(),
+            Err(error) => responder.fail(&error),
+        }
+    }
+
+    async fn deliver(
+        &self,
+        container: &Arc<Container>,
+        request: &Subscribe,
+        responder: &Responder<Subscribe>,
+    ) -> Result<()> {
+        let Subscribe { segment, range: keys, from: mut next, until, .. } = *request;
+        let by_key =
+            !container.inspect(|state| state.segment(segment).map(|segment| keys.covers(segment.range)))?;
+        while responder.ready().await {
+            if until.is_some_and(|until| until <= next) {
+                return responder.push(&Delivery { stretches: Vec::new(), next, successors: None }, &[]);
+            }
+            let (length, successors) = container.readable_past(segment, next).await?;
+            if next > length {
+                return Err(Error::Invalid(format!(
+                    "segment {segment} ends at offset {length}, before {next}"
+                )));
+            }
+            let mut selection = Selection::default();
+            if next < length {
+                let limit_bytes = responder.credit_bytes().clamp(MIN_DELIVERY_BYTES, DELIVERY_BYTES);
+                let unread = next..until.map_or(length, |until| until.min(length));
+                let events =
+                    container.read_events(Origin::Segment(segment), unread, limit_bytes, by_key).await?;
+                selection = if by_key { events.select(keys, next) } else { events.all() };
+                next = events.range.end;
+            }
+            let delivery = Delivery {
+                stretches: selection.stretches,
+                next,
+                successors: successors.filter(|_| next == length),
+            };
+            responder.push(&delivery, &selection.parts)?;
+            if delivery.successors.is_some() || Some(next) == until {
+                break;
+            }
+            match request.linger_ms {
+                linger_ms if linger_ms > 0 && next == length => {
+                    self.env.sleep(Duration::from_millis(linger_ms.into())).await
+                }
+                _ if next < length => tokio::task::yield_now().await,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn relay(owner: &Peer, request: &Subscribe, responder: &Responder<Subscribe>) -> Result<()> {
+    let mut deliveries =
+        owner.subscribe(&Subscribe { relayed: true, ..request.clone() }, DELIVERY_BYTES as u32);
+    while responder.ready().await
+        && let Some((delivery, body)) = deliveries.next().await.transpose()?
+    {
+        responder.push(&delivery, &[body])?;
+    }
+    Ok(())
+}

@@ -1,0 +1,171 @@
+//! Which containers this host has: it follows the controller's assignments, and reports back.
+//!
+//! An assignment only says who should try. Whether a container can write is settled by its log, so a stale
+//! assignment can cost nothing but time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anabranch_ledger::{Log, Replicated, Stopped};
+use anabranch_model::{Address, ContainerId, Error, LogId, OwnerEpoch, Result};
+use anabranch_platform::Task;
+use anabranch_wire::calls::events::Routes;
+use anabranch_wire::calls::orders::{Assign, ContainerReport, HostReport, Phase, Report};
+use anabranch_wire::rpc::Inbound;
+use rustc_hash::FxHashMap;
+
+use crate::container::Container;
+use crate::host::Host;
+
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct Tenancies {
+    assigned: Assign,
+    /// Where other hosts' containers are.
+    routes: FxHashMap<ContainerId, Address>,
+    own: BTreeMap<ContainerId, Tenancy>,
+}
+
+struct Tenancy {
+    epoch: OwnerEpoch,
+    tenant: Tenant,
+    _task: Task,
+}
+
+enum Tenant {
+    Absent(Phase),
+    Serving(Arc<Container>),
+}
+
+impl Drop for Tenant {
+    fn drop(&mut self) {
+        if let Self::Serving(container) = self {
+            container.close();
+        }
+    }
+}
+
+impl Host {
+    pub fn container(&self, id: ContainerId) -> Result<Arc<Container>> {
+        match self.tenancies.lock().own.get(&id) {
+            Some(Tenancy { tenant: Tenant::Serving(container), .. }) => Ok(container.clone()),
+            _ => Err(Error::NotOwner(id)),
+        }
+    }
+
+    pub fn route(&self, id: ContainerId) -> Option<Address> {
+        self.tenancies.lock().routes.get(&id).cloned()
+    }
+
+    pub fn routes(&self) -> Result<Routes> {
+        let Assign { version, hosts } = &self.tenancies.lock().assigned;
+        if hosts.is_empty() {
+            return Err(Error::Unavailable("the host has not heard from a controller yet".into()));
+        }
+        let hosts = hosts
+            .iter()
+            .map(|host| (host.address.clone(), host.containers.iter().map(|(id, _)| *id).collect()));
+        Ok(Routes { version: *version, hosts: hosts.collect(), stamp: self.env.wall_clock() })
+    }
+
+    pub fn assign(self: &Arc<Self>, assign: Assign) {
+        let mut tenancies = self.tenancies.lock();
+        if assign.version <= tenancies.assigned.version {
+            return;
+        }
+        let (own, others): (Vec<_>, Vec<_>) = assign.hosts.iter().partition(|host| host.host == self.name);
+        let own: BTreeMap<_, _> = own.iter().flat_map(|host| host.containers.iter().copied()).collect();
+        tenancies.own.retain(|id, tenancy| own.get(id) == Some(&tenancy.epoch));
+        self.surroundings.cache_bytes.store(self.settings.cache_bytes() / (own.len() as u64).max(1), Relaxed);
+        for (id, epoch) in own {
+            tenancies.own.entry(id).or_insert_with(|| Tenancy {
+                epoch,
+                tenant: Tenant::Absent(Phase::TakingOver(None)),
+                _task: self.env.spawn(self.clone().hold(id, epoch)),
+            });
+        }
+        let routes =
+            others.iter().flat_map(|host| host.containers.iter().map(|(id, _)| (*id, host.address.clone())));
+        tenancies.routes = routes.collect();
+        for former in &tenancies.assigned.hosts {
+            if assign.hosts.iter().all(|host| host.address != former.address) {
+                self.relay.abandon(&former.address);
+            }
+        }
+        tenancies.assigned = assign;
+        self.phase_changed.notify_waiters();
+    }
+
+    async fn hold(self: Arc<Self>, id: ContainerId, epoch: OwnerEpoch) {
+        let began = self.env.now();
+        let waiting = |what| self.set_tenant(id, epoch, Tenant::Absent(Phase::TakingOver(Some(what))));
+        let take_over = async {
+            let log = Log::take_over(&self.logs, LogId::Container(id), epoch, &waiting).await?;
+            Replicated::recover(log, &waiting).await
+        };
+        let stopped = match take_over.await {
+            Ok(machine) => {
+                tracing::info!(container = %id, %epoch, took = ?self.env.now() - began, "took over");
+                let container = Arc::new(Container::new(id, machine, self.surroundings.clone()));
+                self.set_tenant(id, epoch, Tenant::Serving(container.clone()));
+                container.run().await
+            }
+            Err(stopped) => stopped,
+        };
+        let phase = match stopped {
+            Stopped::Superseded(by) => Phase::Lost(by),
+            Stopped::Failed(error) => {
+                tracing::error!(container = %id, %error, "cannot serve a container");
+                Phase::TakingOver(Some(format!("an operator: {error}")))
+            }
+        };
+        self.set_tenant(id, epoch, Tenant::Absent(phase));
+    }
+
+    fn set_tenant(&self, id: ContainerId, epoch: OwnerEpoch, tenant: Tenant) {
+        if let Some(tenancy) = self.tenancies.lock().own.get_mut(&id).filter(|tenancy| tenancy.epoch == epoch)
+        {
+            // What a takeover waits for can go out with the next regular report.
+            if !matches!(tenant, Tenant::Absent(Phase::TakingOver(_))) {
+                self.phase_changed.notify_waiters();
+            }
+            tenancy.tenant = tenant;
+        }
+    }
+
+    pub async fn report(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Report>) {
+        let interval = Duration::from_millis(request.interval_ms.into()).max(MIN_REPORT_INTERVAL);
+        while responder.ready().await {
+            let changed = self.phase_changed.notified();
+            if let Err(error) = responder.push(&self.host_report(), &[]) {
+                return responder.fail(&error);
+            }
+            self.env.timeout(interval, changed).await;
+        }
+    }
+
+    fn host_report(&self) -> HostReport {
+        let tenancies = self.tenancies.lock();
+        let containers =
+            tenancies.own.iter().map(|(&container, Tenancy { epoch, tenant, .. })| match tenant {
+                Tenant::Serving(container) => container.report(),
+                Tenant::Absent(phase) => ContainerReport {
+                    container,
+                    epoch: *epoch,
+                    phase: phase.clone(),
+                    backlog_bytes: 0,
+                    throttled: false,
+                    segments: Vec::new(),
+                },
+            });
+        HostReport {
+            host: self.name.clone(),
+            boot: self.boot,
+            assigned: tenancies.assigned.version,
+            containers: containers.collect(),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Takes a batch of appends apart, and puts their outcomes together again.
+//!
+//! Each append holds a slot in its batch's answer. The answer leaves when the last slot is filled or dropped, so
+//! nothing can be left unanswered.
+
+use std::sync::Arc;
+
+use anabranch_model::{Error, MAX_EVENT_BYTES, Result, Timestamp};
+use anabranch_wire::calls::events::{Append, Outcome, Write, Written};
+use anabranch_wire::rpc::Inbound;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::host::Host;
+
+/// Roughly what a waiting append costs beyond its events, with its part of a read buffer.
+const PENDING_OVERHEAD_BYTES: u64 = 1024;
+
+pub(crate) struct Pending {
+    pub append: Append,
+    pub events: Bytes,
+    pub slot: Slot,
+}
+
+impl Pending {
+    pub fn held_bytes(&self) -> u64 {
+        self.events.len() as u64 + PENDING_OVERHEAD_BYTES
+    }
+}
+
+/// Dropping it says that the outcome is unknown.
+pub(crate) struct Slot {
+    answer: Arc<Mutex<Answer>>,
+    index: usize,
+}
+
+impl Slot {
+    pub fn fill(self, outcome: Outcome) {
+        self.answer.lock().outcomes[self.index] = Some(outcome);
+    }
+
+    pub fn fail(self, error: Error) {
+        self.fill(Outcome::Failed(error));
+    }
+
+    pub fn raise_stamp(&self, stamp: Timestamp) {
+        let mut answer = self.answer.lock();
+        answer.stamp = answer.stamp.max(stamp);
+    }
+}
+
+struct Answer {
+    outcomes: Vec<Option<Outcome>>,
+    stamp: Timestamp,
+    deliver: Option<Box<dyn FnOnce(Written) + Send>>,
+}
+
+impl Drop for Answer {
+    fn drop(&mut self) {
+        let unknown =
+            || Outcome::Failed(Error::Interrupted("the container lost its log's quorum, or moved".into()));
+        let outcomes = self.outcomes.drain(..).map(|outcome| outcome.unwrap_or_else(unknown)).collect();
+        self.deliver.take().expect("an answer is dropped once")(Written { outcomes, stamp: self.stamp });
+    }
+}
+
+impl Host {
+    pub fn take_write(self: &Arc<Self>, Inbound { request, mut body, responder }: Inbound<Write>) {
+        match check_lengths(&request.appends, &body) {
+            Ok(()) => {
+                let appends =
+                    request.appends.into_iter().map(|append| (append, body.split_to(append.bytes as usize)));
+                self.write(appends, request.relayed, |written| responder.reply(&written));
+            }
+            Err(error) => responder.fail(&error),
+        }
+    }
+
+    /// Hands each append to its container, here or elsewhere.
+    pub fn write(
+        self: &Arc<Self>,
+        appends: impl ExactSizeIterator<Item = (Append, Bytes)>,
+        relayed: bool,
+        deliver: impl FnOnce(Written) + Send + 'static,
+    ) {
+        let answer = Answer {
+            outcomes: vec![None; appends.len()],
+            stamp: self.env.wall_clock(),
+            deliver: Some(Box::new(deliver)),
+        };
+        let answer = Arc::new(Mutex::new(answer));
+        for (index, (append, events)) in appends.enumerate() {
+            let pending = Pending { append, events, slot: Slot { answer: answer.clone(), index } };
+            match self.container(append.container) {
+                Ok(container) => container.submit(pending),
+                Err(error) if relayed => pending.slot.fail(error),
+                Err(_) => self.relay_append(pending),
+            }
+        }
+    }
+}
+
+fn check_lengths(appends: &[Append], body: &Bytes) -> Result<()> {
+    appends
+        .iter()
+        .try_for_each(|append| Error::require_size("an append", append.bytes as usize, MAX_EVENT_BYTES))?;
+    match appends.iter().map(|append| append.bytes as usize).sum::<usize>() == body.len() {
+        true => Ok(()),
+        false => Err(Error::Malformed("a write's body is not the sum of its appends".into())),
+    }
+}
