@@ -5,3 +5,4 @@ What it was, what found it, and why earlier tests had not.
 - A flipped bit in a reply's length hung every call on the connection: the checksum was checked only once the whole frame had come, and the heartbeats that trickled in counted as signs of life. The header now has its own checksum. Found by reading, and shown by `a_reply_with_any_bit_flipped_fails_its_call`; calls had no tests before.
 - The same first tests of calls showed three more: a stream went on after an unreadable reply, leaving a gap; a server dropped its goodbye if the caller had closed its own half; and a call id could be used twice, after which a stream might never hear that its caller had left.
 - A flipped bit in an event's length was reported as an oversized event, not as damage. Shown by `any_flipped_bit_or_missing_tail_is_damage`; events had no tests before.
+- An event could be stored twice if its reply was lost, its writer's marks expired, and its segment was then sealed. The client took any sealed mark above 0 as the last word on all its events there. That stopped being true when containers began to answer with the writer's `acknowledged` number, which a later append to another segment can set. Now only the answer to the oldest unacknowledged append counts. Found by reading the new rule, and shown by the writer's randomized test once its model of the store had that rule; the model had not been changed with the host.

@@ -202,7 +202,13 @@ impl Hosts {
                 state.routing.note_failure(address, now);
             }
             (Error::NotOwner(_), Some(container)) if route.direct => state.routing.disown(container),
-            _ => {}
+            _ => {
+                let (host, limit) = (route.peer.address(), 2 * self.settings.patience);
+                if state.routing.note_error_at(host, now, limit, self.env.random()) {
+                    self.env.count("client_left_home");
+                    state.peers.remove(host);
+                }
+            }
         }
         drop(state);
         self.seek_second_opinion(route, Wait::Suspicious);

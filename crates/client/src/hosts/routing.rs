@@ -23,6 +23,8 @@ pub struct Routing {
     hosts: Vec<Address>,
     owners: FxHashMap<ContainerId, Address>,
     home: Option<Address>,
+    /// The first and the latest of a run of errors that came through the home.
+    home_errors: Option<(Instant, Instant)>,
     /// When each failed, or was last checked on.
     failed: BTreeMap<Address, Instant>,
     traffic: FxHashMap<ContainerId, Traffic>,
@@ -50,6 +52,7 @@ impl Routing {
             hosts: Vec::new(),
             owners: FxHashMap::default(),
             home: None,
+            home_errors: None,
             failed: BTreeMap::new(),
             traffic: FxHashMap::default(),
         }
@@ -136,6 +139,20 @@ impl Routing {
         self.home.take_if(|home| home == host);
     }
 
+    /// A home that answers, but for `limit` with one error after another, may be cut off from what the others can
+    /// reach. Tells whether it has been given up.
+    pub fn note_error_at(&mut self, host: &Address, now: Instant, limit: Duration, dice: u64) -> bool {
+        if self.home.as_ref() != Some(host) {
+            return false;
+        }
+        let since =
+            self.home_errors.filter(|&(_, latest)| now < latest + limit).map_or(now, |(since, _)| since);
+        let other =
+            self.choose(|other| other != host && self.is_sound(other), dice).filter(|_| now >= since + limit);
+        self.home_errors = other.is_none().then_some((since, now));
+        other.map(|other| self.home = Some(other)).is_some()
+    }
+
     pub fn note_answer(&mut self, host: &Address) {
         self.failed.remove(host);
     }
@@ -175,6 +192,15 @@ mod tests {
             assert_eq!(routing.home(|| 1), address(name));
             routing.note_failure(&address(name), start + SECOND * turn);
         }
+    }
+
+    #[test]
+    fn a_home_that_keeps_answering_with_errors_is_given_up() {
+        let (mut routing, start) = (routing(), some_instant());
+        let home = routing.home(|| 0);
+        let given_up =
+            [0, 10, 11, 12].map(|at| routing.note_error_at(&home, start + SECOND * at, SECOND * 2, 0));
+        assert_eq!((given_up, routing.home(|| 0)), ([false, false, false, true], address("b")));
     }
 
     #[test]

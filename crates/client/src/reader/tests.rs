@@ -123,6 +123,14 @@ fn keys_that_change_hands_are_read_once_and_end_up_in_one_place_for_each_segment
 }
 
 #[test]
+fn a_leg_ends_at_the_cut() {
+    let mut stream = Stream::new(&[]);
+    let from = stream.tail();
+    stream.write(0);
+    assert_eq!(Cursor::new(from, Some(stream.tail())).legs()[0].until, Some(Offset(1)));
+}
+
+#[test]
 fn merge_waits_for_both_predecessors() {
     let mut stream = Stream::new(&[4]);
     let mut cursor = Cursor::new(stream.tail(), None);

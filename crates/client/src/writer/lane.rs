@@ -11,6 +11,8 @@ use crate::append::{Dose, Parcel, Pass, Ticket};
 
 pub struct Pending {
     pub sequence: Sequence,
+    /// The event that the writer was given before this one, or 0.
+    pub after: Sequence,
     pub event: Event,
     pub accepted_at: Instant,
     ack: oneshot::Sender<Result<()>>,
@@ -24,17 +26,15 @@ pub struct Pending {
 
 impl Pending {
     pub fn new(
+        after: Sequence,
         sequence: Sequence,
         event: Event,
         accepted_at: Instant,
         room: Option<OwnedSemaphorePermit>,
     ) -> (Self, oneshot::Receiver<Result<()>>) {
         let (ack, acked) = oneshot::channel();
-        let stamp = Timestamp::default();
-        (
-            Self { sequence, event, accepted_at, ack, _room: room, stamp, unanswered: 0, in_doubt: false },
-            acked,
-        )
+        let (stamp, unanswered, in_doubt) = (Timestamp::default(), 0, false);
+        (Self { sequence, after, event, accepted_at, ack, _room: room, stamp, unanswered, in_doubt }, acked)
     }
 
     pub fn may_be_stored(&self) -> bool {

@@ -111,7 +111,7 @@ impl Writer {
             if let Some(cause) = self.failure.get() {
                 return Err(Error::Invalid(format!("this writer has stopped ({cause}); make another")));
             }
-            let (pending, acked) = Pending::new(sequence, event, now, Some(room));
+            let (pending, acked) = Pending::new(self.last, sequence, event, now, Some(room));
             writers.push(self.id, &self.failure, pending);
             self.last = sequence;
             Ok(Ack(acked))

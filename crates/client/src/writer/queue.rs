@@ -30,6 +30,8 @@ pub struct Queue {
     lanes: Vec<Lane>,
     /// In sequence order.
     waiting: Vec<Pending>,
+    /// Worked out once between answers, since that looks at every lane.
+    acknowledged: Option<Sequence>,
     failure: Failure,
     /// Dropped with the queue, which ends their waits.
     pub flushes: Vec<oneshot::Sender<()>>,
@@ -37,7 +39,13 @@ pub struct Queue {
 
 impl Queue {
     pub fn new(failure: Failure) -> Self {
-        Self { lanes: Vec::with_capacity(1), waiting: Vec::new(), failure, flushes: Vec::new() }
+        Self {
+            lanes: Vec::with_capacity(1),
+            waiting: Vec::new(),
+            acknowledged: None,
+            failure,
+            flushes: Vec::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -91,8 +99,13 @@ impl Queue {
     }
 
     /// All the writer's events up to this one are stored. One that fails takes the rest of the queue with it.
-    pub fn acknowledged(&self) -> Sequence {
-        Sequence(self.fronts().map(|pending| pending.sequence.0 - 1).min().unwrap_or(0))
+    pub fn acknowledged(&mut self) -> Sequence {
+        let oldest = self.acknowledged.or_else(|| self.fronts().map(|pending| pending.after).min());
+        *self.acknowledged.insert(oldest.unwrap_or_default())
+    }
+
+    pub fn note_answer(&mut self) {
+        self.acknowledged = None;
     }
 
     fn fronts(&self) -> impl Iterator<Item = &Pending> {

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Epoch, Error, ErrorKind, Segment, SegmentId, Sequence, WriterId};
+use anabranch_model::{Epoch, Error, ErrorKind, Segment, SegmentId, WriterId};
 use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Outcome, Sequenced, Source};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -87,6 +87,7 @@ impl Writers {
             }
             Verdict::Fail(cause) => queue.fail(&cause),
         }
+        queue.note_answer();
         if queue.is_empty() {
             queues.remove(&writer);
         }
@@ -163,9 +164,9 @@ fn judge(lane: &mut Lane, append: &Sequenced, pass: Option<Pass>, outcome: Outco
     match outcome {
         Outcome::Mark(Mark { sequence, sealed }) => {
             lane.acknowledge_through(sequence);
-            // A mark of 0 may be one that has expired. The store rules that out only for this append's own stamps,
-            // so it speaks for the lane only if this append leads it.
-            if sealed && (sequence > Sequence(0) || leads) {
+            // A higher mark may have expired. The store rules that out only for this append's own stamps, so the
+            // answer speaks for the whole lane only if this append leads it.
+            if sealed && leads {
                 Verdict::Sealed
             } else if current && sequence < append.last && !lane.events.is_empty() {
                 Verdict::Resend

@@ -38,7 +38,8 @@ impl Life {
 
     /// The event's time is its sequence number.
     fn write(&mut self, now: Instant, event: Event) {
-        let (pending, acked) = Pending::new(Sequence(event.time().0), event.clone(), now, None);
+        let after = Sequence(self.written.last().map_or(0, |(last, _)| last.time().0));
+        let (pending, acked) = Pending::new(after, Sequence(event.time().0), event.clone(), now, None);
         self.writers.push(self.id, &self.failure, pending);
         self.written.push((event, acked));
     }

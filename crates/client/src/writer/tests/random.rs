@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, ErrorKind, Event, Timestamp, WriterId};
+use anabranch_model::{Error, ErrorKind, Event, WriterId};
 use anabranch_wire::calls::events::Outcome;
 use fastrand::Rng;
 
@@ -140,7 +140,7 @@ fn a_named_writer_may_replay_its_outbox_while_its_earlier_lives_still_write() {
 fn when_marks_expire_nothing_is_doubled_and_every_error_is_true() {
     let fates = fates(WriterId::Anonymous([1; 16]), |run| {
         if run.rng.u8(..30) == 0 {
-            run.store.expire_marks(Timestamp(0) + (run.now - run.origin));
+            run.store.expire_marks();
         }
     });
     for fate in [Ok(()), Err(ErrorKind::Unknown), Err(ErrorKind::NotApplied)] {

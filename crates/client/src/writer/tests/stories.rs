@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use anabranch_model::{Error, ErrorKind, Sequence, Timestamp, WriterId};
-use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome, Source};
+use anabranch_model::{Error, ErrorKind, Sequence, WriterId};
+use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome, Sequenced, Source};
 
 use super::{LINGER, Life, Pending, Store, lost};
 use crate::append::{Appender, Parcel};
@@ -49,16 +49,17 @@ impl Story {
         self.answer(parcel, lost());
     }
 
-    fn expire_marks(&mut self) {
-        self.store.expire_marks(Timestamp(u64::MAX));
-    }
-
     /// The numbers of the events stored, and the fates of those written.
     fn end(mut self) -> (Vec<u64>, Vec<Result<(), ErrorKind>>) {
         self.life.settle(&mut self.now, &mut self.store);
         let fates = self.life.fates().into_iter().map(|(_, fate)| fate).collect();
         (self.store.events().map(|event| event.time().0).collect(), fates)
     }
+}
+
+fn sequenced(parcel: &Parcel) -> Sequenced {
+    let Source::Writer(append) = parcel.ticket.append.source else { unreachable!() };
+    append
 }
 
 #[test]
@@ -129,7 +130,7 @@ fn a_stale_event_that_cannot_have_been_stored_is_stamped_again() {
     story.life.write(story.now, event(0, 2));
     story.life.writers.flush(story.life.id, story.now);
     let late = story.life.writers.take(story.now).remove(0);
-    story.expire_marks();
+    story.store.expire_marks();
     assert_eq!(story.store.append(&late), Outcome::Stale);
     story.answer(&late, Outcome::Stale);
     assert_eq!(story.end(), (vec![1, 2], vec![Ok(()); 2]));
@@ -140,7 +141,7 @@ fn a_stale_event_that_may_have_been_stored_stops_its_writer() {
     let mut story = Story::new(&[]);
     let [first] = story.send(&[(0, 1)]);
     story.deliver_but_lose_the_reply(&first);
-    story.expire_marks();
+    story.store.expire_marks();
     story.life.write(story.now, event(0, 2));
     assert_eq!(story.end(), (vec![1], vec![Err(ErrorKind::Unknown), Err(ErrorKind::NotApplied)]));
 }
@@ -150,12 +151,41 @@ fn a_sealed_segment_that_has_forgotten_a_mark_does_not_clear_an_older_event() {
     let mut story = Story::new(&[]);
     let [old] = story.send(&[(0, 1)]);
     story.store.append(&old);
-    story.expire_marks();
+    story.store.expire_marks();
     story.store.epochs.scale(&[4]);
     let [fresh] = story.send(&[(0, 2)]);
     story.deliver(&fresh);
     story.answer(&old, lost());
     assert_eq!(story.end(), (vec![1], vec![Err(ErrorKind::Unknown), Err(ErrorKind::NotApplied)]));
+}
+
+#[test]
+fn a_mark_that_comes_from_another_segment_does_not_clear_an_older_event() {
+    let mut story = Story::new(&[2, 4, 6]);
+    let [first] = story.send(&[(0, 1)]);
+    story.deliver(&first);
+    let [old] = story.send(&[(0, 2)]);
+    story.store.append(&old);
+    story.store.expire_marks();
+    let [beside] = story.send(&[(7, 3)]);
+    assert_eq!(beside.ticket.append.container, old.ticket.append.container);
+    story.deliver(&beside);
+    story.store.epochs.scale(&[1, 2, 4, 6]);
+    let [fresh] = story.send(&[(0, 4)]);
+    story.deliver(&fresh);
+    story.answer(&old, lost());
+    assert_eq!(story.end().0, [1, 2, 3]);
+}
+
+#[test]
+fn a_named_writer_vouches_only_for_events_that_it_was_given() {
+    let mut story = Story::of(WriterId::named("till"), &[]);
+    let vouched = [7, 9].map(|number| {
+        let [parcel] = story.send(&[(0, number)]);
+        story.deliver(&parcel);
+        sequenced(&parcel).acknowledged.0
+    });
+    assert_eq!(vouched, [0, 7]);
 }
 
 #[test]
@@ -192,7 +222,8 @@ fn unanswered_probes_are_bounded() {
 fn writers_linger_together_and_leave_no_timer_when_done() {
     let Story { now, mut store, life: Life { mut writers, .. }, .. } = Story::new(&[]);
     for id in 0..100 {
-        let (pending, _) = Pending::new(Sequence(1), event(0, 1), now + LINGER * u32::from(id) / 100, None);
+        let (pending, _) =
+            Pending::new(Sequence(0), Sequence(1), event(0, 1), now + LINGER * u32::from(id) / 100, None);
         writers.push(WriterId::Anonymous([id; 16]), &Default::default(), pending);
     }
     assert_eq!(writers.due(), Some(now + LINGER));
@@ -207,9 +238,9 @@ fn writers_linger_together_and_leave_no_timer_when_done() {
 fn a_large_batch_goes_at_once_as_a_chain_of_appends() {
     let Story { now, mut life, .. } = Story::new(&[]);
     (1..=3).for_each(|number| life.write(now, padded_event(0, number, MAX_APPEND_BYTES * 2 / 5)));
-    let link = |parcel: Parcel| match parcel.ticket.append.source {
-        Source::Writer(append) => (append.previous.0, append.first.0, append.last.0),
-        _ => unreachable!(),
-    };
-    assert_eq!(Vec::from_iter(life.writers.take(now).into_iter().map(link)), [(0, 1, 2), (2, 3, 3)]);
+    let link = |append: Sequenced| (append.previous.0, append.first.0, append.last.0);
+    assert_eq!(
+        Vec::from_iter(life.writers.take(now).iter().map(sequenced).map(link)),
+        [(0, 1, 2), (2, 3, 3)]
+    );
 }
