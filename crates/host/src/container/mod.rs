@@ -17,6 +17,9 @@ mod tails;
 mod throttle;
 mod tiering;
 
+#[cfg(test)]
+mod tests;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

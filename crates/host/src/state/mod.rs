@@ -11,6 +11,9 @@ mod segment;
 mod shelf;
 mod tiering;
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 

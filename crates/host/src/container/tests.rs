@@ -1,0 +1,97 @@
+//! The parts of a container that decide something by themselves.
+
+use std::time::{Duration, Instant};
+
+use anabranch_ledger::Room;
+use anabranch_model::{ContainerId, Error, KeyHash, Offset, OwnerEpoch, SegmentId, StreamId};
+use bytes::{Bytes, BytesMut};
+
+use super::load::Load;
+use super::object::{BLOCK_BYTES, ObjectName, blank_blocks, blocks_of, write_at};
+use super::throttle::Throttle;
+use crate::state::ObjectNumber;
+
+const NAME: ObjectName = ObjectName {
+    container: ContainerId(3),
+    stream: StreamId(7),
+    number: ObjectNumber(31),
+    maker: OwnerEpoch(2),
+};
+
+fn object_of(contents: &[u8]) -> Vec<Bytes> {
+    let mut blocks: Vec<_> = blank_blocks(contents.len() as u64).collect();
+    write_at(&mut blocks, 0, contents);
+    blocks.into_iter().zip(0..).map(|(block, index)| NAME.seal(index, block)).collect()
+}
+
+#[test]
+fn an_object_gives_back_any_range_across_its_blocks() {
+    let contents: Vec<_> = (0..3 * BLOCK_BYTES).map(|at| (at % 251) as u8).collect();
+    let blocks = object_of(&contents);
+    assert!(blocks[..3].iter().all(|block| block.len() as u64 == BLOCK_BYTES));
+    let parts = blocks_of(1000, 2 * BLOCK_BYTES)
+        .map(|(index, within)| NAME.open(index, &blocks[index as usize]).unwrap().slice(within));
+    assert_eq!(parts.collect::<Vec<_>>().concat(), contents[1000..][..2 * BLOCK_BYTES as usize]);
+    assert_eq!(ObjectName::parse(NAME.container, &NAME.to_string()), Some(NAME));
+}
+
+#[test]
+fn a_block_that_is_flipped_short_or_misplaced_is_damage() {
+    let block = &object_of(b"events")[0];
+    let mut flipped = BytesMut::from(&block[..]);
+    flipped[2] ^= 4;
+    let elsewhere = ObjectName { maker: OwnerEpoch(1), ..NAME };
+    for opened in [
+        NAME.open(0, &flipped.freeze()),
+        NAME.open(0, &block.slice(..3)),
+        NAME.open(1, block),
+        elsewhere.open(0, block),
+    ] {
+        assert!(matches!(opened, Err(Error::Damaged(_))), "{opened:?}");
+    }
+}
+
+/// Offers 500 MB/s for a minute to a 1 GB log. Gives the last second's rate, and the least room ever left.
+fn throttled(drain_bytes_per_ms: u64) -> (u64, u64) {
+    #[expect(clippy::disallowed_methods, reason = "only differences from it are used")]
+    let start = Instant::now();
+    let mut room = Room { free_bytes: 1_000_000_000, total_bytes: 1_000_000_000 };
+    let (mut throttle, mut last_second_bytes, mut least_bytes) = (Throttle::new(start), 0, u64::MAX);
+    for ms in 0..60_000 {
+        throttle.update(start + Duration::from_millis(ms), room, 0.0);
+        for _ in 0..50 {
+            if throttle.allows() {
+                throttle.spend(10_000);
+                room.free_bytes -= 10_000;
+                last_second_bytes += if ms >= 59_000 { 10_000 } else { 0 };
+            }
+        }
+        least_bytes = least_bytes.min(room.free_bytes);
+        room.free_bytes = (room.free_bytes + drain_bytes_per_ms).min(room.total_bytes);
+    }
+    (last_second_bytes, least_bytes)
+}
+
+#[test]
+fn writers_slow_to_the_rate_at_which_tiering_drains() {
+    assert_eq!(throttled(600_000).0, 500_000_000);
+    assert!(throttled(20_000).0.abs_diff(20_000_000) < 200_000);
+}
+
+#[test]
+fn the_log_keeps_some_room_when_tiering_stops() {
+    let (bytes_per_s, least_room_bytes) = throttled(0);
+    assert!(bytes_per_s < 500_000 && least_room_bytes > 10_000_000, "{bytes_per_s} {least_room_bytes}");
+}
+
+#[test]
+fn a_key_with_most_of_the_events_is_noticed_and_even_traffic_is_not() {
+    let share = |hot_in_ten: u32| {
+        let mut load = Load::default();
+        (0..1000)
+            .for_each(|event| load.note_event(KeyHash(if event % 10 < hot_in_ten { 0 } else { event + 1 })));
+        load.report(SegmentId(1), Offset(0)).hottest_key_share
+    };
+    assert!((share(7) - 0.7).abs() < 0.02);
+    assert!(share(0) < 0.01);
+}

@@ -1,0 +1,123 @@
+//! Each event is stored once, and in order.
+
+use std::ops::RangeInclusive;
+
+use anabranch_model::{Error, Offset, SegmentId, Sequence, Timestamp, WriterId, codec};
+use anabranch_wire::calls::events::{Mark, Outcome, Sequenced, Source};
+use anabranch_wire::calls::orders::Order;
+
+use super::{Bench, MAX_NAMED, Record, event};
+
+fn sequenced(writer: u32, previous: u64, events: RangeInclusive<u64>, stamp: u64) -> Sequenced {
+    Sequenced {
+        writer: WriterId::Anonymous(u128::from(writer).to_le_bytes()),
+        previous: Sequence(previous),
+        first: Sequence(*events.start()),
+        last: Sequence(*events.end()),
+        acknowledged: Sequence(0),
+        oldest_stamp: Timestamp(stamp),
+        newest_stamp: Timestamp(stamp),
+    }
+}
+
+pub(super) fn numbered(writer: u32, previous: u64, events: RangeInclusive<u64>, stamp: u64) -> Source {
+    Source::Writer(sequenced(writer, previous, events, stamp))
+}
+
+fn mark(sequence: u64) -> Outcome {
+    Outcome::Mark(Mark { sequence: Sequence(sequence), sealed: false })
+}
+
+impl Bench {
+    /// Gives the outcome, and whether anything was stored.
+    fn offer(&mut self, segment: u64, source: Source) -> (Outcome, bool) {
+        let entries = self.bodies.len();
+        (self.append(segment, source, &event(b"event")).unwrap(), self.bodies.len() > entries)
+    }
+}
+
+#[test]
+fn a_repeat_is_answered_with_the_mark_even_after_a_takeover() {
+    let mut bench = Bench::with_segments(1);
+    assert_eq!(bench.offer(1, numbered(1, 0, 1..=3, 10)), (mark(3), true));
+    bench.restart_from_snapshot();
+    assert_eq!(bench.offer(1, numbered(1, 0, 1..=3, 10)), (mark(3), false));
+    assert_eq!(bench.offer(1, numbered(1, 0, 2..=5, 10)), (mark(3), false));
+}
+
+#[test]
+fn an_append_that_overtakes_its_predecessor_is_not_stored() {
+    let mut bench = Bench::with_segments(1);
+    assert_eq!(bench.offer(1, numbered(1, 1, 2..=2, 10)), (mark(0), false));
+    assert_eq!(bench.offer(1, numbered(1, 0, 1..=1, 10)), (mark(1), true));
+    assert_eq!(bench.offer(1, numbered(1, 1, 2..=2, 10)), (mark(2), true));
+}
+
+#[test]
+fn a_lost_acknowledgement_is_answered_after_a_seal_and_a_truncation() {
+    let (mut bench, segment) = (Bench::with_segments(1), SegmentId(1));
+    bench.offer(1, numbered(1, 0, 1..=1, 10));
+    bench.order(Order::Seal { segment, successors: Vec::new() });
+    bench.order(Order::Truncate { segment, offset: Offset(u64::MAX) });
+    let last_word = Outcome::Mark(Mark { sequence: Sequence(1), sealed: true });
+    assert_eq!(bench.offer(1, numbered(1, 0, 1..=1, 10)), (last_word.clone(), false));
+    assert_eq!(bench.offer(1, numbered(1, 1, 2..=2, 10)), (last_word, false));
+}
+
+#[test]
+fn a_writer_costs_one_mark_however_many_segments_it_has_written_to() {
+    let mut bench = Bench::with_segments(100);
+    let send = |number: u64| {
+        Source::Writer(Sequenced {
+            acknowledged: Sequence(number - 1),
+            ..sequenced(1, 0, number..=number, 10)
+        })
+    };
+    for number in 1..=100 {
+        assert_eq!(bench.offer(number, send(number)), (mark(number), true));
+    }
+    assert!(codec::encode(bench.state.marks()).len() < 32);
+    assert_eq!(bench.offer(7, send(7)), (mark(99), false), "a late copy is still known for a repeat");
+}
+
+#[test]
+fn a_retry_too_old_to_check_is_refused_and_an_idle_writer_goes_on() {
+    let mut bench = Bench::with_segments(2);
+    bench.offer(1, numbered(1, 0, 1..=1, 10));
+    bench.apply(&Record::Expire(Timestamp(11)), &[]);
+    assert_eq!(bench.offer(1, numbered(1, 0, 1..=1, 10)), (Outcome::Stale, false));
+
+    let fresh = bench.state.marks().fresh_stamp().0;
+    assert_eq!(bench.offer(2, numbered(1, 0, 2..=2, fresh)), (mark(2), true));
+    assert_eq!(
+        bench.offer(1, numbered(1, 0, 1..=1, 10)),
+        (Outcome::Stale, false),
+        "a new entry does not revive old marks"
+    );
+}
+
+#[test]
+fn the_idlest_writers_go_first_when_there_are_too_many() {
+    let mut bench = Bench::with_segments(1);
+    for writer in 1..=100 {
+        bench.offer(1, numbered(writer, 0, 1..=1, writer.into()));
+    }
+    assert_eq!(bench.state.marks().expiry(Timestamp(0), 100), None);
+    let before = bench.state.marks().expiry(Timestamp(0), 10).unwrap();
+    bench.apply(&Record::Expire(before), &[]);
+    assert_eq!(bench.state.marks().anonymous_writers(), 10);
+    assert_eq!(bench.offer(1, numbered(90, 0, 1..=1, 90)), (Outcome::Stale, false));
+    assert_eq!(bench.offer(1, numbered(91, 0, 1..=1, 91)), (mark(1), false));
+}
+
+#[test]
+fn named_writers_never_expire_so_their_number_is_limited() {
+    let mut bench = Bench::with_segments(1);
+    let named = |name: usize| {
+        Source::Writer(Sequenced { writer: WriterId::named(&name.to_string()), ..sequenced(0, 0, 1..=1, 0) })
+    };
+    (0..MAX_NAMED).for_each(|name| assert_eq!(bench.offer(1, named(name)), (mark(1), true)));
+    bench.apply(&Record::Expire(Timestamp(u64::MAX)), &[]);
+    assert_eq!(bench.offer(1, named(0)), (mark(1), false));
+    assert!(matches!(bench.append(1, named(MAX_NAMED), &event(b"one too many")), Err(Error::Invalid(_))));
+}
