@@ -1,7 +1,11 @@
 //! The `anabranch` command: one subcommand for each role, and one for each thing that a user does.
 
 pub mod commands;
+mod connection;
+mod event_format;
 mod logs;
 pub mod node;
+pub mod output;
 pub mod settings;
+mod token;
 pub mod units;

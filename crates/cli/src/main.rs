@@ -4,7 +4,7 @@ use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
 use anabranch_cli::commands::Command;
-use anabranch_cli::settings;
+use anabranch_cli::{output, settings};
 use anyhow::{Context, Result};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
@@ -20,7 +20,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "anabranch", version)]
 struct Cli {
     /// What to log to stderr: a level, or a filter such as "warn,anabranch_registry=debug"
-    #[arg(long, global = true, default_value = "info", value_name = "FILTER")]
+    #[arg(
+        long,
+        global = true,
+        default_value = "info",
+        value_name = "FILTER",
+        help_heading = "Common options"
+    )]
     log: String,
 
     #[command(subcommand)]
@@ -31,6 +37,7 @@ fn main() -> ExitCode {
     abort_on_panic();
     match run() {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<output::Closed>() => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE

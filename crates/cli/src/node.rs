@@ -35,21 +35,14 @@ impl NodeArgs {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
         let runtime = match self.threads.get() {
-            1 => Builder::new_current_thread().enable_all().build(),
-            threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
-        }?;
-        let outcome = runtime.block_on(async {
-            let (mut terminate, mut interrupt) =
-                (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-            tokio::select! {
-                biased;
-                ended = role(Env::real()) => ended.map(drop),
-                _ = terminate.recv() => Ok(()),
-                _ = interrupt.recv() => Ok(()),
+            1 => Builder::new_current_thread(),
+            threads => {
+                let mut runtime = Builder::new_multi_thread();
+                runtime.worker_threads(threads);
+                runtime
             }
-        });
-        runtime.shutdown_background();
-        outcome
+        };
+        run_until_stopped(runtime, role)
     }
 
     pub async fn listen(&self, env: &Env) -> Result<Box<dyn Listener>> {
@@ -69,6 +62,26 @@ impl NodeArgs {
         }
         Ok(format!("{host}:{}", if port == "0" { split(&bound).1 } else { port }).parse()?)
     }
+}
+
+/// Runs `work` until it ends, or until Ctrl-C or SIGTERM.
+pub(crate) fn run_until_stopped<T>(
+    mut runtime: Builder,
+    work: impl AsyncFnOnce(Env) -> Result<T>,
+) -> Result<()> {
+    let runtime = runtime.enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::select! {
+            biased;
+            ended = work(Env::real()) => ended.map(drop),
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        }
+    });
+    runtime.shutdown_background();
+    outcome
 }
 
 /// Tells whoever started the node that it is serving, and where. It is the only line on stdout.

@@ -17,7 +17,9 @@ const CONFIG: &str = "config";
 pub fn parse<T: Parser>() -> Result<T> {
     let config =
         Arg::new(CONFIG).long(CONFIG).global(true).value_name("FILE").help("A TOML file of settings");
-    let mut command = with_variables(T::command().arg(config.value_parser(value_parser!(PathBuf))));
+    let mut command = with_variables(
+        T::command().arg(config.value_parser(value_parser!(PathBuf)).help_heading("Common options")),
+    );
     check_variables(&command)?;
     let early = command.clone().ignore_errors(true).try_get_matches().ok();
     if let Some(path) = early.as_ref().and_then(|matches| matches.get_one::<PathBuf>(CONFIG)) {

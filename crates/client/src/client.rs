@@ -9,7 +9,8 @@ use anabranch_model::{
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
     Abort, Begin, Commit, CreateStream, DeleteGroup, GetOutcome, GetStatus, GroupDescription, JoinTxn,
-    ListGroups, ListStreams, ListTxns, OpenStream, Status, StreamSummary, TakeCut, TxnStatus, TxnSummary,
+    ListGroups, ListStreams, ListTxns, OpenStream, Renew, Status, StreamSummary, TakeCut, TxnStatus,
+    TxnSummary,
 };
 use anabranch_wire::calls::events::Routes;
 use parking_lot::Mutex;
@@ -86,6 +87,11 @@ impl Client {
 
     pub async fn outcome(&self, txn: TxnId) -> Result<TxnStatus> {
         self.hosts.ask(&GetOutcome { txn }).await
+    }
+
+    /// Makes a transaction time out `timeout` from now.
+    pub async fn renew(&self, txn: TxnId, timeout: Duration) -> Result<()> {
+        self.hosts.ask(&Renew { txn, timeout }).await
     }
 
     /// Commits a transaction once all its participants have handed in their parts.

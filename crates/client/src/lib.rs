@@ -42,7 +42,8 @@ pub use anabranch_model::{
     Sequence, StreamId, StreamMap, StreamName, StreamSettings, Timestamp, TxnId,
 };
 pub use anabranch_wire::calls::control::{
-    GroupDescription, ScalePlan, Status, StreamDescription, StreamSummary, TxnStatus, TxnSummary,
+    GroupDescription, ScalePlan, SegmentDescription, Status, StreamDescription, StreamSummary, TxnStatus,
+    TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
 pub use client::Client;

@@ -24,6 +24,9 @@ pub enum Role {
 }
 
 impl Role {
+    pub const ALL: [Self; 5] =
+        [Self::Registry, Self::FileStore, Self::LogServer, Self::Controller, Self::Host];
+
     pub fn subcommand(self) -> &'static str {
         match self {
             Self::Registry => "registry",

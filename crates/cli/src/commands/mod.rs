@@ -1,15 +1,41 @@
 //! One module for each subcommand.
 
 mod controller;
+mod cut;
 mod file_store;
+mod group;
 mod host;
+mod read;
 mod registry;
+mod status;
+mod stream;
+mod txn;
+mod up;
+mod write;
 
 use anyhow::Result;
 use clap::Subcommand;
 
+use crate::connection::ClientArgs;
+
 #[derive(Subcommand)]
 pub enum Command {
+    /// Starts a whole cluster on this machine, and runs it until Ctrl-C
+    Up(up::Settings),
+    /// Creates, shows, scales and deletes streams
+    Stream(stream::Settings),
+    /// Writes events from stdin to a stream, one for each line, and ends once all are saved
+    Write(write::Settings),
+    /// Prints a stream's events, one on each line
+    Read(read::Settings),
+    /// Prints a cut: the present end of some streams, to read from or until
+    Cut(cut::Settings),
+    /// Begins, commits and aborts transactions
+    Txn(txn::Settings),
+    /// Shows and deletes reader groups
+    Group(group::Settings),
+    /// Shows the cluster's nodes, and who owns each log
+    Status(ClientArgs),
     /// Runs the embedded registry, which stands in for etcd in a small cluster
     Registry(registry::Settings),
     /// Runs a host, which owns segments and serves clients
@@ -23,6 +49,14 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
+            Self::Up(settings) => up::run(&settings),
+            Self::Stream(settings) => stream::run(&settings),
+            Self::Write(settings) => write::run(&settings),
+            Self::Read(settings) => read::run(&settings),
+            Self::Cut(settings) => cut::run(&settings),
+            Self::Txn(settings) => txn::run(&settings),
+            Self::Group(settings) => group::run(&settings),
+            Self::Status(client) => status::run(&client),
             Self::Registry(settings) => registry::run(&settings),
             Self::Host(settings) => host::run(&settings),
             Self::Controller(settings) => controller::run(&settings),

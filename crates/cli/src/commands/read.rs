@@ -1,0 +1,143 @@
+//! `anabranch read`.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream};
+use anabranch_model::{Cut, StreamName};
+use anyhow::{Context, Result};
+use clap::Args;
+use futures::FutureExt;
+
+use crate::connection::ClientArgs;
+use crate::event_format::FormatArgs;
+use crate::output::print;
+use crate::token::Token;
+
+const MAX_COUNTED_BATCH: u64 = 1024;
+
+#[derive(Args)]
+#[command(
+    after_help = r#"Each key's events come in the order in which they were written. Different keys may come in any order.
+
+Examples:
+  anabranch read payments --from tail --follow
+  anabranch read payments --position-file payments.position
+  anabranch read payments --from "$monday" --until "$(anabranch cut payments)"
+  anabranch read payments --json | anabranch write copy --json"#
+)]
+pub struct Settings {
+    stream: StreamName,
+
+    /// Where to start: head (the oldest events), tail (only new ones), or a cut
+    #[arg(long, value_parser = place, default_value = "head", value_name = "PLACE")]
+    from: Place,
+
+    /// Stop at this cut, rather than at one that is taken now
+    #[arg(long, value_name = "CUT")]
+    until: Option<Token>,
+
+    /// Do not stop, but wait for new events
+    #[arg(short, long, conflicts_with = "until")]
+    follow: bool,
+
+    /// Stop after this many events
+    #[arg(short = 'n', long, value_name = "EVENTS")]
+    count: Option<u64>,
+
+    /// Note here what has been printed. If the file exists, go on from it rather than from --from
+    #[arg(long, value_name = "FILE")]
+    position_file: Option<PathBuf>,
+
+    #[command(flatten)]
+    format: FormatArgs,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Clone)]
+enum Place {
+    Head,
+    Tail,
+    At(Token),
+}
+
+fn place(text: &str) -> Result<Place> {
+    match text {
+        "head" => Ok(Place::Head),
+        "tail" => Ok(Place::Tail),
+        token => token.parse().map(Place::At).context("give head, tail, or all that `anabranch cut` printed"),
+    }
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    settings.client.run(async |_, client, output| {
+        let stream = client.stream(settings.stream.as_str()).await?;
+        let mut reader = stream.reader(settings.options(&stream).await?).await?;
+        let format = settings.format.format(output.json);
+        let (mut left, mut printed) = (settings.count, Vec::new());
+        settings.note_position(&reader)?;
+        while let Some(events) = next(&mut reader, &mut left).await? {
+            printed.clear();
+            events.iter().try_for_each(|event| format.append(event, &mut printed))?;
+            print(&printed)?;
+            settings.note_position(&reader)?;
+        }
+        settings.note_position(&reader)
+    })
+}
+
+/// Takes no more than is `left`, so that the reader's position is just after the last event printed.
+async fn next(reader: &mut Reader, left: &mut Option<u64>) -> Result<Option<Vec<StoredEvent>>> {
+    let Some(left) = left else { return Ok(reader.next_batch().await?) };
+    let mut events = Vec::new();
+    if *left > 0 {
+        events.extend(reader.next_event().await?);
+    }
+    while (events.len() as u64) < MAX_COUNTED_BATCH.min(*left)
+        && let Some(event) = reader.next_event().now_or_never().transpose()?.flatten()
+    {
+        events.push(event);
+    }
+    *left -= events.len() as u64;
+    Ok(Some(events).filter(|events| !events.is_empty()))
+}
+
+impl Settings {
+    async fn options(&self, stream: &Stream) -> Result<ReadOptions> {
+        let from = match self.noted_position()?.map_or_else(|| self.from.clone(), Place::At) {
+            Place::Head => Start::Head,
+            Place::Tail => Start::At(stream.tail().await?),
+            Place::At(token) => Start::At(token.position_in(stream)?),
+        };
+        let until = match &self.until {
+            Some(token) => Some(token.position_in(stream)?),
+            None if self.follow => None,
+            None => Some(stream.tail().await?),
+        };
+        Ok(ReadOptions { from, until, ..ReadOptions::default() })
+    }
+
+    fn noted_position(&self) -> Result<Option<Token>> {
+        let Some(path) = self.position_file.as_ref().filter(|path| path.exists()) else { return Ok(None) };
+        let token = fs::read_to_string(path).map_err(Into::into).and_then(|text| text.parse());
+        token.map(Some).with_context(|| format!("cannot go on from {}", path.display()))
+    }
+
+    fn note_position(&self, reader: &Reader) -> Result<()> {
+        let Some(path) = &self.position_file else { return Ok(()) };
+        let token = Token(Cut { positions: vec![reader.position()] });
+        replace(path, &format!("{token}\n")).with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+/// A crash leaves the old text or the new.
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_data()?;
+    fs::rename(draft, path)
+}

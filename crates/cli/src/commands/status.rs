@@ -1,0 +1,68 @@
+//! `anabranch status`.
+
+use anabranch_client::Status;
+use anabranch_wire::calls::orders::{ContainerReport, Phase};
+use anyhow::Result;
+
+use crate::connection::ClientArgs;
+use crate::output::{joined, size, table};
+
+pub fn run(client: &ClientArgs) -> Result<()> {
+    client.run(async |_, client, output| {
+        let status = client.status().await?;
+        let summary = format!("{} leads. Open transactions: {}", status.leader, status.open_transactions);
+        output.show(
+            &status,
+            [summary, hosts(&status), containers(&status), log_servers(&status), logs(&status)].join("\n\n"),
+        )
+    })
+}
+
+fn hosts(status: &Status) -> String {
+    let rows = status.hosts.iter().map(|host| {
+        format!("{}\t{}\t{}\t{}", host.name, host.machine, host.address, if host.up { "up" } else { "DOWN" })
+    });
+    table("HOST\tMACHINE\tADDRESS\tSTATE", rows)
+}
+
+fn containers(status: &Status) -> String {
+    let reports =
+        status.hosts.iter().flat_map(|host| host.containers.iter().map(move |report| (host, report)));
+    let rows = reports.map(|(host, report)| {
+        let (segments, backlog) = (report.segments.len(), size(report.backlog_bytes));
+        format!("{}\t{}\t{segments}\t{backlog}\t{}", report.container, host.name, state(report))
+    });
+    table("CONTAINER\tHOST\tSEGMENTS\tNOT YET TIERED\tSTATE", rows)
+}
+
+fn state(report: &ContainerReport) -> String {
+    match &report.phase {
+        Phase::Serving if report.throttled => "serving, THROTTLED".into(),
+        Phase::Serving => "serving".into(),
+        Phase::TakingOver(None) => "taking over".into(),
+        Phase::TakingOver(Some(obstacle)) => format!("taking over: {obstacle}"),
+        Phase::Lost(_) => "lost to another owner".into(),
+    }
+}
+
+fn log_servers(status: &Status) -> String {
+    let rows = status.log_servers.iter().map(|server| {
+        let room = server.room.map(|room| format!("{} of {}", size(room.free_bytes), size(room.total_bytes)));
+        format!(
+            "{}\t{}\t{}\t{}",
+            server.name,
+            server.machine,
+            server.address,
+            room.as_deref().unwrap_or("NO ANSWER")
+        )
+    });
+    table("LOG SERVER\tMACHINE\tADDRESS\tFREE", rows)
+}
+
+fn logs(status: &Status) -> String {
+    let rows = status
+        .logs
+        .iter()
+        .map(|log| format!("{}\t{}\t{}\t{}", log.log, log.owner, log.epoch, joined(&log.servers, ",")));
+    table("LOG\tOWNER\tOWNER EPOCH\tCOPIES ON", rows)
+}

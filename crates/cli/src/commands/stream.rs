@@ -1,0 +1,233 @@
+//! `anabranch stream`.
+
+use std::time::Duration;
+
+use anabranch_client::{Client, ScalePlan, SegmentDescription, StreamDescription, StreamSummary};
+use anabranch_model::{Autoscale, Epoch, KeyRange, SegmentId, StreamName, StreamSettings};
+use anyhow::{Context, Result, bail};
+use clap::{Args, Subcommand};
+use serde_json::{Value, json};
+
+use crate::connection::ClientArgs;
+use crate::output::{Output, joined, size, table, time};
+use crate::units;
+
+const HEADING: &str = "STREAM\tSEGMENTS\tEPOCH\tSIZE\tEVENTS/S\tRETAINS\tAUTOSCALE";
+const DEFAULT_SEGMENT_EVENTS_PER_S: u32 = 5000;
+
+#[derive(Args)]
+pub struct Settings {
+    #[command(subcommand)]
+    action: Action,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Creates a stream
+    Create {
+        stream: StreamName,
+        /// How many segments share its keys at first [default: the least of --autoscale, or else 4]
+        #[arg(long)]
+        segments: Option<u32>,
+        #[command(flatten)]
+        changes: Changes,
+    },
+    /// Lists the streams
+    List,
+    /// Shows a stream and its present segments
+    Describe { stream: StreamName },
+    /// Shows every scale that a stream has been through
+    Epochs { stream: StreamName },
+    /// Changes a stream's retention or automatic scaling. What is not given stays as it is
+    Configure {
+        stream: StreamName,
+        #[command(flatten)]
+        changes: Changes,
+    },
+    /// Splits or merges segments. Writers, readers and open transactions carry on
+    Scale {
+        stream: StreamName,
+        /// How many segments it should have
+        #[arg(required_unless_present = "seal", conflicts_with_all = ["seal", "into"])]
+        segments: Option<u32>,
+        /// Replace exactly these segments, as `describe` numbers them
+        #[arg(long, requires = "into", value_delimiter = ',', value_name = "SEGMENT,...")]
+        seal: Vec<u64>,
+        /// Their successors' keys, such as 0..40000000,40000000..80000000, without gaps or overlaps
+        #[arg(long, requires = "seal", value_parser = key_range, value_delimiter = ',', value_name = "RANGE,...")]
+        into: Vec<KeyRange>,
+    },
+    /// Deletes a stream, its events and its reader groups, for good
+    Delete { stream: StreamName },
+}
+
+#[derive(Args)]
+struct Changes {
+    /// Let events go once they are this old, such as 7d, or never: off
+    #[arg(long, value_parser = or_off(units::duration), value_name = "DURATION")]
+    retain_for: Option<OrOff<Duration>>,
+
+    /// Let the oldest events go beyond this size, such as 100GB, or never: off
+    #[arg(long, value_parser = or_off(units::bytes), value_name = "BYTES")]
+    retain_bytes: Option<OrOff<u64>>,
+
+    /// Follow the load with between so many segments, such as 16..256, or do not: off
+    #[arg(long, value_parser = or_off(segment_bounds), value_name = "MIN..MAX")]
+    autoscale: Option<OrOff<(u32, u32)>>,
+
+    /// The events a second that automatic scaling aims to give each segment [default: 5000]
+    #[arg(long, value_name = "EVENTS")]
+    segment_rate: Option<u32>,
+}
+
+type OrOff<T> = Option<T>;
+
+fn or_off<T>(parse: fn(&str) -> Result<T, String>) -> impl Fn(&str) -> Result<OrOff<T>, String> + Clone {
+    move |text| (text != "off").then(|| parse(text)).transpose()
+}
+
+fn segment_bounds(text: &str) -> Result<(u32, u32), String> {
+    let bounds = text.split_once("..").and_then(|(min, max)| min.parse().ok().zip(max.parse().ok()));
+    bounds.ok_or_else(|| "write the least and the most segments, like 16..256".into())
+}
+
+fn key_range(text: &str) -> Result<KeyRange> {
+    let hash = |digits| u64::from_str_radix(digits, 16).ok();
+    let range = text.split_once("..").and_then(|(start, end)| KeyRange::new(hash(start)?, hash(end)?));
+    range.context("write a range of key hashes in hexadecimal, within 0..100000000")
+}
+
+impl Changes {
+    fn apply(&self, mut settings: StreamSettings) -> Result<StreamSettings> {
+        settings.retention.age = self.retain_for.unwrap_or(settings.retention.age);
+        settings.retention.bytes = self.retain_bytes.unwrap_or(settings.retention.bytes);
+        if let Some(bounds) = self.autoscale {
+            let events_per_s =
+                settings.autoscale.map_or(DEFAULT_SEGMENT_EVENTS_PER_S.into(), |old| old.events_per_s);
+            settings.autoscale = bounds.map(|(min_segments, max_segments)| Autoscale {
+                min_segments,
+                max_segments,
+                events_per_s,
+            });
+        }
+        match (&mut settings.autoscale, self.segment_rate) {
+            (Some(autoscale), Some(rate)) => autoscale.events_per_s = rate.into(),
+            (None, Some(_)) => bail!("--segment-rate is for a stream with --autoscale"),
+            (_, None) => {}
+        }
+        Ok(settings)
+    }
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    settings.client.run(async |_, client, output| act(&settings.action, &client, output).await)
+}
+
+async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
+    let open = async |name: &StreamName| client.stream(name.as_str()).await;
+    let changed = match action {
+        Action::List => return output.list(&client.streams().await?, summary_json, HEADING, summary_row),
+        Action::Describe { stream } => return describe(&open(stream).await?.describe().await?, output),
+        Action::Epochs { stream } => return epochs(&open(stream).await?.describe().await?, output),
+        Action::Delete { stream } => {
+            open(stream).await?.delete().await?;
+            return output.show(&json!({ "deleted": stream }), format!("deleted {stream}"));
+        }
+        Action::Create { stream, segments, changes } => {
+            let settings = changes.apply(StreamSettings::default())?;
+            let segments =
+                segments.or(settings.autoscale.map(|autoscale| autoscale.min_segments)).unwrap_or(4);
+            client.create_stream(stream.as_str(), segments, settings).await?
+        }
+        Action::Configure { stream, changes } => {
+            let stream = open(stream).await?;
+            stream.configure(changes.apply(stream.describe().await?.summary.settings)?).await?;
+            stream
+        }
+        Action::Scale { stream, segments, seal, into } => {
+            let replace = || ScalePlan::Replace {
+                seal: seal.iter().copied().map(SegmentId).collect(),
+                ranges: into.clone(),
+            };
+            let stream = open(stream).await?;
+            stream.scale(segments.map_or_else(replace, ScalePlan::To)).await?;
+            stream
+        }
+    };
+    output.list(&[changed.describe().await?.summary], summary_json, HEADING, summary_row)
+}
+
+fn describe(stream: &StreamDescription, output: Output) -> Result<()> {
+    let mut segments: Vec<_> = stream.segments.iter().filter(|segment| segment.sealed.is_none()).collect();
+    segments.sort_by_key(|described| described.segment.range);
+    let rows = segments.iter().map(|SegmentDescription { segment, created, length, .. }| {
+        format!("{}\t{}\t{}\t{created}\t{}", segment.id, segment.range, segment.container, size(length.0))
+    });
+    let rows = table("SEGMENT\tKEYS\tCONTAINER\tSINCE EPOCH\tLENGTH", rows);
+    let mut json = summary_json(&stream.summary);
+    json["active"] = segments.iter().map(|segment| segment_json(segment)).collect();
+    output.show(&json, format!("{}\n\n{rows}", table(HEADING, [summary_row(&stream.summary)])))
+}
+
+fn epochs(stream: &StreamDescription, output: Output) -> Result<()> {
+    let ids = |wanted: &dyn Fn(&SegmentDescription) -> bool| -> Vec<_> {
+        stream
+            .segments
+            .iter()
+            .filter(|segment| wanted(segment))
+            .map(|described| described.segment.id)
+            .collect()
+    };
+    let mut segments = 0;
+    let epochs = (0..).map(Epoch).zip(&stream.epochs).map(|(epoch, &began)| {
+        let (sealed, created) = (ids(&|segment| segment.sealed == Some(epoch)), ids(&|segment| segment.created == epoch));
+        segments = segments + created.len() - sealed.len();
+        let row = format!("{epoch}\t{}\t{segments}\t{}\t{}", time(began), runs(&sealed), runs(&created));
+        (json!({ "epoch": epoch, "began_us": began, "segments": segments, "sealed": sealed, "created": created }), row)
+    });
+    let heading = "EPOCH\tBEGAN\tSEGMENTS\tSEALED\tCREATED";
+    output.list(&epochs.collect::<Vec<_>>(), |(json, _)| json.clone(), heading, |(_, row)| row.clone())
+}
+
+/// `1-4,7`.
+fn runs(ids: &[SegmentId]) -> String {
+    let runs = ids.chunk_by(|id, next| id.next() == *next).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => joined(run, ""),
+    });
+    joined(runs, ",")
+}
+
+fn summary_row(stream: &StreamSummary) -> String {
+    let StreamSummary { name, segments, epoch, bytes, events_per_s, settings, .. } = stream;
+    let age = settings.retention.age.map(|age| humantime::format_duration(age).to_string());
+    let limits: Vec<_> =
+        age.into_iter().chain(settings.retention.bytes.map(|bytes| size(bytes).to_string())).collect();
+    let retains = if limits.is_empty() { "everything".into() } else { limits.join(" or ") };
+    let autoscale =
+        settings.autoscale.map_or("off".into(), |Autoscale { min_segments, max_segments, events_per_s }| {
+            format!("{min_segments}..{max_segments} at {events_per_s}/s")
+        });
+    format!("{name}\t{segments}\t{epoch}\t{}\t{events_per_s:.0}\t{retains}\t{autoscale}", size(*bytes))
+}
+
+fn summary_json(stream: &StreamSummary) -> Value {
+    let StreamSettings { retention, autoscale } = stream.settings;
+    json!({
+        "name": stream.name,
+        "segments": stream.segments,
+        "epoch": stream.epoch,
+        "bytes": stream.bytes,
+        "events_per_s": stream.events_per_s,
+        "retain_for_s": retention.age.map(|age| age.as_secs_f64()),
+        "retain_bytes": retention.bytes,
+        "autoscale": autoscale,
+    })
+}
+
+fn segment_json(SegmentDescription { segment, created, length, .. }: &SegmentDescription) -> Value {
+    json!({ "id": segment.id, "keys": segment.range.to_string(), "container": segment.container, "since_epoch": created, "length": length })
+}

@@ -1,0 +1,112 @@
+//! `anabranch txn`.
+
+use std::time::Duration;
+
+use anabranch_client::{Client, TxnStatus, TxnSummary};
+use anabranch_model::TxnId;
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde_json::{Value, json};
+
+use crate::connection::ClientArgs;
+use crate::output::{Output, time};
+use crate::units;
+
+#[derive(Args)]
+#[command(after_help = "Example:
+  txn=$(anabranch txn begin)
+  echo -5 | anabranch write debits --txn $txn
+  echo +5 | anabranch write credits --txn $txn
+  anabranch txn commit $txn")]
+pub struct Settings {
+    #[command(subcommand)]
+    action: Action,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Begins a transaction, and prints its id for `anabranch write --txn`
+    Begin(Timeout),
+    /// Lists the transactions that have not ended
+    List,
+    /// Says whether a transaction is open, committing, committed or aborted
+    Status { id: u64 },
+    /// Makes all of a transaction visible, once its writers have finished. It is safe to repeat
+    Commit { id: u64 },
+    /// Ends a transaction, so that nothing of it ever appears
+    Abort { id: u64 },
+    /// Gives a transaction more time
+    Renew {
+        id: u64,
+        #[command(flatten)]
+        timeout: Timeout,
+    },
+}
+
+#[derive(Args)]
+struct Timeout {
+    /// Abort it if it has not committed this long from now
+    #[arg(long, value_parser = units::duration, default_value = "10m", value_name = "DURATION")]
+    timeout: Duration,
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    settings.client.run(async |_, client, output| {
+        let id = match settings.action {
+            Action::Begin(Timeout { timeout }) => return begin(&client, timeout, output).await,
+            Action::List => return list(&client, output).await,
+            Action::Status { id } => id,
+            Action::Commit { id } => {
+                let status = TxnStatus::Committed(client.commit(TxnId(id)).await?);
+                return output.show(&status_json(TxnId(id), status), status_text(status));
+            }
+            Action::Abort { id } => client.abort(TxnId(id)).await.map(|()| id)?,
+            Action::Renew { id, timeout: Timeout { timeout } } => {
+                client.renew(TxnId(id), timeout).await.map(|()| id)?
+            }
+        };
+        let status = client.outcome(TxnId(id)).await?;
+        output.show(&status_json(TxnId(id), status), status_text(status))
+    })
+}
+
+async fn begin(client: &Client, timeout: Duration, output: Output) -> Result<()> {
+    let mut transaction = client.begin(timeout).await?;
+    // This process will write nothing, so a commit must not wait for it.
+    transaction.hand_in().await?;
+    output.show(&status_json(transaction.id(), TxnStatus::Open), transaction.id())
+}
+
+async fn list(client: &Client, output: Output) -> Result<()> {
+    let json = |txn: &TxnSummary| {
+        let mut json = status_json(txn.txn, txn.status);
+        json["began_us"] = json!(txn.began);
+        json["still_writing"] = json!(txn.participants - txn.receipts);
+        json
+    };
+    let row = |TxnSummary { txn, status, began, participants, receipts }: &TxnSummary| {
+        format!("{txn}\t{}\t{}\t{}", status_text(*status), time(*began), participants - receipts)
+    };
+    output.list(&client.transactions().await?, json, "ID\tSTATUS\tBEGAN\tSTILL WRITING", row)
+}
+
+fn status_json(id: TxnId, status: TxnStatus) -> Value {
+    match status {
+        TxnStatus::Committed(commit) => json!({ "id": id, "status": "committed", "commit": commit }),
+        TxnStatus::Aborted(reason) => json!({ "id": id, "status": "aborted", "reason": reason.to_string() }),
+        _ => json!({ "id": id, "status": status_text(status) }),
+    }
+}
+
+fn status_text(status: TxnStatus) -> String {
+    match status {
+        TxnStatus::Open => "open".into(),
+        TxnStatus::Committing => "committing".into(),
+        TxnStatus::Committed(commit) => format!("committed, as commit {commit}"),
+        TxnStatus::Aborted(reason) => format!("aborted ({reason})"),
+        TxnStatus::Forgotten => "forgotten".into(),
+    }
+}

@@ -1,0 +1,136 @@
+//! `anabranch up`.
+
+use std::convert::Infallible;
+use std::io::{Write, stdout};
+use std::net::TcpListener;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anabranch_client::{Client, Status};
+use anabranch_model::Address;
+use anabranch_platform::{Backoff, Env, RealDisk};
+use anabranch_processes::{Cluster, Plan, Role};
+use anabranch_wire::calls::orders::Phase;
+use anyhow::{Context, Result};
+use clap::Args;
+use tokio::runtime::Builder;
+
+use crate::connection::DEFAULT_ADDRESS;
+use crate::node::run_until_stopped;
+
+/// Also keeps a node that cannot start from being restarted in a tight loop.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Args)]
+#[command(
+    after_help = "Every node is a process of its own, and gets the same --config and --log as this command."
+)]
+pub struct Settings {
+    /// How many hosts to run. Each has a log server beside it, and there are always at least three of those
+    #[arg(long, default_value = "3")]
+    hosts: NonZeroUsize,
+
+    /// Where to keep all data and logs. Start from the same folder again, and everything is as it was
+    #[arg(long, default_value = "anabranch-data", value_name = "FOLDER")]
+    data_dir: PathBuf,
+
+    /// Where the first host listens for clients. All other nodes take free ports
+    #[arg(long, default_value = DEFAULT_ADDRESS, value_name = "HOST:PORT")]
+    listen: Address,
+
+    #[arg(from_global)]
+    config: Option<PathBuf>,
+
+    #[arg(from_global)]
+    log: String,
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    let folder = &settings.data_dir;
+    let _lock =
+        RealDisk::lock(folder).with_context(|| format!("cannot keep the data in {}", folder.display()))?;
+    let address = TcpListener::bind(settings.listen.as_str()).and_then(|listener| listener.local_addr());
+    let address = address.with_context(|| {
+        format!("cannot listen on {}; choose another port with --listen", settings.listen)
+    })?;
+    let mut cluster = settings.plan(address.to_string().parse()?)?.start()?;
+
+    let hosts = cluster.addresses(Role::Host);
+    let greet = async |env| {
+        wait_until_ready(env, &hosts).await?;
+        // No one need be reading.
+        stdout().write_all(settings.greeting(&hosts[0]).as_bytes()).ok();
+        std::future::pending::<Result<Infallible>>().await
+    };
+    run_until_stopped(Builder::new_current_thread(), async |env| {
+        tokio::select! {
+            biased;
+            failed = keep_running(&env, &mut cluster) => failed,
+            failed = greet(env.clone()) => failed,
+        }
+    })?;
+    drop(cluster);
+    eprintln!("Stopped. The data stays in {}.", folder.display());
+    Ok(())
+}
+
+impl Settings {
+    fn plan(&self, first_host: Address) -> Result<Plan> {
+        let mut flags = vec![format!("--log={}", self.log)];
+        flags.extend(self.config.iter().map(|path| format!("--config={}", path.display())));
+        Ok(Plan {
+            hosts: self.hosts.get(),
+            first_host: Some(first_host),
+            flags: Role::ALL.map(|role| (role, flags.clone())).into(),
+            ..Plan::new(std::env::current_exe()?, &self.data_dir)
+        })
+    }
+
+    fn greeting(&self, first_host: &Address) -> String {
+        let (address, export) = match self.listen.as_str() {
+            DEFAULT_ADDRESS => (&self.listen, String::new()),
+            _ => (first_host, format!("  export ANABRANCH_CONNECT={first_host}\n")),
+        };
+        let program = std::env::args().next().unwrap_or_else(|| "anabranch".into());
+        format!(
+            "Anabranch is ready at {address}\nIts data and logs are in {}. Ctrl-C stops it. In another terminal, try:\n\n\
+             {export}  {program} stream create greetings\n  echo hello | {program} write greetings\n  \
+             {program} read greetings\n  {program} status\n\n",
+            self.data_dir.display()
+        )
+    }
+}
+
+async fn wait_until_ready(env: Env, hosts: &[Address]) -> Result<()> {
+    let patient = anabranch_client::Settings { call_deadline: None, ..Default::default() };
+    let client = Client::connect_with(&env, hosts, patient).await?;
+    let ready = |status: Status| {
+        let up: Vec<_> = status.hosts.iter().filter(|host| host.up).collect();
+        let phases: Vec<_> =
+            up.iter().flat_map(|host| &host.containers).map(|report| &report.phase).collect();
+        let taking_over = phases.iter().any(|phase| matches!(phase, Phase::TakingOver(_)));
+        up.len() >= hosts.len() && phases.contains(&&Phase::Serving) && !taking_over
+    };
+    let mut backoff = Backoff::default();
+    while !ready(client.status().await?) {
+        backoff.wait(&env).await;
+    }
+    Ok(())
+}
+
+async fn keep_running(env: &Env, cluster: &mut Cluster) -> Result<Infallible> {
+    loop {
+        env.sleep(CHECK_EVERY).await;
+        for node in &mut cluster.nodes {
+            if let Some(status) = node.process.ended()? {
+                eprintln!(
+                    "{} ended ({status}), and is being restarted. See {}",
+                    node.name,
+                    node.log.display()
+                );
+                node.process.restart()?;
+            }
+        }
+    }
+}

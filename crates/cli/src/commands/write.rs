@@ -1,0 +1,158 @@
+//! `anabranch write`.
+
+use std::time::Duration;
+
+use anabranch_client::{Client, NamedWriter, Stream, Transaction, Writer};
+use anabranch_model::{CommitNumber, Event, Sequence, StreamName, TxnId};
+use anabranch_platform::Env;
+use anyhow::{Context, Result, ensure};
+use bytes::BytesMut;
+use clap::Args;
+use serde_json::json;
+use tokio::io::{BufReader, stdin};
+
+use crate::connection::ClientArgs;
+use crate::event_format::FormatArgs;
+use crate::units;
+
+const INPUT_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Args)]
+#[command(
+    after_help = r#"With --json, each line is an object: {"key": "k", "data": "text"}. `data` may be any JSON value. For
+bytes that are not text there are `key_base64` and `data_base64`. `time_us` and `sequence` are optional.
+
+Examples:
+  echo hello | anabranch write greetings
+  anabranch write payments --key-separator , --writer import-1 < payments.csv
+  anabranch write photos --key cat --raw < cat.jpg"#
+)]
+pub struct Settings {
+    stream: StreamName,
+
+    /// The key of events that bring none. Events with the same key are read in the order written
+    #[arg(long, default_value = "", hide_default_value = true)]
+    key: String,
+
+    #[command(flatten)]
+    format: FormatArgs,
+
+    /// Number the events under this name. Whatever of the same input is stored already is then skipped
+    #[arg(long, group = "way", value_name = "NAME")]
+    writer: Option<String>,
+
+    /// The number of the writer's first event here. Each later one is numbered one higher
+    #[arg(long, requires = "writer", value_parser = clap::value_parser!(u64).range(1..), value_name = "NUMBER")]
+    first_sequence: Option<u64>,
+
+    /// Store all of the input or none of it, in a transaction that commits when the input ends
+    #[arg(long, group = "way")]
+    atomic: bool,
+
+    /// How long the input may take with --atomic
+    #[arg(long, value_parser = units::duration, default_value = "10m", value_name = "DURATION")]
+    timeout: Duration,
+
+    /// Write into a transaction from `anabranch txn begin`. If this fails, that transaction is aborted
+    #[arg(long, group = "way", value_name = "ID")]
+    txn: Option<u64>,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    settings.client.run(async |env, client, output| {
+        let stream = client.stream(settings.stream.as_str()).await?;
+        let mut sink = Sink::open(&client, stream, settings).await?;
+        let mut events = 0;
+        if let Err(error) = copy(env, settings, &mut sink, &mut events).await {
+            let fate = sink.give_up().await;
+            return Err(error.context(format!("stopped at event {} ({fate})", events + 1)));
+        }
+        let commit = sink.finish().await?;
+        let plural = if events == 1 { "" } else { "s" };
+        let committed = commit.map(|commit| format!(", as commit {commit}")).unwrap_or_default();
+        output.show(
+            &json!({ "events": events, "commit": commit }),
+            format!("wrote {events} event{plural}{committed}"),
+        )
+    })
+}
+
+async fn copy(env: &Env, settings: &Settings, sink: &mut Sink, events: &mut u64) -> Result<()> {
+    let format = settings.format.format(settings.client.json);
+    let mut input = BufReader::with_capacity(INPUT_BUFFER_BYTES, stdin());
+    let (mut record, mut buffer) = (Vec::new(), BytesMut::new());
+    let mut last = Sequence(settings.first_sequence.unwrap_or(1) - 1);
+    while format.next_record(&mut input, &mut record).await? {
+        let given = format.parse(&record)?;
+        ensure!(given.sequence.is_none() || settings.writer.is_some(), "`sequence` needs --writer");
+        last = given
+            .sequence
+            .or(last.0.checked_add(1).map(Sequence))
+            .context("sequence numbers have run out")?;
+        let key = given.key.as_deref().unwrap_or(settings.key.as_bytes());
+        let event =
+            Event::encode(&mut buffer, key, &given.payload, given.time.unwrap_or_else(|| env.wall_clock()))?;
+        sink.write(last, event).await?;
+        *events += 1;
+    }
+    Ok(())
+}
+
+enum Sink {
+    Plain(Writer),
+    Named(NamedWriter),
+    Transaction { transaction: Transaction, stream: Stream, ours: bool },
+}
+
+impl Sink {
+    async fn open(client: &Client, stream: Stream, settings: &Settings) -> Result<Self> {
+        let transaction = match (&settings.writer, settings.txn) {
+            (Some(name), _) => return Ok(Self::Named(stream.named_writer(name).await?)),
+            (_, Some(txn)) => client.join_transaction(TxnId(txn)).await?,
+            _ if settings.atomic => client.begin(settings.timeout).await?,
+            _ => return Ok(Self::Plain(stream.writer())),
+        };
+        Ok(Self::Transaction { transaction, stream, ours: settings.atomic })
+    }
+
+    async fn write(&mut self, sequence: Sequence, event: Event) -> anabranch_model::Result<()> {
+        match self {
+            Self::Plain(writer) => writer.write_event(event).await.map(drop),
+            Self::Named(writer) => writer.write_event(sequence, event).await.map(drop),
+            Self::Transaction { transaction, stream, .. } => transaction.write_event(stream, &event).await,
+        }
+    }
+
+    async fn finish(&mut self) -> Result<Option<CommitNumber>> {
+        match self {
+            Self::Plain(writer) => writer.flush().await?,
+            Self::Named(writer) => writer.flush().await?,
+            Self::Transaction { transaction, ours: false, .. } => transaction.hand_in().await?,
+            Self::Transaction { transaction, ours: true, .. } => {
+                let txn = transaction.id();
+                return transaction
+                    .commit()
+                    .await
+                    .map(Some)
+                    .with_context(|| format!("committing transaction {txn}"));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Says what became of the events so far.
+    async fn give_up(&mut self) -> &'static str {
+        if let Self::Transaction { transaction, .. } = self {
+            // If this fails too, the transaction times out: it cannot commit without our receipt.
+            transaction.abort().await.ok();
+            return "nothing of the transaction is stored";
+        }
+        match self.finish().await {
+            Ok(_) => "all before it are stored",
+            Err(_) => "some before it may be missing",
+        }
+    }
+}
