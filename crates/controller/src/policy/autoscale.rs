@@ -1,8 +1,8 @@
 //! Chooses a stream's key ranges from its load.
 //!
 //! Load is averaged over a window as long as the commit interval, so that a stage's burst counts the same at any
-//! moment. Splits go by the latest window, and merges by the busiest recent one. A window can catch one burst too
-//! many, which doubles it, so the two thresholds are more than a factor of two apart and the stream does not flap.
+//! moment. A burst that comes early doubles a window for a moment, so splits go by load that has lasted a few
+//! samples, or by half the latest window. Merges go by the busiest recent window, at a threshold far below.
 //! History is kept by key range, and so outlives the segments that it was measured in.
 
 use std::collections::VecDeque;
@@ -14,6 +14,8 @@ use crate::state::merge_cheapest;
 pub const SAMPLES_PER_WINDOW: usize = 10;
 /// Each scale makes open transactions carry, so there are at least this many samples between two.
 const SAMPLES_BETWEEN_SCALES: usize = 3;
+/// For how many samples a window can hold one burst too many.
+const JITTER_SAMPLES: usize = 2;
 /// In targets. Once a segment is over this, all that are over their target are split.
 const SPLIT_ABOVE: f64 = 1.5;
 /// In targets. Neighbours that come to less than this together are merged.
@@ -75,13 +77,15 @@ impl Autoscaler {
             self.samples.iter().map(|all| within(all, segment.range) / goal.events_per_s).collect();
         loads.resize(2 * SAMPLES_PER_WINDOW, 0.0);
         let mean = |window: &[f64]| window.iter().sum::<f64>() / window.len() as f64;
-        let load = mean(&loads[..SAMPLES_PER_WINDOW]);
+        let windows = || loads.windows(SAMPLES_PER_WINDOW).map(mean);
+        let lasting = windows().take(JITTER_SAMPLES + 1).fold(f64::INFINITY, f64::min);
+        let load = lasting.max(mean(&loads[..SAMPLES_PER_WINDOW]) / 2.0);
         let spread =
             if segment.hottest_key_share > HOT_KEY_SHARE { 0.0 } else { 1.0 - segment.hottest_key_share };
         Candidate {
             range: segment.range,
             load,
-            peak_load: loads.windows(SAMPLES_PER_WINDOW).map(mean).fold(0.0, f64::max),
+            peak_load: windows().fold(0.0, f64::max),
             divisible_load: load * spread,
         }
     }
