@@ -5,6 +5,8 @@ mod meter;
 mod pace;
 mod roster;
 mod spread;
+#[cfg(test)]
+mod tests;
 mod timers;
 
 pub use autoscale::{Autoscaler, SAMPLES_PER_WINDOW, Sample};

@@ -14,6 +14,8 @@ mod retention;
 mod scale;
 mod shares;
 mod streams;
+#[cfg(test)]
+pub mod tests;
 mod transactions;
 
 use std::time::Duration;

@@ -1,0 +1,93 @@
+use anabranch_model::{Autoscale, KeyRange};
+
+use crate::policy::{Autoscaler, Sample};
+
+const GOAL: Autoscale = Autoscale { min_segments: 16, max_segments: 256, events_per_s: 180.0 };
+const HOT_KEY: u64 = 123_456_789;
+
+/// Runs for some seconds, each with so many events spread evenly and so many for one key. Gives each one's segments.
+fn run(goal: Autoscale, seconds: usize, load: impl Fn(usize) -> (f64, f64)) -> Vec<Vec<KeyRange>> {
+    let (mut autoscaler, mut rng) = (Autoscaler::default(), fastrand::Rng::with_seed(1));
+    let mut ranges: Vec<_> = KeyRange::ALL.divide(goal.min_segments).collect();
+    let second = |second| {
+        let (even, hot) = load(second);
+        let sample = |&range: &KeyRange| {
+            let hot = if (range.start()..range.end()).contains(&HOT_KEY) { hot } else { 0.0 };
+            let all =
+                hot + even * range.width() as f64 / KeyRange::ALL.width() as f64 * (0.8 + 0.4 * rng.f64());
+            Sample { range, events_per_s: all, hottest_key_share: hot / all.max(1.0) }
+        };
+        if let Some(next) = autoscaler.step(&ranges.iter().map(sample).collect::<Vec<_>>(), goal) {
+            ranges = next;
+        }
+        ranges.clone()
+    };
+    (0..seconds).map(second).collect()
+}
+
+fn steps(history: &[Vec<KeyRange>]) -> Vec<(usize, usize)> {
+    let changed = (1..history.len()).filter(|&second| history[second] != history[second - 1]);
+    changed.map(|second| (second, history[second].len())).collect()
+}
+
+/// From 3,000 events a second to 45,000 and back.
+fn evening(second: usize) -> f64 {
+    let rise =
+        (second as f64 - 20.0).clamp(0.0, 25.0) / 25.0 - (second as f64 - 70.0).clamp(0.0, 10.0) / 10.0;
+    3000.0 + 42_000.0 * rise
+}
+
+#[test]
+fn segments_follow_an_evening_up_and_down_in_a_few_steps() {
+    let history = run(GOAL, 130, |second| (evening(second), 0.0));
+    let want = |second| (evening(second) / GOAL.events_per_s).clamp(16.0, 256.0);
+    for (second, ranges) in history.iter().enumerate().skip(15) {
+        let lowest = (second - 15..=second).map(want).fold(f64::MAX, f64::min);
+        let highest = (second.saturating_sub(30)..=second).map(want).fold(0.0, f64::max);
+        assert!(
+            (lowest / 2.0..=highest * 4.0).contains(&(ranges.len() as f64)),
+            "{} at {second} s",
+            ranges.len()
+        );
+    }
+    println!("{:?}", steps(&history));
+    assert!(steps(&history).len() <= 10 && history[105].len() <= 48);
+}
+
+#[test]
+fn sudden_rise_is_followed_within_seconds() {
+    let history = run(GOAL, 60, |second| (if second < 30 { 3000.0 } else { 45_000.0 }, 0.0));
+    println!("{:?}", steps(&history));
+    assert!(history[31].len() >= 32 && history[37].len() >= 128);
+}
+
+#[test]
+fn bursts_every_ten_seconds_give_or_take_do_not_make_it_flap() {
+    for rate in (3..40).map(|thousands| f64::from(thousands) * 1000.0) {
+        let bursts = |second| [0, 9, 20, 31, 40, 51].contains(&(second % 60));
+        let history = run(GOAL, 300, |second| (if bursts(second) { 10.0 * rate } else { 0.0 }, 0.0));
+        assert_eq!(steps(&history[120..]), [], "at {rate} events a second: {:?}", steps(&history));
+    }
+}
+
+#[test]
+fn single_hot_key_is_not_split_again_and_again() {
+    let history = run(Autoscale { min_segments: 2, ..GOAL }, 200, |_| (200.0, 2000.0));
+    let narrowest = history[199].iter().map(|range| range.width()).min();
+    assert_eq!(steps(&history[30..]), []);
+    assert!(narrowest >= Some(KeyRange::ALL.width() / 16), "{:?}", history[199]);
+}
+
+#[test]
+fn idle_stream_comes_down_to_even_ranges_and_a_lowered_maximum_is_obeyed() {
+    let history = run(GOAL, 80, |second| (if second < 30 { 45_000.0 } else { 0.0 }, 0.0));
+    assert_eq!(history[79].len(), 16);
+    assert!(history[79].iter().all(|range| range.width() <= KeyRange::ALL.width() / 6), "{:?}", history[79]);
+
+    let busy: Vec<_> = KeyRange::ALL
+        .divide(64)
+        .map(|range| Sample { range, events_per_s: 1e4, hottest_key_share: 0.0 })
+        .collect();
+    let (mut autoscaler, goal) = (Autoscaler::default(), Autoscale { max_segments: 32, ..GOAL });
+    assert_eq!((0..5).find_map(|_| autoscaler.step(&busy, goal)).map(|ranges| ranges.len()), Some(32));
+}

@@ -1,0 +1,4 @@
+mod autoscale;
+mod meter;
+mod roster;
+mod spread;

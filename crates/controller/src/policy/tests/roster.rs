@@ -1,0 +1,125 @@
+use std::time::{Duration, Instant};
+
+use anabranch_model::{BootId, ContainerId, NodeName, OwnerEpoch};
+use anabranch_registry::records::HostRecord;
+use anabranch_wire::calls::orders::{ContainerReport, Phase};
+use anabranch_world::World;
+
+use crate::Settings;
+use crate::policy::{Roster, Spread};
+use crate::state::{Placement, PlacementChange, Uptime};
+
+/// Hosts a, b and c, each serving the container of its own number.
+struct Hosts {
+    roster: Roster,
+    placement: Placement,
+    now: Instant,
+}
+
+fn name(text: &str) -> NodeName {
+    text.parse().unwrap()
+}
+
+impl Hosts {
+    fn new() -> Self {
+        let now = World::run(0, |world| async move { world.env().now() });
+        let mut hosts =
+            Self { roster: Roster::new(&Settings::default(), now), placement: Placement::default(), now };
+        for host in ["a", "b", "c"] {
+            let (machine, address) = (host.parse().unwrap(), format!("{host}:1").parse().unwrap());
+            hosts.roster.enrol(HostRecord {
+                name: name(host),
+                machine,
+                address,
+                boot: BootId(1),
+                containers: 1,
+            });
+        }
+        assert_eq!(hosts.after(0), []);
+        (0..).zip(["a", "b", "c"]).for_each(|(own, host)| hosts.report(host, &[(own, 1, Phase::Serving)]));
+        hosts
+    }
+
+    fn report(&mut self, host: &str, containers: &[(u32, u64, Phase)]) {
+        let report = |(container, epoch, phase): &(_, _, Phase)| {
+            let (container, epoch, phase) = (ContainerId(*container), OwnerEpoch(*epoch), phase.clone());
+            ContainerReport {
+                container,
+                epoch,
+                phase,
+                backlog_bytes: 0,
+                throttled: false,
+                segments: Vec::new(),
+            }
+        };
+        self.roster.note_report(&name(host), containers.iter().map(report).collect(), self.now);
+    }
+
+    fn condemn(&mut self, host: &str) {
+        self.roster.note_break(&name(host));
+        self.placement.apply(PlacementChange::HostDown(name(host)), Uptime::default());
+    }
+
+    /// The moves that are made when some seconds have passed.
+    fn after(&mut self, seconds: u64) -> Vec<(u32, NodeName, u64)> {
+        self.now += Duration::from_secs(seconds);
+        let mut moves = Vec::new();
+        while let Some(change) = self.roster.next_change(&self.placement, &Spread::default(), self.now) {
+            if let PlacementChange::Move { container, host, epoch } = &change {
+                moves.push((container.0, host.clone(), epoch.0));
+            }
+            self.placement.apply(change, Uptime::default());
+        }
+        moves
+    }
+}
+
+#[test]
+fn dead_hosts_container_moves_and_returns_once_it_has_stayed_up() {
+    let mut hosts = Hosts::new();
+    hosts.condemn("a");
+    assert_eq!(hosts.after(0), [(0, name("b"), 2)]);
+    hosts.report("b", &[(0, 2, Phase::Serving), (1, 1, Phase::Serving)]);
+    hosts.report("a", &[(0, 1, Phase::Lost(OwnerEpoch(2)))]);
+    assert_eq!(hosts.after(4), []);
+    assert_eq!(hosts.after(1), [(0, name("a"), 3)]);
+}
+
+#[test]
+fn lost_container_is_given_an_epoch_past_the_logs_once() {
+    let mut hosts = Hosts::new();
+    hosts.report("a", &[(0, 1, Phase::Lost(OwnerEpoch(7)))]);
+    assert_eq!(hosts.after(0), [(0, name("a"), 8)]);
+    assert_eq!(hosts.after(1), []);
+}
+
+#[test]
+fn stuck_takeover_is_tried_elsewhere_once_and_then_left_to_wait() {
+    let mut hosts = Hosts::new();
+    let waiting = || Phase::TakingOver(Some("log servers".into()));
+    hosts.report("a", &[(0, 1, waiting())]);
+    assert_eq!((hosts.after(0), hosts.after(4)), (vec![], vec![]));
+    assert_eq!(hosts.after(1), [(0, name("b"), 2)]);
+    hosts.report("b", &[(0, 2, waiting()), (1, 1, Phase::Serving)]);
+    assert_eq!(hosts.after(40), []);
+
+    hosts.report("b", &[(0, 2, Phase::Serving), (1, 1, Phase::Serving)]);
+    assert_eq!(hosts.after(1), []);
+    assert_eq!(hosts.after(40), [(0, name("a"), 3)]);
+}
+
+#[test]
+fn host_that_is_back_first_after_a_cut_is_no_witness_against_the_rest() {
+    let mut hosts = Hosts::new();
+    let witnesses = |hosts: &Hosts| hosts.roster.witnesses(&name("a"), hosts.now, hosts.now).len();
+    assert_eq!(witnesses(&hosts), 0);
+    hosts.roster.note_break(&name("a"));
+    assert_eq!(witnesses(&hosts), 2);
+
+    ["b", "c"].into_iter().for_each(|host| hosts.roster.note_break(&name(host)));
+    hosts.report("b", &[(1, 1, Phase::Serving)]);
+    hosts.after(1);
+    assert_eq!(witnesses(&hosts), 0);
+    hosts.after(1);
+    assert_eq!(witnesses(&hosts), 1);
+}

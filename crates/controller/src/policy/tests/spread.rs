@@ -1,0 +1,56 @@
+use std::collections::BTreeSet;
+
+use anabranch_model::{ContainerId, KeyRange};
+
+use crate::policy::{Meter, Spread};
+use crate::state::Site;
+use crate::state::tests::Story;
+
+fn containers(count: u32) -> Vec<ContainerId> {
+    (0..count).map(ContainerId).collect()
+}
+
+fn homes(sites: &[Site]) -> Vec<u32> {
+    sites.iter().map(|site| site.1.0).collect()
+}
+
+fn place(spread: &mut Spread, segments: u32, in_use: u32) -> Vec<u32> {
+    homes(
+        &spread.place(&KeyRange::ALL.divide(segments).collect::<Vec<_>>(), &[], &containers(in_use)).unwrap(),
+    )
+}
+
+#[test]
+fn stream_is_spread_evenly_in_blocks_and_the_next_fills_the_gaps() {
+    let mut spread = Spread::default();
+    assert_eq!(place(&mut spread, 7, 3), [0, 0, 0, 1, 1, 2, 2]);
+    assert_eq!(place(&mut spread, 2, 3), [1, 2]);
+}
+
+#[test]
+fn small_streams_use_different_containers() {
+    let mut spread = Spread::default();
+    assert_eq!((0..5).flat_map(|_| place(&mut spread, 16, 80)).collect::<BTreeSet<_>>().len(), 80);
+}
+
+#[test]
+fn joining_host_gets_its_part_a_retired_one_loses_all_and_nothing_else_moves() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 12);
+    let (streams, meter) = (&story.state.streams, Meter::new(&story.state.streams));
+    let moves = |in_use: &[_]| {
+        homes(&Spread::measure(streams, &meter).even_out(story.stream(stream), in_use, &meter))
+    };
+    assert_eq!(moves(&containers(2)), [0; 0]);
+    assert_eq!(moves(&containers(3)), [2; 4]);
+    assert_eq!(moves(&containers(1)), [0; 6]);
+}
+
+#[test]
+fn joining_host_takes_streams_of_one_segment_too() {
+    let mut story = Story::default();
+    let ids = ["a", "b", "c", "d"].map(|name| story.create(name, 1));
+    let meter = Meter::new(&story.state.streams);
+    let mut spread = Spread::measure(&story.state.streams, &meter);
+    assert_eq!(ids.map(|id| spread.even_out(story.stream(id), &containers(2), &meter).len()), [1, 1, 0, 0]);
+}

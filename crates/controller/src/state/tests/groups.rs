@@ -1,0 +1,229 @@
+use super::*;
+
+fn one_member(segments: u32) -> (Story, StreamId, Membership) {
+    let mut story = Story::default();
+    let stream = story.create("payments", segments);
+    let ann = story.member(stream, "ann");
+    (story, stream, ann)
+}
+
+fn at(stream: StreamId, places: &[(Segment, u64)]) -> Position {
+    let place =
+        |&(segment, offset): &(Segment, u64)| Place { range: segment.range, segment, offset: Offset(offset) };
+    Position { stream, places: places.iter().map(place).collect() }
+}
+
+fn further(position: &Position, bytes: u64) -> Position {
+    let places = position.places.iter().map(|place| Place { offset: place.offset + bytes, ..*place });
+    Position { places: places.collect(), ..*position }
+}
+
+fn reading(story: &Story, member: &Membership, bytes: u64) -> Advance {
+    let from = story.share(member).position;
+    Advance { member: member.clone(), to: further(&from, bytes), from }
+}
+
+fn commit(story: &mut Story, advances: &[Advance]) -> Result<(), AbortReason> {
+    let writer = story.begin();
+    story.commit(writer, &[], advances).map(drop).map_err(|error| match error {
+        Error::Aborted { reason, .. } => reason,
+        error => panic!("{error}"),
+    })
+}
+
+#[test]
+fn keys_pass_to_a_new_member_only_when_released_and_at_the_committed_position() {
+    let (mut story, stream, ann) = one_member(2);
+    let [left, right] = story.segments(stream)[..] else { unreachable!() };
+    let bob = story.member(stream, "bob");
+    assert_eq!((story.share(&ann).wanted, story.share(&bob).position.places), (vec![right.range], vec![]));
+
+    let advance = reading(&story, &ann, 10);
+    commit(&mut story, &[advance]).unwrap();
+    story.release_wanted(&ann);
+    assert_eq!(story.share(&ann).position, at(stream, &[(left, 10)]));
+    assert_eq!(story.share(&bob).position, at(stream, &[(right, 10)]));
+    assert_eq!(story.share(&ann).wanted, []);
+}
+
+#[test]
+fn release_that_arrives_late_is_ignored() {
+    let (mut story, stream, ann) = one_member(2);
+    let late =
+        Release { member: ann.clone(), version: story.share(&ann).version, ranges: vec![KeyRange::ALL] };
+    story.member(stream, "bob");
+    assert!(story.state.groups.admit_release(late).unwrap().is_none());
+}
+
+#[test]
+fn commit_of_released_keys_is_refused() {
+    let (mut story, stream, ann) = one_member(2);
+    let advance = reading(&story, &ann, 10);
+    story.member(stream, "bob");
+    story.release_wanted(&ann);
+    assert_eq!(commit(&mut story, &[advance]), Err(AbortReason::PositionConflict));
+}
+
+#[test]
+fn reader_that_dies_during_hand_over_leaves_its_keys_at_the_committed_position() {
+    let (mut story, stream, ann) = one_member(2);
+    let (start, advance) = (story.share(&ann).position, reading(&story, &ann, 10));
+    let (bob, writer) = (story.member(stream, "bob"), story.begin_as(Some(&ann), None).unwrap());
+    story.apply(story.state.groups.admit_leave(ann.clone()).unwrap());
+    story.share_out();
+
+    assert_eq!(story.share(&bob).position, start);
+    assert_eq!(story.commit(writer, &[], &[advance]), aborted(writer, AbortReason::MemberReplaced));
+    assert!(matches!(story.state.share(&ann), Err(Error::Replaced { .. })));
+}
+
+#[test]
+fn member_that_dies_waiting_for_keys_leaves_them_with_their_holder() {
+    let (mut story, stream, ann) = one_member(2);
+    let (before, bob) = (story.share(&ann), story.member(stream, "bob"));
+    story.apply(story.state.groups.admit_leave(bob).unwrap());
+    story.share_out();
+    let after = story.share(&ann);
+    assert_eq!((after.position, after.wanted), (before.position, vec![]));
+    assert!(after.version > before.version);
+}
+
+#[test]
+fn replacement_keeps_the_share_and_aborts_what_the_old_member_joined() {
+    let (mut story, stream, old) = one_member(2);
+    let bob = story.member(stream, "bob");
+    story.release_wanted(&old);
+    let shared = story.begin_as(Some(&bob), Some(1)).unwrap();
+    story.begin_as(Some(&old), Some(1)).unwrap();
+    let (advance, bobs) = (reading(&story, &old, 10), story.share(&bob));
+
+    let new = story.enter(stream, "ann");
+    assert_eq!(story.status(shared), TxnStatus::Aborted(AbortReason::MemberReplaced));
+    assert_eq!((story.share(&new).position, story.share(&bob)), (advance.from.clone(), bobs));
+    assert_eq!(commit(&mut story, &[advance]), Err(AbortReason::MemberReplaced));
+    assert!(matches!(story.begin_as(Some(&old), None), Err(Error::Replaced { .. })));
+}
+
+#[test]
+fn delayed_join_does_not_replace_its_own_replacement() {
+    let (mut story, stream, _) = one_member(1);
+    let request = story.join_request(stream, "bob");
+    let first = story.send_join(&request).unwrap();
+    assert_eq!(story.send_join(&request), Ok(first));
+    let replacement = story.enter(stream, "bob");
+    assert!(matches!(story.send_join(&request), Err(Error::Replaced { .. })));
+    assert!(story.state.share(&replacement).is_ok());
+}
+
+#[test]
+fn next_transaction_cannot_commit_past_one_that_timed_out() {
+    let (mut story, _, ann) = one_member(1);
+    let (lost, skipped) = (story.begin_as(Some(&ann), None).unwrap(), reading(&story, &ann, 10));
+    story.pass(TIMEOUT);
+    assert_eq!(story.status(lost), TxnStatus::Aborted(AbortReason::TimedOut));
+    let next = Advance { from: skipped.to.clone(), to: further(&skipped.to, 10), member: ann.clone() };
+    assert_eq!(commit(&mut story, &[next]), Err(AbortReason::PositionConflict));
+    assert_eq!(story.share(&ann).position, skipped.from);
+}
+
+#[test]
+fn same_input_cannot_be_committed_twice_in_one_transaction_or_in_two() {
+    let (mut story, _, ann) = one_member(1);
+    let advance = reading(&story, &ann, 10);
+    assert_eq!(commit(&mut story, &[advance.clone(), advance.clone()]), Err(AbortReason::PositionConflict));
+    assert_eq!(commit(&mut story, std::slice::from_ref(&advance)), Ok(()));
+    assert_eq!(commit(&mut story, &[advance]), Err(AbortReason::PositionConflict));
+}
+
+#[test]
+fn position_means_the_same_however_it_is_cut_and_across_empty_sealed_segments() {
+    let (mut story, stream, ann) = one_member(1);
+    let (first, advance) = (story.segments(stream)[0], reading(&story, &ann, 10));
+    story.append(first.id, 10);
+    commit(&mut story, &[advance]).unwrap();
+    story.scale(stream, 4);
+    let last = story.scale(stream, 1)[0];
+
+    let places = KeyRange::ALL.divide(3).map(|range| Place { range, segment: last, offset: Offset(0) });
+    let from = Position { stream, places: places.collect() };
+    assert_eq!(commit(&mut story, &[Advance { member: ann.clone(), to: further(&from, 5), from }]), Ok(()));
+    assert_eq!(story.share(&ann).position, at(stream, &[(last, 5)]));
+}
+
+#[test]
+fn position_cannot_skip_the_rest_of_a_sealed_segment_but_waits_to_learn_its_length() {
+    for (length, outcome) in [(0, Ok(CommitNumber(1))), (10, Err(AbortReason::PositionConflict))] {
+        let (mut story, stream, ann) = one_member(1);
+        story.append(story.segments(stream)[0].id, length);
+        story.begin_scale(stream, &ScalePlan::To(2)).unwrap();
+        let from = at(stream, &story.segments(stream).into_iter().map(|it| (it, 0)).collect::<Vec<_>>());
+        let (writer, advances) = (story.begin(), [Advance { member: ann, to: further(&from, 5), from }]);
+        story.hand_in(writer, &[], &advances).unwrap();
+        story.close(writer.txn);
+        assert!(matches!(story.step(writer.txn, &[]), Step::AwaitPublication(_)));
+
+        story.obey_all();
+        assert_eq!(story.commit(writer, &[], &advances), outcome.or_else(|reason| aborted(writer, reason)));
+    }
+}
+
+#[test]
+fn malformed_positions_are_refused_and_move_nothing() {
+    let (mut story, stream, ann) = one_member(2);
+    let other = story.create("audit", 1);
+    let advance = reading(&story, &ann, 10);
+    commit(&mut story, &[advance]).unwrap();
+    let ([left, right], from) = (story.segments(stream).try_into().unwrap(), story.share(&ann).position);
+    for to in [
+        at(stream, &[(left, 20)]),
+        at(stream, &[(right, 20), (left, 20)]),
+        at(stream, &[(left, 20), (left, 20), (right, 20)]),
+        at(stream, &[(left, 20), (right, 5)]),
+        at(stream, &[(Segment { range: KeyRange::ALL, ..left }, 20)]),
+        at(stream, &[(left, 20), (Segment { id: SegmentId(99), ..right }, 20)]),
+        at(stream, &[(story.segments(other)[0], 20)]),
+        at(other, &[(left, 20), (right, 20)]),
+    ] {
+        let advance = Advance { member: ann.clone(), from: from.clone(), to };
+        assert_eq!(
+            commit(&mut story, std::slice::from_ref(&advance)),
+            Err(AbortReason::PositionConflict),
+            "{advance:?}"
+        );
+    }
+    assert_eq!(story.share(&ann).position, from);
+}
+
+#[test]
+fn group_starts_at_a_position_that_covers_every_key() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 2);
+    let [left, right] = story.segments(stream)[..] else { unreachable!() };
+    let partial = JoinGroup { start: Some(at(stream, &[(left, 5)])), ..story.join_request(stream, "ann") };
+    assert!(matches!(story.send_join(&partial), Err(Error::Invalid(_))));
+
+    let start = at(stream, &[(left, 5), (right, 7)]);
+    let ann = story.send_join(&JoinGroup { start: Some(start.clone()), ..partial }).unwrap();
+    story.share_out();
+    assert_eq!(story.share(&ann).position, start);
+}
+
+#[test]
+fn lag_counts_what_is_unread_in_successors_too() {
+    let (mut story, stream, ann) = one_member(1);
+    story.append(story.segments(stream)[0].id, 100);
+    let advance = reading(&story, &ann, 30);
+    commit(&mut story, &[advance]).unwrap();
+    story.scale(stream, 2).iter().for_each(|segment| story.append(segment.id, 500));
+    assert_eq!(story.state.describe_groups(None, |segment| story.lengths[&segment])[0].lag_bytes, 1070);
+}
+
+#[test]
+fn group_is_deleted_only_when_empty_or_with_its_stream() {
+    let (mut story, stream, ann) = one_member(1);
+    let writer = story.begin_as(Some(&ann), None).unwrap();
+    assert!(matches!(story.state.groups.admit_delete(ann.group.clone()), Err(Error::Invalid(_))));
+    story.enact(story.state.streams.admit_delete(stream)).unwrap();
+    assert_eq!(story.status(writer), TxnStatus::Aborted(AbortReason::StreamDeleted));
+    assert_eq!(story.state.describe_groups(None, |_| Offset(0)), []);
+}

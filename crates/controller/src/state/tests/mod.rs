@@ -1,0 +1,284 @@
+//! Stories of the state, told without a log or a network.
+//!
+//! Every story is also a test of takeover: a second copy of the state is rebuilt from a snapshot before each record,
+//! replays that record from its bytes, and must come out the same.
+
+mod groups;
+mod queues;
+mod retention;
+mod scales;
+mod shares;
+mod transactions;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anabranch_model::*;
+use anabranch_wire::calls::control::*;
+use anabranch_wire::calls::orders::{Carry, Obeyed, Order, Piece};
+
+use super::{Carried, Change, Clock, Record, State, Step, Stream};
+use crate::Limits;
+
+const CONTAINERS: [ContainerId; 2] = [ContainerId(0), ContainerId(1)];
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Story {
+    pub state: State,
+    pub limits: Limits,
+    /// For a story whose state is too large to snapshot at every step.
+    skips_takeovers: bool,
+    attempts: u64,
+    /// As the containers have them.
+    lengths: BTreeMap<SegmentId, Offset>,
+    changes: Vec<Change>,
+}
+
+impl Story {
+    pub fn apply(&mut self, record: Record) {
+        let successor = (!self.skips_takeovers).then(|| {
+            let mut successor: State = codec::decode(&codec::encode(&self.state)).unwrap();
+            successor.apply(codec::decode(&codec::encode(&record)).unwrap());
+            successor
+        });
+        self.state.apply(record);
+        if let Some(successor) = successor {
+            assert_eq!(codec::encode(&successor), codec::encode(&self.state));
+        }
+        self.changes.extend(self.state.changes.clone());
+    }
+
+    fn enact(&mut self, admitted: Result<Option<Record>>) -> Result<()> {
+        admitted.map(|record| record.into_iter().for_each(|record| self.apply(record)))
+    }
+
+    fn attempt(&mut self) -> Attempt {
+        self.attempts += 1;
+        Attempt(self.attempts)
+    }
+
+    fn pass(&mut self, span: Duration) {
+        self.apply(Record::Clock(Clock { uptime: self.state.clock.uptime + span, wall: Timestamp(0) }));
+        while let Some(abort) = self.state.transactions.next_timeout(self.state.clock.uptime) {
+            self.apply(abort);
+        }
+    }
+
+    fn queued(&self, container: ContainerId) -> Vec<Order> {
+        let queue = self.state.queues.iter().find(|(id, _)| *id == container);
+        queue.map_or(Vec::new(), |(_, queue)| queue.batch(queue.last(), usize::MAX))
+    }
+
+    /// Has a container obey all its orders, and gives them.
+    fn obey(&mut self, container: ContainerId) -> Vec<Order> {
+        let orders = self.queued(container);
+        let queue = self.state.queues.iter().find(|(id, _)| *id == container);
+        let mut answer =
+            Obeyed { through: queue.map_or(OrderNumber(0), |it| it.1.obeyed()), lengths: Vec::new() };
+        for order in &orders {
+            answer.through = answer.through.next();
+            let measured = match order {
+                Order::Seal { segment, .. } => vec![*segment],
+                Order::Measure { segments } => segments.clone(),
+                Order::Merge { pieces, .. } => {
+                    pieces.iter().for_each(|piece| self.append(piece.segment, piece.length.0));
+                    Vec::new()
+                }
+                _ => Vec::new(),
+            };
+            let length = |segment| self.lengths.get(&segment).copied().unwrap_or_default();
+            answer
+                .lengths
+                .extend(measured.into_iter().map(|segment| (answer.through, segment, length(segment))));
+        }
+        let progress = self.state.queues.admit_progress(container, &answer, answer.through);
+        self.enact(Ok(progress.map(Record::Progress))).unwrap();
+        orders
+    }
+
+    fn obey_all(&mut self) -> Vec<Order> {
+        CONTAINERS.into_iter().flat_map(|container| self.obey(container)).collect()
+    }
+
+    fn append(&mut self, segment: SegmentId, bytes: u64) {
+        *self.lengths.entry(segment).or_default() += bytes;
+    }
+
+    /// Its segments alternate between the containers.
+    pub fn create(&mut self, name: &str, segments: u32) -> StreamId {
+        let (attempt, name) = (self.attempt(), name.parse::<StreamName>().unwrap());
+        let request =
+            CreateStream { attempt, name: name.clone(), segments, settings: StreamSettings::default() };
+        let ranges = self.state.streams.admit_create(&request, &self.limits).unwrap().unwrap();
+        self.apply(Record::CreateStream(
+            request,
+            ranges.into_iter().zip(CONTAINERS.into_iter().cycle()).collect(),
+        ));
+        self.obey_all();
+        self.state.streams.named(&name).unwrap().id()
+    }
+
+    pub fn stream(&self, id: StreamId) -> &Stream {
+        self.state.streams.get(id).unwrap()
+    }
+
+    fn segments(&self, stream: StreamId) -> Vec<Segment> {
+        self.stream(stream).latest.segments.clone()
+    }
+
+    fn begin_scale(&mut self, stream: StreamId, plan: &ScalePlan) -> Result<()> {
+        let ranges = self.stream(stream).successors(plan, &self.limits)?;
+        let (attempt, successors) =
+            (Some(self.attempt()), ranges.into_iter().zip(CONTAINERS.into_iter().cycle()));
+        self.apply(Record::Scale { stream, attempt, successors: successors.collect() });
+        Ok(())
+    }
+
+    fn scale(&mut self, stream: StreamId, count: u32) -> Vec<Segment> {
+        self.begin_scale(stream, &ScalePlan::To(count)).unwrap();
+        self.obey_all();
+        self.segments(stream)
+    }
+
+    fn begin_cut(&mut self, streams: &[StreamId]) {
+        self.apply(self.state.admit_cut(streams, &self.limits).unwrap());
+    }
+
+    /// The offsets of each cut that has been completed.
+    fn cuts(&self) -> Vec<Vec<u64>> {
+        let offsets =
+            |cut: &Cut| cut.positions.iter().flat_map(|it| &it.places).map(|it| it.offset.0).collect();
+        self.changes
+            .iter()
+            .filter_map(|it| if let Change::Cut(_, cut) = it { Some(offsets(cut)) } else { None })
+            .collect()
+    }
+
+    fn begin(&mut self) -> Enlisted {
+        self.begin_as(None, None).unwrap()
+    }
+
+    fn begin_as(&mut self, member: Option<&Membership>, round: Option<u64>) -> Result<Enlisted> {
+        let request = Begin { attempt: self.attempt(), timeout: TIMEOUT, member: member.cloned(), round };
+        self.enact(self.state.admit_begin(&request, &self.limits))?;
+        Ok(self.state.transactions.enlisted(request.attempt).unwrap())
+    }
+
+    fn join(&mut self, txn: TxnId) -> Result<Enlisted> {
+        let request = JoinTxn { attempt: self.attempt(), txn, member: None };
+        self.enact(self.state.admit_join(&request, &self.limits))?;
+        Ok(self.state.transactions.enlisted(request.attempt).unwrap())
+    }
+
+    fn hand_in(&mut self, who: Enlisted, shadows: &[(Segment, u64)], advances: &[Advance]) -> Result<()> {
+        let shadows = shadows.iter().map(|&(segment, length)| (segment.id, Offset(length))).collect();
+        let receipt = Receipt { participant: who.participant, shadows, advances: advances.to_vec() };
+        self.enact(self.state.admit_receipt(who.txn, receipt, &self.limits))
+    }
+
+    fn close(&mut self, txn: TxnId) {
+        self.enact(Ok(self.state.transactions.admit_close(txn))).unwrap();
+    }
+
+    fn step(&self, txn: TxnId, carried: &[Carried]) -> Step {
+        self.state.next_step(txn, carried, &self.limits)
+    }
+
+    /// Carries what must be, and decides.
+    fn decide(&mut self, txn: TxnId) {
+        let carried = match self.step(txn, &[]) {
+            Step::Carry(carries) => carries.into_iter().map(carry).collect(),
+            _ => Vec::new(),
+        };
+        let Step::Decide(decision) = self.step(txn, &carried) else { panic!("{txn} cannot be decided yet") };
+        self.apply(decision);
+    }
+
+    /// All of a commit by a lone participant.
+    fn commit(
+        &mut self,
+        who: Enlisted,
+        shadows: &[(Segment, u64)],
+        advances: &[Advance],
+    ) -> Result<CommitNumber> {
+        self.hand_in(who, shadows, advances)?;
+        self.close(who.txn);
+        if self.state.transactions.get(who.txn).is_ok() {
+            self.decide(who.txn);
+        }
+        self.obey_all();
+        self.state.transactions.outcome(who.txn).unwrap()
+    }
+
+    fn status(&self, who: Enlisted) -> TxnStatus {
+        self.state.transactions.status(who.txn).unwrap()
+    }
+
+    fn join_request(&mut self, stream: StreamId, member: &str) -> JoinGroup {
+        let (group, member) = ("scoring".parse().unwrap(), member.parse().unwrap());
+        JoinGroup { attempt: self.attempt(), group, stream, member, start: None, timeout: TIMEOUT }
+    }
+
+    fn send_join(&mut self, request: &JoinGroup) -> Result<Membership> {
+        self.enact(self.state.admit_join_group(request, &self.limits))?;
+        self.state.groups.joined(request).unwrap()
+    }
+
+    fn enter(&mut self, stream: StreamId, member: &str) -> Membership {
+        let request = self.join_request(stream, member);
+        self.send_join(&request).unwrap()
+    }
+
+    fn share_out(&mut self) {
+        self.enact(Ok(self.state.groups.next_share_out())).unwrap();
+    }
+
+    /// Joins, and waits for the keys to be shared out.
+    fn member(&mut self, stream: StreamId, name: &str) -> Membership {
+        let member = self.enter(stream, name);
+        self.share_out();
+        member
+    }
+
+    fn share(&self, member: &Membership) -> Share {
+        self.state.share(member).unwrap()
+    }
+
+    /// Gives whether any keys were wanted.
+    fn release_wanted(&mut self, member: &Membership) -> bool {
+        let Share { version, wanted, .. } = self.share(member);
+        let release = Release { member: member.clone(), version, ranges: wanted.clone() };
+        !wanted.is_empty() && self.enact(self.state.groups.admit_release(release)).is_ok()
+    }
+}
+
+/// Takes a shadow's bytes to be spread evenly over its keys.
+fn carry(request: Carry) -> Carried {
+    let mut pieces = Vec::new();
+    for &(shadow, length) in &request.shadows {
+        let each = Offset(length.0 / request.targets.len() as u64);
+        pieces.extend(request.targets.iter().map(|target| Piece {
+            segment: target.id,
+            shadow,
+            length: each,
+        }));
+    }
+    (request, pieces)
+}
+
+fn aborted<T>(who: Enlisted, reason: AbortReason) -> Result<T> {
+    Err(Error::Aborted { txn: who.txn, reason })
+}
+
+/// Each merged piece, as its commit, the segment it goes into, the one it was written for, and its participant.
+fn merges(orders: &[Order]) -> Vec<(u64, SegmentId, SegmentId, u32)> {
+    let pieces = |order: &Order| match order {
+        Order::Merge { commit, pieces } => pieces
+            .iter()
+            .map(|it| (commit.0, it.segment, it.shadow.origin, it.shadow.participant.0))
+            .collect(),
+        _ => Vec::new(),
+    };
+    orders.iter().flat_map(pieces).collect()
+}

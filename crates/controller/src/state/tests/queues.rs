@@ -1,0 +1,123 @@
+use super::*;
+use crate::state::Uptime;
+
+fn decided(story: &mut Story, shadows: &[(Segment, u64)]) -> Enlisted {
+    let writer = story.begin();
+    story.hand_in(writer, shadows, &[]).unwrap();
+    story.close(writer.txn);
+    story.decide(writer.txn);
+    writer
+}
+
+#[test]
+fn merge_lost_in_a_takeover_is_sent_again_ahead_of_later_orders() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    let segment = story.segments(stream)[0];
+    decided(&mut story, &[(segment, 10)]);
+    let lost = story.queued(segment.container);
+    story.begin_scale(stream, &ScalePlan::To(2)).unwrap();
+
+    let orders = story.obey(segment.container);
+    assert_eq!(orders[..1], lost);
+    assert!(matches!(orders[..], [Order::Merge { .. }, Order::Create { .. }, Order::Seal { .. }]));
+    assert_eq!(story.state.streams.segment(segment.id).unwrap().final_length(), Some(Offset(10)));
+}
+
+#[test]
+fn no_cut_splits_a_transaction() {
+    let mut story = Story::default();
+    let (payments, audit) = (story.create("payments", 2), story.create("audit", 1));
+    let all: Vec<_> =
+        [payments, audit].iter().flat_map(|&it| story.segments(it)).map(|it| (it, 10)).collect();
+    decided(&mut story, &all);
+    story.obey(CONTAINERS[0]);
+    story.begin_cut(&[payments, audit]);
+    decided(&mut story, &all);
+
+    story.obey(CONTAINERS[0]);
+    assert!(story.cuts().is_empty());
+    story.obey(CONTAINERS[1]);
+    assert_eq!(story.cuts(), [[10, 10, 10]]);
+}
+
+#[test]
+fn cut_whose_reply_is_lost_is_not_measured_again_after_the_next_merge() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    let segment = story.segments(stream)[0];
+    story.begin_cut(&[stream]);
+    decided(&mut story, &[(segment, 10)]);
+
+    // The container obeyed both orders, and only its answer to the repeat arrives.
+    let answer = Obeyed { through: OrderNumber(3), lengths: vec![(OrderNumber(2), segment.id, Offset(0))] };
+    let progress = story.state.queues.admit_progress(segment.container, &answer, OrderNumber(3));
+    story.apply(Record::Progress(progress.unwrap()));
+    assert_eq!(story.cuts(), [[0]]);
+    assert!(story.state.queues.admit_progress(segment.container, &answer, OrderNumber(3)).is_none());
+}
+
+#[test]
+fn deposed_leader_does_not_mistake_its_successors_orders_for_its_own() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    let segment = story.segments(stream)[0];
+    decided(&mut story, &[(segment, 10)]);
+    decided(&mut story, &[(segment, 10)]);
+    story.begin_cut(&[stream]);
+
+    let far_ahead = Obeyed { through: OrderNumber(50), lengths: Vec::new() };
+    let through =
+        |durable| story.state.queues.admit_progress(segment.container, &far_ahead, durable).unwrap().through;
+    assert_eq!(through(OrderNumber(2)), OrderNumber(2));
+    assert_eq!(through(OrderNumber(4)), OrderNumber(3));
+}
+
+#[test]
+fn dead_container_holds_up_only_its_own_commits_and_its_queue_is_bounded() {
+    let mut story = Story::default();
+    story.limits.queue_weight = 4;
+    let stream = story.create("payments", 2);
+    let [dead, live] = story.segments(stream)[..] else { unreachable!() };
+    let stuck = [decided(&mut story, &[(dead, 10)]), decided(&mut story, &[(dead, 10)])];
+    let free = decided(&mut story, &[(live, 10)]);
+    story.obey(live.container);
+    assert_eq!(story.status(free), TxnStatus::Committed(CommitNumber(3)));
+    assert_eq!(story.status(stuck[0]), TxnStatus::Committing);
+
+    let refused = story.begin();
+    assert_eq!(story.hand_in(refused, &[(dead, 10)], &[]).unwrap_err().kind(), ErrorKind::NotApplied);
+    assert_eq!(story.state.admit_cut(&[stream], &story.limits).unwrap_err().kind(), ErrorKind::NotApplied);
+    story.obey(dead.container);
+    assert_eq!(story.commit(refused, &[(dead, 10)], &[]), Ok(CommitNumber(4)));
+}
+
+#[test]
+fn sweep_follows_the_merges_spares_the_undecided_and_does_not_pile_up() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    let segment = story.segments(stream)[0];
+    let open = story.begin();
+    assert!(story.state.admit_sweep(Uptime::default()).is_none());
+    let first = decided(&mut story, &[(segment, 10)]);
+    story.apply(story.state.admit_sweep(Uptime::default()).unwrap());
+    let second = decided(&mut story, &[(segment, 10)]);
+    assert!(story.state.admit_sweep(Uptime::default()).is_none());
+
+    let [Order::Merge { .. }, Order::Sweep(sweep), Order::Merge { .. }] = &story.obey_all()[..] else {
+        panic!()
+    };
+    assert_eq!([open, first, second].map(|it| sweep.has_ended(it.txn)), [false, true, false]);
+    assert!(story.state.admit_sweep(Uptime::default()).is_some());
+}
+
+#[test]
+fn batch_is_bounded_but_never_empty() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    let segment = story.segments(stream)[0];
+    (0..3).for_each(|_| _ = decided(&mut story, &[(segment, 10)]));
+    let (_, queue) = story.state.queues.iter().next().unwrap();
+    assert_eq!([1, 4, 99].map(|weight| queue.batch(queue.last(), weight).len()), [1, 2, 3]);
+    assert_eq!(queue.batch(queue.obeyed().next(), 99).len(), 1);
+}

@@ -1,0 +1,81 @@
+use super::*;
+
+const ROUND: Duration = Duration::from_secs(5);
+
+fn retaining(retention: Retention) -> (Story, StreamId) {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    story.apply(Record::ConfigureStream(stream, StreamSettings { retention, autoscale: None }));
+    (story, stream)
+}
+
+/// Writes 100 bytes to each segment, and does what the leader does each interval. Gives the truncations.
+fn round(story: &mut Story, stream: StreamId) -> Vec<(SegmentId, u64)> {
+    story.segments(stream).iter().for_each(|segment| story.append(segment.id, 100));
+    story.pass(ROUND);
+    if story.stream(stream).has_expired_events(story.state.clock.uptime) {
+        story.apply(Record::Retain(stream));
+    }
+    story.begin_cut(&[stream]);
+    let truncation = |order| {
+        if let Order::Truncate { segment, offset } = order { Some((segment, offset.0)) } else { None }
+    };
+    story.obey_all().into_iter().filter_map(truncation).collect()
+}
+
+fn head(story: &Story, stream: StreamId) -> Vec<(SegmentId, u64)> {
+    story
+        .state
+        .streams
+        .head(story.stream(stream))
+        .places
+        .iter()
+        .map(|it| (it.segment.id, it.offset.0))
+        .collect()
+}
+
+#[test]
+fn head_passes_events_at_their_age_and_they_are_truncated_a_round_later() {
+    let (mut story, stream) = retaining(Retention { age: Some(2 * ROUND), bytes: None });
+    let segment = story.segments(stream)[0].id;
+    round(&mut story, stream);
+    round(&mut story, stream);
+    assert_eq!(head(&story, stream), [(segment, 0)]);
+
+    assert_eq!(round(&mut story, stream), []);
+    assert_eq!(head(&story, stream), [(segment, 100)]);
+    assert_eq!(round(&mut story, stream), [(segment, 100)]);
+}
+
+#[test]
+fn size_limit_keeps_that_much_across_a_scale_and_empties_the_sealed_segment() {
+    let (mut story, stream) = retaining(Retention { age: None, bytes: Some(400) });
+    let sealed = story.segments(stream)[0].id;
+    round(&mut story, stream);
+    story.append(sealed, 50);
+    let [left, right] = story.scale(stream, 2)[..] else { unreachable!() };
+    (0..3).for_each(|_| assert_eq!(round(&mut story, stream), []));
+    assert_eq!(head(&story, stream), [(sealed, 100)]);
+
+    assert_eq!(round(&mut story, stream), [(sealed, 100)]);
+    assert_eq!(head(&story, stream), [(left.id, 100), (right.id, 100)]);
+    assert_eq!(round(&mut story, stream), [(sealed, 150), (left.id, 100), (right.id, 100)]);
+}
+
+#[test]
+fn few_cuts_enforce_a_long_age_coarsely_and_never_early() {
+    let (mut story, stream) = retaining(Retention { age: Some(100 * ROUND), bytes: None });
+    story.limits.retention_cuts = 20;
+    for rounds in 1..=400u64 {
+        round(&mut story, stream);
+        let (expired, gone) = (rounds.saturating_sub(100), head(&story, stream)[0].1 / 100);
+        assert!(gone <= expired && expired - gone <= 10, "{gone} of {expired} rounds are gone");
+    }
+}
+
+#[test]
+fn stream_without_a_limit_keeps_everything() {
+    let (mut story, stream) = retaining(Retention::default());
+    (0..5).for_each(|_| assert_eq!(round(&mut story, stream), []));
+    assert_eq!(head(&story, stream)[0].1, 0);
+}

@@ -1,0 +1,171 @@
+use super::*;
+
+fn sixteenths(story: &Story, stream: StreamId) -> Vec<u64> {
+    story.segments(stream).iter().map(|segment| segment.range.width() >> 28).collect()
+}
+
+fn range(from: u64, to: u64) -> KeyRange {
+    KeyRange::new(from << 28, to << 28).unwrap()
+}
+
+fn closed(story: &mut Story, shadows: &[(Segment, u64)]) -> TxnId {
+    let writer = story.begin();
+    story.hand_in(writer, shadows, &[]).unwrap();
+    story.close(writer.txn);
+    writer.txn
+}
+
+#[test]
+fn scaling_to_a_count_halves_the_widest_or_merges_the_narrowest_lowest_first() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 4);
+    let before = story.segments(stream);
+    assert_eq!(story.scale(stream, 6)[4..], before[2..]);
+    assert_eq!(sixteenths(&story, stream), [2, 2, 2, 2, 4, 4]);
+    story.scale(stream, 3);
+    assert_eq!(sixteenths(&story, stream), [8, 4, 4]);
+    assert_eq!(story.stream(stream).latest.epoch, Epoch(2));
+    assert_eq!(story.stream(stream).successors(&ScalePlan::To(3), &story.limits), Ok(Vec::new()));
+}
+
+#[test]
+fn scale_with_a_gap_an_overlap_or_a_stale_segment_is_refused() {
+    let mut story = Story::default();
+    story.limits.segments = 5;
+    let stream = story.create("payments", 4);
+    let ids: Vec<_> = story.segments(stream).iter().map(|segment| segment.id).collect();
+    let replace = |seal: &[SegmentId], ranges: &[KeyRange]| ScalePlan::Replace {
+        seal: seal.into(),
+        ranges: ranges.into(),
+    };
+    for plan in [
+        replace(&ids[..1], &[range(0, 1), range(2, 4)]),
+        replace(&ids[..1], &[range(0, 3), range(2, 4)]),
+        replace(&ids[..1], &[range(0, 4), range(0, 4)]),
+        replace(&ids[..1], &[range(0, 5)]),
+        replace(&ids[..1], &[range(0, 1), range(1, 2), range(2, 4)]),
+        replace(&[ids[0], ids[2]], &[range(0, 12)]),
+        replace(&[ids[0], ids[0]], &[range(0, 4)]),
+        replace(&[SegmentId(99)], &[range(0, 4)]),
+        replace(&[], &[]),
+        ScalePlan::To(0),
+        ScalePlan::To(6),
+    ] {
+        assert!(matches!(story.begin_scale(stream, &plan), Err(Error::Invalid(_))), "{plan:?}");
+    }
+    story.begin_scale(stream, &replace(&ids[..2], &[range(3, 8), range(0, 3)])).unwrap();
+    assert_eq!(sixteenths(&story, stream), [3, 5, 4, 4]);
+}
+
+#[test]
+fn epoch_is_published_only_when_every_predecessor_is_sealed() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 2);
+    let published = |story: &Story| story.stream(stream).published.as_ref().unwrap().epoch;
+    story.begin_scale(stream, &ScalePlan::To(1)).unwrap();
+    story.obey(CONTAINERS[0]);
+    assert_eq!(published(&story), Epoch(0));
+    let sealed = story.obey(CONTAINERS[1]);
+    assert_eq!(published(&story), Epoch(1));
+    assert_eq!(sealed, [Order::Seal { segment: SegmentId(2), successors: story.segments(stream) }]);
+}
+
+#[test]
+fn commit_waits_for_publication_only_if_it_wrote_to_the_scaled_keys() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 2);
+    let [scaled, untouched] = story.segments(stream)[..] else { unreachable!() };
+    let (waiting, free) = (closed(&mut story, &[(scaled, 10)]), closed(&mut story, &[(untouched, 10)]));
+    story.begin_scale(stream, &ScalePlan::To(3)).unwrap();
+
+    assert!(matches!(story.step(waiting, &[]), Step::AwaitPublication(_)));
+    assert!(matches!(story.step(free, &[]), Step::Decide(Record::Commit { .. })));
+    story.obey_all();
+    assert!(matches!(story.step(waiting, &[]), Step::Carry(_)));
+}
+
+#[test]
+fn writes_on_both_sides_of_a_merge_and_a_second_seal_land_oldest_first() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 2);
+    let [left, right] = story.segments(stream)[..] else { unreachable!() };
+    let writer = story.begin();
+    let merged = story.scale(stream, 1)[0];
+    let [last, _] = story.scale(stream, 2)[..] else { unreachable!() };
+    story.hand_in(writer, &[(last, 10), (merged, 10), (right, 10), (left, 10)], &[]).unwrap();
+    story.close(writer.txn);
+    story.decide(writer.txn);
+
+    let origins: Vec<_> = merges(&story.obey(last.container)).iter().map(|merge| merge.2).collect();
+    assert_eq!(origins, [left.id, merged.id, last.id]);
+    story.obey_all();
+    assert_eq!(story.lengths.values().map(|length| length.0).sum::<u64>(), 40);
+    assert!([left, right, merged].iter().all(|sealed| !story.lengths.contains_key(&sealed.id)));
+}
+
+#[test]
+fn scale_does_not_wait_for_a_carrying_commit_which_carries_again() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    let origin = story.segments(stream)[0];
+    let txn = closed(&mut story, &[(origin, 40)]);
+    story.scale(stream, 2);
+    let Step::Carry(carries) = story.step(txn, &[]) else { panic!() };
+    let in_vain: Vec<_> = carries.into_iter().map(carry).collect();
+    let latest = story.scale(stream, 4);
+
+    let Step::Carry(again) = story.step(txn, &in_vain) else { panic!() };
+    assert_eq!(again[0].targets, latest);
+    story.decide(txn);
+    story.obey_all();
+    assert_eq!(story.lengths, latest.iter().map(|segment| (segment.id, Offset(10))).collect());
+}
+
+#[test]
+fn carry_that_does_not_add_up_aborts_rather_than_commit_a_part() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    let origin = story.segments(stream)[0];
+    let txn = closed(&mut story, &[(origin, 40)]);
+    story.scale(stream, 2);
+    let Step::Carry(carries) = story.step(txn, &[]) else { panic!() };
+    let (request, mut pieces) = carry(carries[0].clone());
+    pieces.pop();
+    assert!(matches!(story.step(txn, &[(request, pieces)]), Step::Decide(Record::Abort(..))));
+}
+
+#[test]
+fn creation_is_told_from_its_repeat_and_a_deleted_name_gets_a_new_id() {
+    let mut story = Story::default();
+    let first = story.create("payments", 1);
+    let request = |attempt| CreateStream {
+        attempt,
+        name: "payments".parse().unwrap(),
+        segments: 1,
+        settings: StreamSettings::default(),
+    };
+    assert_eq!(story.state.streams.admit_create(&request(Attempt(1)), &story.limits), Ok(None));
+    assert!(matches!(
+        story.state.streams.admit_create(&request(Attempt(9)), &story.limits),
+        Err(Error::StreamExists(_))
+    ));
+
+    story.begin_scale(first, &ScalePlan::To(2)).unwrap();
+    story.enact(story.state.streams.admit_delete(first)).unwrap();
+    assert!(CONTAINERS.iter().all(|&it| story.obey(it).last() == Some(&Order::Delete { stream: first })));
+    assert!(story.state.streams.admit_delete(first).unwrap().is_none());
+    assert_ne!(story.create("payments", 1), first);
+}
+
+#[test]
+fn impossible_autoscaling_is_refused() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    for (min_segments, max_segments, events_per_s) in
+        [(0, 4, 1.0), (5, 4, 1.0), (1, 4, 0.0), (1, 4, f64::NAN)]
+    {
+        let autoscale = Some(Autoscale { min_segments, max_segments, events_per_s });
+        let settings = StreamSettings { autoscale, ..StreamSettings::default() };
+        assert!(story.state.streams.admit_configure(stream, settings, &story.limits).is_err());
+    }
+}
