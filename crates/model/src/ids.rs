@@ -2,8 +2,11 @@
 
 use std::fmt;
 use std::ops::{Add, AddAssign, Sub};
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
@@ -146,6 +149,18 @@ impl fmt::Display for LogId {
         match self {
             Self::Controller => f.write_str("controller"),
             Self::Container(id) => write!(f, "container-{id}"),
+        }
+    }
+}
+
+impl FromStr for LogId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.strip_prefix("container-").map(str::parse) {
+            Some(Ok(number)) => Ok(Self::Container(ContainerId(number))),
+            None if text == "controller" => Ok(Self::Controller),
+            _ => Err(Error::Invalid(format!("{text:?} is not a log: write controller, or container-N"))),
         }
     }
 }

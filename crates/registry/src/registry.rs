@@ -55,6 +55,11 @@ impl Registry {
         Ok(Listing { entries: entries.collect::<Result<_>>()?, revision })
     }
 
+    /// As [`Registry::list`], but waits for the registry for as long as it takes.
+    pub async fn list_patiently<R: Record>(&self) -> Result<Listing<R>> {
+        self.persevere(|| self.list()).await
+    }
+
     /// Compares and sets, trying for as long as it takes to learn the outcome.
     ///
     /// Finding `value` already in place counts as having written it, because the reply to an earlier try may

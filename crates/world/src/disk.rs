@@ -94,18 +94,22 @@ impl SimulatedDisk {
 
     /// Flips one of the bits that were ever written, if there are any.
     pub fn flip_any_bit(&self) {
-        self.with(|disk, rng| {
+        let flipped = self.with(|disk, rng| {
             let written_bytes: usize = disk.files.values().map(|file| file.durable.len()).sum();
             let mut offset = rng.usize(..written_bytes.max(1));
             for (name, file) in &mut disk.files {
                 if let Some(byte) = file.durable.get_mut(offset) {
-                    tracing::info!("a bit flipped at {offset} in {name} on {}", self.0);
                     *byte ^= 1 << rng.u8(..8);
-                    return;
+                    return Some((name.clone(), offset));
                 }
                 offset -= file.durable.len();
             }
+            None
         });
+        // Logging reads the world's clock, so it must not happen under the world's lock.
+        if let Some((name, offset)) = flipped {
+            tracing::info!("a bit flipped at {offset} in {name} on {}", self.0);
+        }
     }
 
     pub fn flip_bit(&self, name: &str, offset: usize) {

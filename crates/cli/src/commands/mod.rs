@@ -5,6 +5,7 @@ mod cut;
 mod file_store;
 mod group;
 mod host;
+mod log_server;
 mod read;
 mod registry;
 mod status;
@@ -42,6 +43,8 @@ pub enum Command {
     Host(host::Settings),
     /// Runs a controller, which leads or stands by
     Controller(controller::Settings),
+    /// Runs a log server, which keeps one copy of the newest entries of many logs
+    LogServer(log_server::Settings),
     /// Runs an instance of the file store, which simulates shared long-term storage on a local disk
     FileStore(file_store::Settings),
 }
@@ -60,6 +63,7 @@ impl Command {
             Self::Registry(settings) => registry::run(&settings),
             Self::Host(settings) => host::run(&settings),
             Self::Controller(settings) => controller::run(&settings),
+            Self::LogServer(settings) => log_server::run(&settings),
             Self::FileStore(settings) => file_store::run(&settings),
         }
     }

@@ -16,6 +16,7 @@ crate::service! {
         3: Fence -> Result<Tail, Superseded>,
         4: Read -> Vec<EntryInfo>,
         5: Survey -> Holdings,
+        6: LimitWrites -> (),
     }
 }
 
@@ -124,8 +125,8 @@ pub struct Append {
 
 /// Gives a server copies of entries, for a takeover or a repair. The call's body is each one's head and body.
 ///
-/// It takes them whichever boot the ledger is bound to, and they may leave gaps. Like [`Fence`], it fences all lower epochs of the log. Entries that
-/// are held already, or truncated, are skipped.
+/// It takes them whichever boot the ledger is bound to, and they may leave gaps. Like [`Fence`], it fences all
+/// lower epochs of the log. Entries that are held already, or truncated, are skipped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriteBack {
     pub log: LogId,
@@ -191,6 +192,7 @@ pub enum Parts {
 ///
 /// The reply stops before an entry that is not held intact, so it may be empty, and after the entry that takes
 /// it to `max_bytes`. An entry that proves damaged is no longer held, so that a repair will replace it.
+/// A server also stops at limits of its own, but never before the first entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub log: LogId,
@@ -224,4 +226,11 @@ pub struct Holdings {
     pub held: Vec<(LedgerNumber, Range<Lsn>)>,
     /// The log keeps old journal files from being reused. Truncating it at this entry would release them.
     pub pinned_before: Option<Lsn>,
+}
+
+/// For an operator: caps the rate at which a server writes its journal, until it restarts. Reads are not capped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LimitWrites {
+    /// 0 holds all writes back, and `None` lifts the cap.
+    pub bytes_per_second: Option<u64>,
 }

@@ -1,0 +1,63 @@
+//! `anabranch log-server`.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anabranch_log_server::LogServer;
+use anabranch_model::{Machine, NodeName};
+use anabranch_platform::RealDisk;
+use anyhow::{Context, Result};
+use clap::Args;
+
+use crate::node::{NodeArgs, RegistryArgs, announce};
+use crate::units;
+
+#[derive(Args)]
+pub struct Settings {
+    /// Unique among the cluster's log servers, and the same at every start
+    #[arg(long)]
+    name: NodeName,
+
+    /// What it fails together with. No two copies of an entry share a machine. By default, the server's name
+    #[arg(long)]
+    machine: Option<Machine>,
+
+    /// Where to keep the journal
+    #[arg(long, value_name = "FOLDER")]
+    data_dir: PathBuf,
+
+    /// The most that the folder may hold. By default, a quarter of the free disk, between 256MB and 16GB
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
+    budget: Option<u64>,
+
+    /// The size of a new journal's files. By default, 32MiB, or whatever gives 32 to 512 files in the budget
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
+    journal_file_size: Option<u64>,
+
+    #[command(flatten)]
+    registry: RegistryArgs,
+
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    let context = || format!("cannot serve from {}", settings.data_dir.display());
+    let disk = RealDisk::lock(&settings.data_dir).with_context(context)?;
+    let default_budget_bytes = anabranch_log_server::Settings::default_budget_bytes(disk.available_bytes()?);
+    settings.node.run(async |env| -> Result<Infallible> {
+        let listener = settings.node.listen(&env).await?;
+        let chosen = anabranch_log_server::Settings {
+            name: settings.name.clone(),
+            machine: settings.machine.clone().map_or_else(|| settings.name.as_str().parse(), Ok)?,
+            address: settings.node.advertised(&*listener)?,
+            budget_bytes: settings.budget.unwrap_or(default_budget_bytes),
+            file_bytes: settings.journal_file_size,
+        };
+        let registry = settings.registry.connect(&env);
+        let server = LogServer::start(&env, Arc::new(disk), registry, chosen).await.with_context(context)?;
+        announce(&listener.address());
+        Err(server.serve(listener).await.into())
+    })
+}

@@ -1,0 +1,154 @@
+//! Starts a server: recovers its journal, settles its lineage, and registers it.
+//!
+//! A lineage is kept only if the disk is undamaged, has seen the mark's boot, and has reached the mark's
+//! position. A boot goes on the disk before it goes in the registry, so a crash in between costs nothing. A new
+//! lineage replaces the old in both, so a disk that lost something cannot clear its name by restarting again.
+
+use std::io;
+use std::sync::Arc;
+
+use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
+use anabranch_platform::{Disk, Env};
+use anabranch_registry::records::{LogRecord, LogServerRecord};
+use anabranch_registry::{Registry, Swap, Versioned};
+use anabranch_wire::calls::log_server::Identity;
+
+use crate::Settings;
+use crate::budget::Budget;
+use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
+use crate::journal::{Geometry, Journal, Manifest, Position};
+use crate::mark::{Mark, Noted};
+use crate::recovery::{Recovered, recover};
+use crate::store::Store;
+
+/// With fewer, the file that is being filled could leave no room that truncation can free.
+const MIN_FILES: u64 = 4;
+
+pub struct Booted {
+    pub cluster: ClusterId,
+    pub store: Store,
+    pub folder: Folder,
+    pub manifests: Manifests,
+    pub noted: Noted,
+}
+
+pub async fn boot(
+    env: &Env,
+    disk: Arc<dyn Disk>,
+    registry: &Registry,
+    settings: &Settings,
+) -> Result<Booted> {
+    let mut found = FoundManifests::read(&*disk).await?;
+    let cluster = registry.cluster().await?;
+    let manifest = match found.newest.take() {
+        Some(manifest) => manifest,
+        None => Manifest::empty(
+            cluster,
+            settings.name.clone(),
+            Geometry::choose(settings, disk.block_bytes() as u64)?,
+        ),
+    };
+    manifest.require_owner(cluster, &settings.name)?;
+    let (manifest_bytes, max_files) = divide_budget(settings.budget_bytes, &manifest, found.bytes)?;
+
+    let mark = registry.get_patiently::<Mark>(&settings.name).await?;
+    let marked = mark.as_ref().map(|mark| mark.value).filter(|mark| mark.is_about(&manifest));
+    let marked = marked.map_or(Position::default(), |mark| mark.position);
+    let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
+    let mut recovered = recover(env, &folder, manifest, marked).await.map_err(disk_failed)?;
+    for (log, record) in registry.list_patiently::<LogRecord>().await?.entries {
+        let (log, start) = (log.parse::<LogId>()?, record.value.log_start());
+        recovered.index.log(log).truncate(start);
+        recovered.journal.files.truncate(log, start);
+    }
+    let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
+    let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark).await?;
+
+    let Recovered { mut journal, index, damaged } = recovered;
+    let max_files = gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;
+    let identity = noted.mark.identity;
+    let store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
+    register(registry, settings, identity).await?;
+    tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
+    Ok(Booted { cluster, store, folder, manifests, noted })
+}
+
+/// Gives the size of each manifest, and how many journal files fit beside them.
+fn divide_budget(budget_bytes: u64, manifest: &Manifest, present_bytes: u64) -> Result<(u64, usize)> {
+    let file_bytes = manifest.geometry.file_bytes;
+    let manifest_bytes =
+        Manifest::capacity_bytes(manifest.geometry, budget_bytes / file_bytes).max(present_bytes);
+    match budget_bytes.saturating_sub(2 * manifest_bytes) / file_bytes {
+        ..MIN_FILES => Err(Error::Invalid(format!(
+            "a budget of {budget_bytes} bytes is too small for {MIN_FILES} journal files of {file_bytes}; raise it"
+        ))),
+        files => Ok((manifest_bytes, files as usize)),
+    }
+}
+
+async fn settle_lineage(
+    env: &Env,
+    registry: &Registry,
+    manifests: &Manifests,
+    recovered: &mut Recovered,
+    mut previous: Option<Versioned<Mark>>,
+) -> Result<Noted> {
+    let (boot, journal) = (BootId(env.random()), &mut recovered.journal);
+    let position = journal.durable();
+    journal.manifest.note_boot(boot);
+    loop {
+        let reached = |mark: &Versioned<Mark>| {
+            mark.value.is_about(&journal.manifest) && position >= mark.value.position
+        };
+        recovered.damaged |= previous.as_ref().is_some_and(|mark| !reached(mark));
+        if recovered.damaged {
+            env.count("log_server_lineage_broken");
+            tracing::warn!("the disk is damaged, empty or old, so what it lacks will not be believed");
+        }
+        if recovered.damaged || previous.is_none() {
+            journal.manifest.lineage = Lineage(env.random());
+        }
+        manifests.write(journal.next_manifest()).await.map_err(disk_failed)?;
+        let mark = Mark { identity: Identity { boot, lineage: journal.manifest.lineage }, position };
+        match registry.swap(&journal.manifest.server, previous.map(|mark| mark.revision), &mark).await? {
+            Swap::Written(revision) => return Ok(Noted { mark, revision }),
+            // The last boot's final mark was still on its way.
+            Swap::Conflict(later) => previous = later,
+        }
+    }
+}
+
+/// Takes on the files that the manifest does not list, as far as the budget allows. Gives the limit on files.
+async fn gather_free_files(
+    folder: &Folder,
+    journal: &mut Journal,
+    mut max_files: usize,
+) -> io::Result<usize> {
+    let slots = folder.slots();
+    if journal.files.used_count() >= max_files && slots.len() > max_files {
+        tracing::warn!("the journal needs more than its budget, which applies from a start at which it fits");
+        max_files = slots.len();
+    }
+    while journal.files.take_free().is_some() {}
+    for slot in slots {
+        if journal.manifest.files.iter().any(|listed| listed.slot == slot) {
+            continue;
+        }
+        if journal.files.count() < max_files && folder.file(slot).bytes() == journal.geometry().file_bytes {
+            journal.files.add_free(slot);
+        } else {
+            folder.remove(slot).await?;
+        }
+    }
+    Ok(max_files)
+}
+
+async fn register(registry: &Registry, settings: &Settings, identity: Identity) -> Result<()> {
+    let Settings { name, machine, address, .. } = settings.clone();
+    let record = LogServerRecord { name, machine, address, identity };
+    let mut expected = None;
+    while let Swap::Conflict(found) = registry.swap(&record.name, expected, &record).await? {
+        expected = found.map(|found| found.revision);
+    }
+    Ok(())
+}

@@ -1,0 +1,95 @@
+//! Who may use how much of the disk.
+//!
+//! A tenth is kept in reserve, both of the budget and of the files that exist so far. So when the file system
+//! fills before the budget does, there is still room for the writes that let logs be truncated.
+
+use anabranch_model::{LogId, Lsn};
+use anabranch_wire::calls::log_server::{Room, Urgency};
+
+use crate::journal::{File, Journal, Usage};
+
+const RESERVE_SHARE: u64 = 10;
+/// A file is nearly empty when less than one part in this many is still needed.
+const NEARLY_EMPTY_SHARE: u64 = 8;
+/// A log may keep an eighth of the budget's files nearly empty, within these limits, before it is asked not to.
+const TOLERATED_FILES: (usize, usize) = (2, 16);
+
+pub enum Fit {
+    Now,
+    /// It is within the budget, but another file must be allocated first.
+    WithMoreFiles,
+    No,
+}
+
+pub struct Budget {
+    max_files: usize,
+    /// The last try to allocate a file failed.
+    pub disk_is_full: bool,
+}
+
+impl Budget {
+    pub fn new(max_files: usize) -> Self {
+        Self { max_files, disk_is_full: false }
+    }
+
+    pub fn fit(&self, journal: &Journal, after: Usage, urgency: Urgency) -> Fit {
+        let fits = |files| room_bytes(journal, files, after, urgency).is_some();
+        if !fits(self.file_limit(journal)) {
+            Fit::No
+        } else if fits(journal.files.count()) {
+            Fit::Now
+        } else {
+            Fit::WithMoreFiles
+        }
+    }
+
+    pub fn room(&self, journal: &Journal) -> Room {
+        let room = |usage| room_bytes(journal, self.file_limit(journal), usage, Urgency::Data).unwrap_or(0);
+        Room {
+            free_bytes: room(journal.usage_after([])),
+            total_bytes: room(Usage { files: 0, free_bytes: 0 }),
+        }
+    }
+
+    pub fn allows_another_file(&self, journal: &Journal) -> bool {
+        journal.files.count() < self.max_files
+    }
+
+    /// Whether a write may soon have to wait for a file.
+    pub fn is_short_of_files(journal: &Journal) -> bool {
+        room_bytes(journal, journal.files.count(), journal.usage_after([]), Urgency::Data)
+            .is_none_or(|bytes| bytes < journal.geometry().file_bytes)
+    }
+
+    /// Where `log` should truncate, if the files that it keeps matter: the older half when the server is half
+    /// full, or else many that hold little. A truncation costs its owner a snapshot, so it is not asked idly.
+    pub fn pinned_before(&self, journal: &Journal, log: LogId) -> Option<Lsn> {
+        let (room, files) = (self.room(journal), &journal.files);
+        if room.free_bytes < room.total_bytes / 2 {
+            let older_half = files.full().take(files.used_count() / 2);
+            return older_half.filter_map(|file| file.pinned_before(log)).max();
+        }
+        let nearly_empty =
+            |file: &&File| file.pinned_bytes() < journal.geometry().file_bytes / NEARLY_EMPTY_SHARE;
+        let ends: Vec<_> =
+            files.full().filter(nearly_empty).filter_map(|file| file.pinned_before(log)).collect();
+        let tolerated = (self.max_files / 8).clamp(TOLERATED_FILES.0, TOLERATED_FILES.1);
+        ends.iter().copied().max().filter(|_| ends.len() > tolerated)
+    }
+
+    fn file_limit(&self, journal: &Journal) -> usize {
+        if self.disk_is_full { journal.files.count() } else { self.max_files }
+    }
+}
+
+/// What `usage` leaves of so many files for writes of this urgency, or `None` if it is more than they may have.
+fn room_bytes(journal: &Journal, files: usize, usage: Usage, urgency: Urgency) -> Option<u64> {
+    let file_bytes = journal.geometry().file_bytes;
+    let reserve_bytes = files as u64 * file_bytes / RESERVE_SHARE;
+    let withheld_bytes = match urgency {
+        Urgency::Data => reserve_bytes,
+        Urgency::Control => reserve_bytes / 2,
+        Urgency::Relief => 0,
+    };
+    (files.checked_sub(usage.files)? as u64 * file_bytes + usage.free_bytes).checked_sub(withheld_bytes)
+}

@@ -1,0 +1,116 @@
+//! The files in a log server's folder: two copies of the manifest, and the journal's own.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use anabranch_model::{Error, Result};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile};
+use parking_lot::Mutex;
+
+use crate::journal::{Manifest, Slot};
+
+const MANIFEST_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
+const JOURNAL_PREFIX: &str = "journal-";
+
+/// After a failed write nobody knows what the disk holds, so the only way on is to start again.
+pub fn disk_failed(error: io::Error) -> Error {
+    Error::Interrupted(format!("the disk failed ({error}), so the log server has stopped"))
+}
+
+/// The journal's files, kept open.
+pub struct Folder {
+    disk: Arc<dyn Disk>,
+    files: Mutex<BTreeMap<Slot, Arc<dyn DiskFile>>>,
+}
+
+impl Folder {
+    pub async fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let mut files = BTreeMap::new();
+        for name in disk.list().await? {
+            let slot = name.strip_prefix(JOURNAL_PREFIX).and_then(|number| number.parse().ok()).map(Slot);
+            if let Some(slot) = slot.filter(|&slot| file_name(slot) == name) {
+                files.insert(slot, disk.open(&name).await?);
+            }
+        }
+        Ok(Self { disk, files: Mutex::new(files) })
+    }
+
+    pub fn slots(&self) -> Vec<Slot> {
+        self.files.lock().keys().copied().collect()
+    }
+
+    pub fn find(&self, slot: Slot) -> Option<Arc<dyn DiskFile>> {
+        self.files.lock().get(&slot).cloned()
+    }
+
+    pub fn file(&self, slot: Slot) -> Arc<dyn DiskFile> {
+        self.find(slot).expect("the journal names only files that exist")
+    }
+
+    pub fn unused_slot(&self) -> Slot {
+        let files = self.files.lock();
+        (0..).map(Slot).find(|slot| !files.contains_key(slot)).expect("there are fewer files than numbers")
+    }
+
+    pub async fn allocate(&self, slot: Slot, bytes: u64) -> io::Result<()> {
+        let file = self.disk.allocate(&file_name(slot), bytes).await?;
+        self.files.lock().insert(slot, file);
+        Ok(())
+    }
+
+    pub async fn remove(&self, slot: Slot) -> io::Result<()> {
+        self.files.lock().remove(&slot);
+        self.disk.remove(&file_name(slot)).await
+    }
+}
+
+fn file_name(slot: Slot) -> String {
+    format!("{JOURNAL_PREFIX}{:05}", slot.0)
+}
+
+/// Both copies of the manifest, as they were found.
+pub struct FoundManifests {
+    pub newest: Option<Manifest>,
+    /// The longer copy's length.
+    pub bytes: u64,
+    stale_first: [&'static str; 2],
+}
+
+impl FoundManifests {
+    /// Changes nothing on the disk.
+    pub async fn read(disk: &dyn Disk) -> Result<Self> {
+        let mut found = Self { newest: None, bytes: 0, stale_first: MANIFEST_NAMES };
+        for [name, other] in [MANIFEST_NAMES, [MANIFEST_NAMES[1], MANIFEST_NAMES[0]]] {
+            let file = match disk.open(name).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                opened => opened.map_err(disk_failed)?,
+            };
+            file.settle().await.map_err(disk_failed)?;
+            found.bytes = found.bytes.max(file.bytes());
+            let copy = Manifest::decode(&file.read(0, file.bytes() as usize).await.unwrap_or_default())?;
+            let edition = |manifest: &Option<Manifest>| manifest.as_ref().map(|manifest| manifest.edition);
+            if edition(&copy) > edition(&found.newest) {
+                (found.newest, found.stale_first) = (copy, [other, name]);
+            }
+        }
+        Ok(found)
+    }
+
+    pub async fn allocate(&self, disk: &dyn Disk, bytes: u64) -> io::Result<Manifests> {
+        let [first, second] = self.stale_first;
+        Ok(Manifests([disk.allocate(first, bytes).await?, disk.allocate(second, bytes).await?]))
+    }
+}
+
+pub struct Manifests([Arc<dyn DiskFile>; 2]);
+
+impl Manifests {
+    /// One after the other, so that a crash tears at most one. Both, so that damage to one loses nothing.
+    pub async fn write(&self, mut manifest: AlignedBuffer) -> io::Result<()> {
+        for file in &self.0 {
+            manifest = file.write_synced(0, manifest).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+//! Which files are in use, and by whom. A full file is free once every entry in it is truncated.
+
+use std::collections::BTreeMap;
+
+use anabranch_model::{LedgerNumber, LogId, Lsn};
+use anabranch_wire::calls::log_server::LogStart;
+
+use super::{Listed, Record, Slot, Turn};
+
+pub struct File {
+    pub listed: Listed,
+    pins: BTreeMap<(LogId, LedgerNumber), Pin>,
+}
+
+/// What one ledger has in a file.
+#[derive(Default)]
+struct Pin {
+    end: Lsn,
+    bytes: u64,
+}
+
+impl File {
+    /// Where `log` must be truncated to let go of this file, if it has not yet.
+    pub fn pinned_before(&self, log: LogId) -> Option<Lsn> {
+        self.pins.range((log, LedgerNumber(0))..=(log, LedgerNumber(u64::MAX))).map(|(_, pin)| pin.end).max()
+    }
+
+    pub fn pinned_bytes(&self) -> u64 {
+        self.pins.values().map(|pin| pin.bytes).sum()
+    }
+
+    pub fn logs(&self) -> impl Iterator<Item = LogId> {
+        self.pins.keys().map(|&(log, _)| log)
+    }
+}
+
+#[derive(Default)]
+pub struct Files {
+    used: BTreeMap<Turn, File>,
+    /// The last freed is used first, which keeps the files in circulation few.
+    free: Vec<Slot>,
+}
+
+impl Files {
+    pub fn count(&self) -> usize {
+        self.used.len() + self.free.len()
+    }
+
+    pub fn used_count(&self) -> usize {
+        self.used.len()
+    }
+
+    pub fn slot(&self, turn: Turn) -> Slot {
+        self.used[&turn].listed.slot
+    }
+
+    pub fn listing(&self) -> Vec<Listed> {
+        self.used.values().map(|file| file.listed).collect()
+    }
+
+    /// Oldest first.
+    pub fn full(&self) -> impl Iterator<Item = &File> {
+        self.used.values().filter(|file| file.listed.summary.is_some())
+    }
+
+    /// The file that is being filled.
+    pub fn newest(&mut self) -> Option<&mut Listed> {
+        self.used.values_mut().next_back().map(|file| &mut file.listed).filter(|file| file.summary.is_none())
+    }
+
+    /// A file that was never written is slower, so it is the last to be taken.
+    pub fn add_free(&mut self, slot: Slot) {
+        self.free.insert(0, slot);
+    }
+
+    pub fn take_free(&mut self) -> Option<Slot> {
+        self.free.pop()
+    }
+
+    pub fn add_used(&mut self, listed: Listed) {
+        self.used.insert(listed.turn, File { listed, pins: BTreeMap::new() });
+    }
+
+    pub fn pin(&mut self, turn: Turn, record: &Record) {
+        let file = self.used.get_mut(&turn).expect("a record lies in a file that is in use");
+        let pin = file.pins.entry((record.log, record.ledger)).or_default();
+        pin.end = pin.end.max(record.entry.lsn.next());
+        pin.bytes += u64::from(record.extent.bytes);
+    }
+
+    pub fn truncate(&mut self, log: LogId, start: LogStart) {
+        for file in self.used.values_mut() {
+            file.pins
+                .retain(|&(of, ledger), pin| of != log || (ledger >= start.ledger && pin.end > start.lsn));
+        }
+        self.release();
+    }
+
+    pub fn release(&mut self) {
+        let unpinned =
+            self.used.extract_if(.., |_, file| file.listed.summary.is_some() && file.pins.is_empty());
+        self.free.extend(unpinned.map(|(_, file)| file.listed.slot));
+    }
+}

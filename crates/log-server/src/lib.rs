@@ -1,0 +1,27 @@
+//! The log server: keeps the entries of many logs in one journal, and fences their old owners.
+//!
+//! Its protocol is `anabranch_wire::calls::log_server`.
+//!
+//! | | |
+//! | --- | --- |
+//! | decides, without I/O | `store`, on top of `index`, `budget` and `journal` |
+//! | starts | `boot`, `recovery`, `mark` |
+//! | serves | `server`, `queue`, `writer`, `reader`, `rate_limit` |
+
+mod boot;
+mod budget;
+mod folder;
+mod index;
+mod journal;
+mod mark;
+mod queue;
+mod rate_limit;
+mod reader;
+mod recovery;
+mod server;
+mod settings;
+mod store;
+mod writer;
+
+pub use server::{LogServer, run};
+pub use settings::Settings;

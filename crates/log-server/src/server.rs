@@ -1,0 +1,223 @@
+//! Connects the store to callers, the disk and the registry. Serving never waits for the registry.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_model::{BootId, ClusterId, Error, LogId, NodeName, Result};
+use anabranch_platform::{Disk, Env, Listener};
+use anabranch_registry::Registry;
+use anabranch_registry::records::{LogRecord, LogServerRecord};
+use anabranch_wire::calls::log_server::{Holdings, LogServerCall, Read, Survey};
+use anabranch_wire::rpc::{Inbound, Server};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, watch};
+
+use crate::boot::{Booted, boot};
+use crate::folder::{Folder, Manifests, disk_failed};
+use crate::mark::{Noted, name_taken};
+use crate::queue::{Queue, Writer};
+use crate::store::{Store, Write};
+use crate::{Settings, reader, writer};
+
+const MARK_INTERVAL: Duration = Duration::from_secs(1);
+const LAST_MARK_PATIENCE: Duration = Duration::from_secs(2);
+/// A log that has not been surveyed for this long is looked up in the registry.
+const SURVEY_PATIENCE: Duration = Duration::from_secs(5);
+const READS_AT_ONCE: usize = 8;
+
+/// Starts a log server, and serves until something stops it.
+pub async fn run(
+    env: &Env,
+    disk: Arc<dyn Disk>,
+    registry: Registry,
+    listener: Box<dyn Listener>,
+    settings: Settings,
+) -> Error {
+    match LogServer::start(env, disk, registry, settings).await {
+        Ok(server) => server.serve(listener).await,
+        Err(error) => error,
+    }
+}
+
+pub struct LogServer {
+    shared: Arc<Shared>,
+    registry: Registry,
+    cluster: ClusterId,
+    name: NodeName,
+    manifests: Manifests,
+    noted: Noted,
+}
+
+impl LogServer {
+    /// Recovers the journal and registers the server, waiting for the registry for as long as it takes.
+    pub async fn start(
+        env: &Env,
+        disk: Arc<dyn Disk>,
+        registry: Registry,
+        settings: Settings,
+    ) -> Result<Self> {
+        let Booted { cluster, store, folder, manifests, noted } =
+            boot(env, disk, &registry, &settings).await?;
+        let shared = Arc::new(Shared {
+            env: env.clone(),
+            folder,
+            state: Mutex::new(State { store, queue: Queue::default(), surveyed: BTreeSet::new() }),
+            job_queued: Notify::new(),
+            file_wanted: Notify::new(),
+            write_limit: watch::Sender::new(None),
+            reads: Semaphore::new(READS_AT_ONCE),
+        });
+        Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted })
+    }
+
+    /// Serves until the disk fails, or another process takes the server's name.
+    pub async fn serve(self, listener: Box<dyn Listener>) -> Error {
+        let Self { shared, registry, cluster, name, manifests, noted } = self;
+        let (env, boot) = (shared.env.clone(), noted.mark.identity.boot);
+        let (serving, writing) = (shared.clone(), shared.clone());
+        let server = Server::new(&env, Some(cluster)).serve(move |call| serving.handle(call));
+        // In a task of its own, so that each batch does not also poll all that follows.
+        let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
+        let stopping = Notify::new();
+        let mut marks = pin!(note_marks(&shared, &registry, &name, noted, &stopping));
+        let failure = tokio::select! {
+            biased;
+            Err(error) = writes => error,
+            Err(error) = writer::allocate_files(&shared) => error,
+            Err(error) = &mut marks => return error,
+            error = guard_name(&env, &registry, &name, boot) => return error,
+            never = truncate_unsurveyed(&shared, &registry) => match never {},
+            never = server.run(listener) => match never {},
+        };
+        // A failing disk is the likeliest to spoil its last batch, and only a mark tells that from a torn write.
+        stopping.notify_one();
+        env.timeout(LAST_MARK_PATIENCE, marks).await;
+        disk_failed(failure)
+    }
+}
+
+pub(crate) struct Shared {
+    pub env: Env,
+    pub folder: Folder,
+    pub state: Mutex<State>,
+    pub job_queued: Notify,
+    pub file_wanted: Notify,
+    pub write_limit: watch::Sender<Option<u64>>,
+    reads: Semaphore,
+}
+
+pub(crate) struct State {
+    pub store: Store,
+    queue: Queue,
+    /// Since the registry was last consulted.
+    surveyed: BTreeSet<LogId>,
+}
+
+impl Shared {
+    /// Makes a change, then does all that it has made possible.
+    pub fn update(&self, change: impl FnOnce(&mut State)) {
+        let state = &mut *self.state.lock();
+        change(state);
+        state.queue.advance(&self.env, &mut state.store);
+        if state.store.journal.has_jobs() {
+            self.job_queued.notify_one();
+        }
+        if state.store.wants_file() {
+            self.file_wanted.notify_one();
+        }
+    }
+
+    fn handle(self: &Arc<Self>, call: LogServerCall) {
+        match call {
+            LogServerCall::Append(Inbound { request, body, responder }) => {
+                self.write(Write::append(&request, body), Writer::Append(responder));
+            }
+            LogServerCall::WriteBack(Inbound { request, body, responder }) => {
+                self.write(Write::write_back(&request, body), Writer::WriteBack(responder));
+            }
+            LogServerCall::Fence(call) => self.update(|state| state.queue.push_fence(&mut state.store, call)),
+            LogServerCall::Read(call) => self.env.spawn(self.clone().read(call)).detach(),
+            LogServerCall::Survey(call) => {
+                self.update(|state| call.responder.reply(&state.survey(&call.request)))
+            }
+            LogServerCall::LimitWrites(call) => {
+                tracing::info!(call.request.bytes_per_second, "the limit on writes has changed");
+                self.write_limit.send_replace(call.request.bytes_per_second);
+                call.responder.reply(&());
+            }
+        }
+    }
+
+    fn write(&self, write: Result<Write>, writer: Writer) {
+        match write {
+            Ok(write) => self.update(|state| state.queue.push_write(&self.env, write, writer)),
+            Err(error) => writer.finish(Err(error)),
+        }
+    }
+
+    async fn read(self: Arc<Self>, call: Inbound<Read>) {
+        let _permit = self.reads.acquire().await;
+        let (infos, body) = reader::read(&self, &call.request).await;
+        call.responder.reply_with(&infos, &body);
+    }
+}
+
+impl State {
+    fn survey(&mut self, survey: &Survey) -> Holdings {
+        self.surveyed.insert(survey.log);
+        self.store.truncate(survey.log, survey.start);
+        let holdings = self.store.holdings(survey.log);
+        Holdings { room: self.queue.less_waiting(holdings.room), ..holdings }
+    }
+
+    fn take_unsurveyed(&mut self) -> BTreeSet<LogId> {
+        let pinning: BTreeSet<_> = self.store.journal.files.full().flat_map(|file| file.logs()).collect();
+        &pinning - &std::mem::take(&mut self.surveyed)
+    }
+}
+
+async fn note_marks(
+    shared: &Shared,
+    registry: &Registry,
+    name: &NodeName,
+    mut noted: Noted,
+    stopping: &Notify,
+) -> Result<()> {
+    loop {
+        let is_last = shared.env.timeout(MARK_INTERVAL, stopping.notified()).await.is_some();
+        let durable = shared.state.lock().store.journal.durable();
+        noted.advance(registry, name, durable).await?;
+        if is_last {
+            return Ok(());
+        }
+    }
+}
+
+/// An idle server writes no marks, so it would not otherwise learn that it has been replaced.
+async fn guard_name(env: &Env, registry: &Registry, name: &NodeName, boot: BootId) -> Error {
+    loop {
+        if let Ok(Some(record)) = registry.get::<LogServerRecord>(name).await {
+            if record.value.identity.boot != boot {
+                return name_taken(name);
+            }
+            registry.watch_one::<LogServerRecord>(name, record.revision).await.ok();
+        }
+        env.sleep(MARK_INTERVAL).await;
+    }
+}
+
+/// An owner surveys only the servers that its log still uses, and some logs have no owner for a while.
+async fn truncate_unsurveyed(shared: &Shared, registry: &Registry) -> Infallible {
+    loop {
+        shared.env.sleep(SURVEY_PATIENCE).await;
+        let unsurveyed = shared.state.lock().take_unsurveyed();
+        for log in unsurveyed {
+            if let Ok(Some(record)) = registry.get::<LogRecord>(&log).await {
+                shared.update(|state| state.store.truncate(log, record.value.log_start()));
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! What an operator chooses.
+
+use anabranch_model::{Address, Machine, NodeName};
+
+const MIN_DEFAULT_BUDGET_BYTES: u64 = 256_000_000;
+const MAX_DEFAULT_BUDGET_BYTES: u64 = 16_000_000_000;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub name: NodeName,
+    pub machine: Machine,
+    /// Where other nodes reach the server.
+    pub address: Address,
+    /// The most that its folder may hold. There must be room for four journal files.
+    pub budget_bytes: u64,
+    /// The size of a new journal's files, or `None` to suit the budget. It does not limit an entry's size.
+    pub file_bytes: Option<u64>,
+}
+
+impl Settings {
+    /// A quarter of what the folder could grow to, which leaves room for the machine's other roles.
+    pub fn default_budget_bytes(available_bytes: u64) -> u64 {
+        (available_bytes / 4).clamp(MIN_DEFAULT_BUDGET_BYTES, MAX_DEFAULT_BUDGET_BYTES)
+    }
+}

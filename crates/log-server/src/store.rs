@@ -1,0 +1,183 @@
+//! Decides what becomes of each write, and what the server says of itself. Nothing here does I/O.
+
+use std::ops::Range;
+
+use anabranch_model::{BootId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
+use anabranch_wire::calls::log_server::{
+    Append, Entry, EntryInfo, Fence, Holdings, Identity, LogStart, Parts, Room, Stored, Superseded, Tail,
+    Urgency, WriteBack,
+};
+use bytes::Bytes;
+
+use crate::budget::{Budget, Fit};
+use crate::index::Index;
+use crate::journal::{Batch, Journal, Label, Position, Slot};
+
+/// An [`Append`] or a [`WriteBack`], whose entries match their checksums.
+pub struct Write {
+    label: Label,
+    owner: OwnerEpoch,
+    urgency: Urgency,
+    boot: BootId,
+    /// For an append: the entries that must be here already.
+    follows: Option<Range<Lsn>>,
+    /// Each with its head and body.
+    entries: Vec<(EntryInfo, Bytes)>,
+}
+
+impl Write {
+    pub fn append(append: &Append, body: Bytes) -> Result<Self> {
+        let &Append { log, owner, ledger, boot, first, acknowledged, urgency, entry } = append;
+        let (label, follows) = (Label { log, ledger, acknowledged }, Some(first..entry.lsn));
+        Ok(Self { label, owner, urgency, boot, follows, entries: verify(&[entry], body)? })
+    }
+
+    pub fn write_back(write_back: &WriteBack, body: Bytes) -> Result<Self> {
+        let &WriteBack { log, owner, ledger, boot, acknowledged, urgency, ref entries } = write_back;
+        let label = Label { log, ledger, acknowledged };
+        Ok(Self { label, owner, urgency, boot, follows: None, entries: verify(entries, body)? })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.entries.iter().map(|(_, payload)| payload.len() as u64).sum()
+    }
+}
+
+fn verify(entries: &[EntryInfo], mut body: Bytes) -> Result<Vec<(EntryInfo, Bytes)>> {
+    let take = |&info: &EntryInfo| {
+        if info.lsn == Lsn(u64::MAX) {
+            return Err(Error::Invalid(format!("{} is not an entry's number", info.lsn)));
+        }
+        let rest = body.clone();
+        let entry = Entry::split_from(info, Parts::Whole, &mut body)?;
+        Ok((info, rest.slice(..entry.bytes())))
+    };
+    let entries = entries.iter().map(take).collect::<Result<_>>()?;
+    match body.len() {
+        0 => Ok(entries),
+        extra => Err(Error::Malformed(format!("{extra} bytes follow the last entry"))),
+    }
+}
+
+pub enum Admission {
+    /// It is stored once the journal is durable up to here.
+    Accepted(Position),
+    Refused(Stored),
+    /// Offer it again when a job is done or a file has been allocated.
+    Later,
+}
+
+pub struct Store {
+    pub journal: Journal,
+    pub index: Index,
+    budget: Budget,
+    identity: Identity,
+    damaged: bool,
+    /// A write is waiting for one.
+    needs_file: bool,
+}
+
+impl Store {
+    pub fn new(journal: Journal, index: Index, budget: Budget, identity: Identity, damaged: bool) -> Self {
+        Self { journal, index, budget, identity, damaged, needs_file: false }
+    }
+
+    /// Accepts all of a write or none of it.
+    pub fn admit(&mut self, write: &Write) -> Admission {
+        let (log, ledger) = (self.index.log(write.label.log), write.label.ledger);
+        if !log.raise_fence(write.owner) {
+            return Admission::Refused(Stored::Fenced);
+        }
+        if write.boot != self.identity.boot {
+            return Admission::Refused(Stored::Restarted);
+        }
+        if write
+            .follows
+            .clone()
+            .is_some_and(|earlier| ledger < log.start.ledger || log.lacks_any(ledger, earlier))
+        {
+            return Admission::Refused(Stored::Gap);
+        }
+        let wanted: Vec<_> = write.entries.iter().filter(|(info, _)| log.wants(ledger, info.lsn)).collect();
+        if wanted.is_empty() {
+            return Admission::Accepted(log.last_write);
+        }
+        let after = self.journal.usage_after(wanted.iter().map(|(_, payload)| payload.len() as u64));
+        match self.budget.fit(&self.journal, after, write.urgency) {
+            Fit::No => Admission::Refused(Stored::Full(self.room())),
+            Fit::WithMoreFiles => {
+                self.needs_file = true;
+                Admission::Later
+            }
+            Fit::Now if self.journal.is_backed_up() => Admission::Later,
+            Fit::Now => {
+                for (info, payload) in wanted {
+                    log.accept(ledger, info.lsn, self.journal.add(write.label, *info, payload));
+                }
+                Admission::Accepted(log.last_write)
+            }
+        }
+    }
+
+    pub fn note_written(&mut self, batch: Batch) {
+        for record in self.journal.note_written(batch) {
+            self.index.add(&record);
+        }
+    }
+
+    /// Takes effect at once. The log's [`Store::tail`] is final when the journal is durable up to the result.
+    pub fn fence(&mut self, fence: &Fence) -> Result<Position, Superseded> {
+        let log = self.index.log(fence.log);
+        log.raise_fence(fence.owner).then_some(log.last_write).ok_or(Superseded)
+    }
+
+    /// The log's start stands in for entries whose files have been used again, and of which no trace is left.
+    pub fn tail(&mut self, log: LogId, ledger: LedgerNumber) -> Tail {
+        let log = self.index.log(log);
+        let (start, ledger) = (log.start.lsn, log.ledgers.get(&ledger));
+        Tail {
+            identity: self.identity,
+            damaged: self.damaged,
+            held: ledger.into_iter().flat_map(|ledger| ledger.held()).collect(),
+            end: ledger.map_or(start, |ledger| ledger.end.max(start)),
+            acknowledged: ledger.map_or(Lsn(0), |ledger| ledger.acknowledged),
+        }
+    }
+
+    pub fn truncate(&mut self, id: LogId, start: LogStart) {
+        let log = self.index.log(id);
+        if log.truncate(start) {
+            self.journal.files.truncate(id, log.start);
+        }
+    }
+
+    pub fn holdings(&mut self, id: LogId) -> Holdings {
+        let log = self.index.log(id);
+        let ledgers = log.ledgers.iter();
+        Holdings {
+            fence: log.fence(),
+            held: ledgers.flat_map(|(&number, ledger)| ledger.held().map(move |run| (number, run))).collect(),
+            identity: self.identity,
+            room: self.room(),
+            pinned_before: self.budget.pinned_before(&self.journal, id),
+        }
+    }
+
+    pub fn room(&self) -> Room {
+        self.budget.room(&self.journal)
+    }
+
+    pub fn wants_file(&self) -> bool {
+        let needed = self.needs_file || self.budget.disk_is_full || Budget::is_short_of_files(&self.journal);
+        needed && self.budget.allows_another_file(&self.journal)
+    }
+
+    /// `None` means that the file system had no room for it.
+    pub fn note_allocated(&mut self, slot: Option<Slot>) {
+        self.needs_file = false;
+        self.budget.disk_is_full = slot.is_none();
+        if let Some(slot) = slot {
+            self.journal.files.add_free(slot);
+        }
+    }
+}

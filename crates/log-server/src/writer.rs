@@ -1,0 +1,64 @@
+//! The two tasks that change the disk: one carries out the journal's jobs, and one allocates files ahead of it.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use crate::folder::Manifests;
+use crate::journal::Job;
+use crate::rate_limit::RateLimit;
+use crate::server::Shared;
+
+const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
+
+/// One job at a time, each durable before the next. The first failure is final.
+pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<Infallible> {
+    let mut limit = RateLimit::new(&shared.env, shared.write_limit.subscribe());
+    loop {
+        let Some(job) = shared.state.lock().store.journal.next_job() else {
+            shared.job_queued.notified().await;
+            continue;
+        };
+        match job {
+            Job::Batch { slot, offset, mut batch } => {
+                limit.earn(&shared.env, batch.buffer.len()).await;
+                batch.buffer = shared.folder.file(slot).write_synced(offset, batch.buffer).await?;
+                shared.update(|state| state.store.note_written(batch));
+            }
+            Job::Summary { slot, offset, buffer } => {
+                limit.earn(&shared.env, buffer.len()).await;
+                shared.folder.file(slot).write_synced(offset, buffer).await?;
+            }
+            Job::Manifest(buffer) => {
+                limit.earn(&shared.env, 2 * buffer.len()).await;
+                manifests.write(buffer).await?;
+            }
+        }
+    }
+}
+
+pub async fn allocate_files(shared: &Shared) -> io::Result<Infallible> {
+    let file_bytes = shared.state.lock().store.journal.geometry().file_bytes;
+    let mut was_full = false;
+    loop {
+        while !shared.state.lock().store.wants_file() {
+            shared.file_wanted.notified().await;
+        }
+        let slot = shared.folder.unused_slot();
+        match shared.folder.allocate(slot, file_bytes).await {
+            Ok(()) => {
+                was_full = false;
+                shared.update(|state| state.store.note_allocated(Some(slot)));
+            }
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                shared.env.count("log_server_disk_full");
+                if !std::mem::replace(&mut was_full, true) {
+                    tracing::warn!("the file system is full, so the journal cannot grow to its budget");
+                }
+                shared.update(|state| state.store.note_allocated(None));
+                shared.env.sleep(FULL_DISK_RETRY).await;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The folder stays within its budget, and what frees room always has room.
+
+use std::time::Duration;
+
+use anabranch_model::Lsn;
+use anabranch_wire::calls::log_server::{Stored, Urgency};
+
+use crate::rig::{BUDGET_BYTES, FILE_BYTES, PEN, Pen, QUIET, with_server};
+
+const CONTROL: Pen = Pen { urgency: Urgency::Control, ..PEN };
+const RELIEF: Pen = Pen { urgency: Urgency::Relief, ..PEN };
+
+#[test]
+fn each_urgency_goes_deeper_into_the_reserve_and_truncation_frees_it_all() {
+    for (budget_bytes, file_bytes) in
+        [(BUDGET_BYTES, Some(FILE_BYTES)), (140 << 10, Some(32 << 10)), (128 << 10, None)]
+    {
+        with_server(1, async |rig| {
+            rig.node.crash();
+            rig.disk.wipe();
+            (rig.settings.budget_bytes, rig.settings.file_bytes) = (budget_bytes, file_bytes);
+            rig.start().await;
+            let mut start = 0;
+            for _ in 0..3 {
+                let data = rig.fill(PEN, start).await;
+                assert!(rig.survey(PEN, start).await.room.free_bytes < 3000);
+                let control = rig.fill(CONTROL, data).await;
+                assert!(rig.power_cycle().await);
+                let relief = rig.fill(RELIEF, control).await;
+                assert!(
+                    start + 15 < data && data < control && control < relief,
+                    "{start} {data} {control} {relief}"
+                );
+                assert!(relief - data < (data - start) / 4);
+                assert_eq!(rig.read(PEN, start..relief).await, PEN.entries(start..relief));
+                start = relief;
+                rig.truncate(PEN, start).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn room_counts_writes_that_are_still_queued() {
+    with_server(2, async |rig| {
+        let empty = rig.survey(PEN, 0).await.room;
+        assert_eq!(empty.free_bytes, empty.total_bytes);
+        assert!((BUDGET_BYTES * 8 / 10..BUDGET_BYTES * 9 / 10).contains(&empty.total_bytes));
+        rig.disk.stall(true);
+        let queued: Vec<_> = (0..100).map(|lsn| rig.append(PEN, lsn)).collect();
+        let taken_bytes = empty.free_bytes - rig.survey(PEN, 0).await.room.free_bytes;
+        assert!((150_000..180_000).contains(&taken_bytes), "{taken_bytes}");
+        rig.disk.stall(false);
+        let last = futures::future::join_all(queued).await.pop();
+        assert_eq!(last, Some(Stored::Durable(rig.survey(PEN, 0).await.room)));
+    });
+}
+
+#[test]
+fn a_full_file_system_is_only_a_smaller_budget_with_its_own_reserve() {
+    with_server(3, async |rig| {
+        rig.disk.set_capacity(Some(BUDGET_BYTES / 2));
+        let data = rig.fill(PEN, 0).await;
+        assert!(rig.power_cycle().await);
+        let relief = rig.fill(RELIEF, data).await;
+        assert!(relief > data + 5 && rig.world.count("log_server_disk_full") > 0);
+
+        rig.disk.set_capacity(None);
+        rig.idle().await;
+        let end = rig.fill(PEN, relief).await;
+        assert!(end > data * 3 / 2);
+        assert_eq!(rig.read(PEN, 0..end).await, PEN.entries(0..end));
+    });
+}
+
+#[test]
+fn a_log_that_is_truncated_promptly_goes_round_a_few_files_and_is_left_alone() {
+    with_server(4, async |rig| {
+        for start in (0..1000).step_by(10) {
+            rig.store(PEN, start..start + 10).await;
+            assert_eq!(rig.survey(PEN, start).await.pinned_before, None);
+        }
+        assert!(rig.disk.used_bytes() < 8 * FILE_BYTES, "{}", rig.disk.used_bytes());
+    });
+}
+
+#[test]
+fn a_quiet_log_is_asked_to_truncate_once_it_keeps_many_files_alive() {
+    with_server(5, async |rig| {
+        let mut round = 0;
+        let asked = loop {
+            rig.store(QUIET, round..round + 1).await;
+            rig.store(PEN, round * 7..(round + 1) * 7).await;
+            round += 1;
+            assert_eq!(rig.survey(PEN, round * 7).await.pinned_before, None);
+            if let Some(asked) = rig.survey(QUIET, 0).await.pinned_before {
+                break asked;
+            }
+        };
+        assert!((3..10).contains(&round) && asked <= Lsn(round), "{round} {asked}");
+        let after = rig.survey(QUIET, asked.0).await;
+        assert_eq!(after.pinned_before, None);
+        assert!(after.room.total_bytes - after.room.free_bytes <= FILE_BYTES);
+    });
+}
+
+#[test]
+fn whoever_pins_the_oldest_files_of_a_filling_server_is_asked_to_truncate() {
+    with_server(6, async |rig| {
+        rig.store(QUIET, 0..1).await;
+        rig.store(PEN, 0..50).await;
+        assert_eq!(rig.survey(QUIET, 0).await.pinned_before, None);
+        let end = rig.fill(PEN, 50).await;
+        rig.store(Pen { urgency: Urgency::Relief, ..QUIET }, 1..2).await;
+        assert_eq!(rig.survey(QUIET, 0).await.pinned_before, Some(Lsn(1)));
+        assert_eq!(rig.survey(QUIET, 1).await.pinned_before, None);
+        let asked = rig.survey(PEN, 0).await.pinned_before.unwrap();
+        assert!((end / 3..end * 2 / 3).contains(&asked.0));
+    });
+}
+
+#[test]
+fn a_log_that_no_one_surveys_is_truncated_from_the_registry() {
+    with_server(7, async |rig| {
+        let end = rig.fill(PEN, 0).await;
+        rig.record_start(PEN, end).await;
+        rig.world.sleep(Duration::from_secs(15)).await;
+        let room = rig.survey(QUIET, 0).await.room;
+        assert!(room.total_bytes - room.free_bytes <= FILE_BYTES);
+    });
+}
+
+#[test]
+fn a_lower_budget_applies_once_the_journal_fits_in_it() {
+    with_server(8, async |rig| {
+        let end = rig.fill(PEN, 0).await;
+        rig.settings.budget_bytes = BUDGET_BYTES / 2;
+        assert!(rig.power_cycle().await);
+        rig.store(RELIEF, end..end + 5).await;
+        rig.truncate(PEN, end).await;
+        assert!(rig.power_cycle().await);
+        assert!(rig.disk.used_bytes() <= BUDGET_BYTES / 2);
+        assert!(rig.fill(PEN, end + 5).await > end + 50);
+
+        rig.settings.budget_bytes = 3 * FILE_BYTES;
+        assert!(rig.launch().await.unwrap().unwrap_err().to_string().contains("too small"));
+    });
+}

@@ -1,0 +1,151 @@
+//! Who a server says it is, and whose disk it will use.
+
+use std::time::Duration;
+
+use anabranch_model::{Checksum, Error};
+use anabranch_platform::{AlignedBuffer, Disk};
+
+use crate::rig::{PEN, Rig, start_registry, with_server};
+
+#[test]
+fn a_wiped_disk_does_not_get_its_lineage_back_by_restarting() {
+    with_server(1, async |rig| {
+        let first = rig.identity.lineage;
+        rig.store(PEN, 0..3).await;
+        rig.node.crash();
+        rig.disk.wipe();
+        assert!(!rig.power_cycle().await);
+        assert!(rig.fence(PEN).await.damaged);
+        assert!(rig.power_cycle().await);
+        assert_ne!(rig.identity.lineage, first);
+    });
+}
+
+#[test]
+fn a_copy_from_before_the_mark_gets_a_new_lineage() {
+    with_server(2, async |rig| {
+        rig.store(PEN, 0..3).await;
+        let old = rig.disk.copy();
+        rig.store(PEN, 3..4).await;
+        rig.idle().await;
+        rig.node.crash();
+        rig.disk.restore(&old);
+        assert!(!rig.power_cycle().await);
+        assert_eq!(rig.read(PEN, 0..9).await, PEN.entries(0..3));
+    });
+}
+
+#[test]
+fn a_copy_that_missed_a_boot_gets_a_new_lineage_however_long_it_is() {
+    with_server(3, async |rig| {
+        rig.store(PEN, 0..30).await;
+        let long = rig.disk.copy();
+        assert!(rig.power_cycle().await);
+        rig.node.crash();
+        rig.disk.restore(&long);
+        assert!(!rig.power_cycle().await);
+
+        rig.node.crash();
+        rig.disk.wipe();
+        rig.start().await;
+        rig.node.crash();
+        rig.disk.restore(&long);
+        assert!(!rig.power_cycle().await);
+    });
+}
+
+#[test]
+fn a_crash_at_any_moment_of_a_start_neither_costs_a_lineage_nor_restores_one() {
+    for micros in (0..20_000).step_by(250) {
+        with_server(micros, async |rig| {
+            rig.store(PEN, 0..3).await;
+            let (name, _) = rig.place(PEN, 0);
+            for lose_file in [false, true] {
+                rig.node.crash();
+                if lose_file {
+                    rig.disk.lose_file(&name);
+                }
+                let _start = rig.launch();
+                rig.world.sleep(Duration::from_micros(micros)).await;
+                assert_eq!(rig.power_cycle().await, !lose_file);
+            }
+        });
+    }
+}
+
+#[test]
+fn it_serves_while_the_registry_is_away_and_notes_its_mark_afterwards() {
+    with_server(4, async |rig| {
+        let old = rig.disk.copy();
+        rig.world.cut(&rig.node, &rig.registry_node);
+        for lsn in 0..20 {
+            rig.store(PEN, lsn..lsn + 1).await;
+            rig.idle().await;
+        }
+        rig.world.heal();
+        rig.world.sleep(Duration::from_secs(10)).await;
+        rig.node.crash();
+        rig.disk.restore(&old);
+        assert!(!rig.power_cycle().await);
+    });
+}
+
+#[test]
+fn an_idle_server_writes_nothing_to_the_registry() {
+    with_server(5, async |rig| {
+        let registry = rig.registry();
+        let revision =
+            async || registry.list::<anabranch_registry::records::LogRecord>().await.unwrap().revision;
+        rig.store(PEN, 0..1).await;
+        rig.idle().await;
+        let before = revision().await;
+        rig.idle().await;
+        assert_eq!(revision().await, before);
+    });
+}
+
+#[test]
+fn it_stops_when_another_process_takes_its_name() {
+    with_server(6, async |rig| {
+        let mut usurper = Rig::new(&rig.world, "usurper", "registry");
+        usurper.settings.name = rig.settings.name.clone();
+        usurper.start().await;
+        assert!(rig.stopped().await.to_string().contains("another process has started"));
+        assert_ne!(usurper.identity.lineage, rig.identity.lineage);
+        usurper.store(PEN, 0..1).await;
+    });
+}
+
+async fn refusal(rig: &mut Rig) -> Error {
+    rig.node.crash();
+    let before = rig.disk.copy();
+    let error = rig.launch().await.unwrap().unwrap_err();
+    assert!(rig.disk.copy() == before, "the disk is left as it was");
+    error
+}
+
+#[test]
+fn another_clusters_disk_and_another_servers_are_refused() {
+    with_server(7, async |rig| {
+        rig.store(PEN, 0..30).await;
+        let mut stranger = Rig::new(&rig.world, "server", "elsewhere");
+        start_registry(&stranger.registry_node);
+        assert!(matches!(refusal(&mut stranger).await, Error::WrongCluster { .. }));
+
+        let mut neighbour = Rig::new(&rig.world, "server", "registry");
+        neighbour.settings.name = "neighbour".parse().unwrap();
+        assert!(refusal(&mut neighbour).await.to_string().contains("belongs to log server server"));
+        assert!(rig.power_cycle().await);
+    });
+}
+
+#[test]
+fn a_journal_of_an_unknown_version_is_refused() {
+    with_server(8, async |rig| {
+        let covered = [2, 0, 0, 0, 1, 0, 0, 0, 42];
+        let manifest = [&Checksum::of(&covered).0.to_le_bytes()[..], &covered].concat();
+        let file = rig.disk.open("manifest-b").await.unwrap();
+        file.write_synced(0, AlignedBuffer::padded(&manifest, rig.disk.block_bytes())).await.unwrap();
+        assert!(matches!(refusal(rig).await, Error::WrongVersion { found: 2, supported: 1, .. }));
+    });
+}

@@ -1,0 +1,10 @@
+//! One log server in a simulated world, seen through its calls and its disk.
+
+mod appends;
+mod budget;
+mod crashes;
+mod damage;
+mod fences;
+mod lineage;
+mod reads;
+mod rig;
