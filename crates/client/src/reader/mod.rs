@@ -19,7 +19,8 @@ use subscription::{Haul, Subscription, Tag};
 
 /// Keeps a batch quick to process, so that a caller with a deadline can look at the clock between batches.
 const FULL_BATCH_BYTES: usize = 256 << 10;
-const MIN_WINDOW_BYTES: u32 = 16 << 10;
+/// A host may overshoot a window by about twice this.
+const MIN_WINDOW_BYTES: u32 = 8 << 10;
 const MAX_WINDOW_BYTES: u32 = 4 << 20;
 
 #[derive(Clone, Debug, Default)]
@@ -41,7 +42,7 @@ pub struct ReadOptions {
     pub keys: KeyRange,
     /// How long hosts may hold new events back, to send fewer and larger batches.
     pub linger: Duration,
-    /// How far to read ahead, over all segments together.
+    /// How far to read ahead, over all segments together. Each gets at least 32 KiB, or two events.
     pub buffer_bytes: u32,
 }
 
@@ -52,7 +53,7 @@ impl Default for ReadOptions {
             until: None,
             keys: KeyRange::ALL,
             linger: Duration::ZERO,
-            buffer_bytes: 16 << 20,
+            buffer_bytes: 32 << 20,
         }
     }
 }
@@ -239,9 +240,11 @@ impl Reader {
     fn plan(&mut self) {
         let legs = self.cursor.legs();
         self.finished = self.cursor.is_finished();
-        // Places that are waiting count too, since they will run beside these.
+        // Places that are waiting count too, since they will run beside these. Each holds a haul while its window
+        // fills again.
         let share_bytes = self.buffer_bytes / self.cursor.position().places.len().max(1) as u32;
-        let window_bytes = share_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        let window_bytes =
+            (share_bytes / 2).saturating_sub(MIN_WINDOW_BYTES).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         let mut earlier = std::mem::take(&mut self.subscriptions);
         for leg in legs {
             let kept = earlier.remove(&leg.from.range).filter(|running| running.leg == leg);

@@ -1,0 +1,125 @@
+//! Three machines' worth of servers, with their default settings.
+
+use std::sync::Arc;
+
+use anabranch_client::{Client, Settings, Stream, StreamSettings};
+use anabranch_platform::{Env, Listener};
+use anabranch_registry::embedded::{self, MemoryStore};
+use anabranch_registry::{Location, Registry};
+use anabranch_storage::file_store::{self, FileStore, MemoryShelf};
+use anabranch_world::{Node, World};
+
+use crate::SECOND;
+
+const MACHINES: usize = 3;
+pub const PORT: u16 = 7400;
+
+#[derive(Clone)]
+pub struct Cluster {
+    pub world: World,
+    pub hosts: Vec<Node>,
+}
+
+/// Runs a scenario on a new cluster for each of some seeds. `SEEDS=n` asks for more of them.
+pub fn run(seeds: u64, scenario: impl AsyncFn(Cluster)) {
+    for seed in 0..std::env::var("SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap()) {
+        World::run(seed, async |world| scenario(Cluster::start(world).await).await);
+    }
+}
+
+impl Cluster {
+    async fn start(world: World) -> Self {
+        world.set_time_limit(SECOND * 600);
+        let hosts = (0..MACHINES).map(|machine| world.node(&format!("host-{machine}"))).collect();
+        let cluster = Self { world, hosts };
+        cluster.serve("registry-0", |env, _, _, listener| async move {
+            _ = embedded::serve(&env, MemoryStore::default().open(&env), listener).await;
+        });
+        cluster.serve("files-0", |env, _, _, listener| async move {
+            _ = file_store::serve(&env, MemoryShelf::default(), Default::default(), listener).await;
+        });
+        for machine in 0..MACHINES {
+            cluster.start_log_server(machine);
+            cluster.start_host(machine);
+            cluster.start_controller(machine);
+        }
+        let client = cluster.client("admin").await;
+        let containers =
+            async || client.routes().await.unwrap().hosts.iter().filter(|it| !it.1.is_empty()).count();
+        cluster.until(async || containers().await == MACHINES).await;
+        cluster
+    }
+
+    pub fn start_host(&self, machine: usize) {
+        let files = self.world.node("files-0").address(PORT);
+        self.serve(&format!("host-{machine}"), |env, node, registry, listener| async move {
+            let storage = Arc::new(FileStore::new(&env, &[files]));
+            _ = anabranch_host::run(&env, node, registry, storage, listener, Default::default()).await;
+        });
+    }
+
+    pub fn start_controller(&self, machine: usize) {
+        self.serve(&format!("controller-{machine}"), |env, node, registry, listener| async move {
+            anabranch_controller::run(&env, registry, listener, node, Default::default()).await;
+        });
+    }
+
+    fn start_log_server(&self, machine: usize) {
+        let name = format!("log-{machine}");
+        let disk = Arc::new(self.world.node(&name).disk());
+        self.serve(
+            &name,
+            |env, anabranch_ledger::Node { name, machine, address }, registry, listener| async move {
+                let (budget_bytes, file_bytes) = (1 << 30, Some(4 << 20));
+                let settings =
+                    anabranch_log_server::Settings { name, machine, address, budget_bytes, file_bytes };
+                anabranch_log_server::run(&env, disk, registry, listener, settings).await;
+            },
+        );
+    }
+
+    fn serve<F: Future<Output = ()> + Send>(
+        &self,
+        name: &str,
+        server: impl FnOnce(Env, anabranch_ledger::Node, Registry, Box<dyn Listener>) -> F + Send + 'static,
+    ) {
+        let (node, machine) = (self.world.node(name), &name[name.len() - 1..]);
+        let (name, machine, address) = (name.parse().unwrap(), machine.parse().unwrap(), node.address(PORT));
+        let registry = Location::Embedded(self.world.node("registry-0").address(PORT));
+        node.start(|env| async move {
+            let (registry, listener) = (registry.connect(&env), env.listen(&address).await.unwrap());
+            server(env, anabranch_ledger::Node { name, machine, address }, registry, listener).await;
+            panic!("a server stopped");
+        });
+    }
+
+    /// Cuts a host off from every other server, but not from clients.
+    pub fn isolate(&self, host: &Node) {
+        let roles = ["host", "log", "controller", "registry", "files"];
+        let names =
+            roles.iter().flat_map(|role| (0..MACHINES).map(move |machine| format!("{role}-{machine}")));
+        names
+            .filter(|name| name != host.name())
+            .for_each(|name| self.world.cut(host, &self.world.node(&name)));
+    }
+
+    pub async fn client(&self, name: &str) -> Client {
+        self.client_on(&self.world.node(name).env(), Settings::default()).await
+    }
+
+    pub async fn client_on(&self, env: &Env, settings: Settings) -> Client {
+        let seeds: Vec<_> = self.hosts.iter().map(|host| host.address(PORT)).collect();
+        Client::connect_with(env, &seeds, settings).await.unwrap()
+    }
+
+    /// A new stream, on a client of its own.
+    pub async fn stream(&self, name: &str, segments: u32) -> Stream {
+        self.client("admin").await.create_stream(name, segments, StreamSettings::default()).await.unwrap()
+    }
+
+    pub async fn until(&self, mut condition: impl AsyncFnMut() -> bool) {
+        while !condition().await {
+            self.world.sleep(SECOND / 20).await;
+        }
+    }
+}

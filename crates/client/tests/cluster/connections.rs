@@ -1,0 +1,158 @@
+use std::time::Duration;
+
+use anabranch_client::{Client, Error, ErrorKind, Settings, Stream, StreamSettings};
+use anabranch_world::World;
+use futures::future::join_all;
+
+use crate::cluster::{Cluster, PORT, run};
+use crate::events::{key, payload, read, require_exactly, write};
+use crate::meter::Meter;
+use crate::{MILLISECOND, SECOND};
+
+const STALL_LIMIT: Duration = Duration::from_secs(3);
+
+/// Writes an event every `gap` for eight seconds, and gives the longest wait for an acknowledgement.
+async fn longest_stall(cluster: &Cluster, stream: Stream, gap: Duration) -> Duration {
+    let (env, mut writer, mut waits) = (cluster.world.env(), stream.writer(), Vec::new());
+    let events = (SECOND * 8).div_duration_f64(gap) as u64;
+    for number in 0..events {
+        let (clock, sent) = (env.clone(), env.now());
+        let ack = writer.write(key(number), payload(number)).await.unwrap();
+        waits.push(env.spawn(async move { ack.await.map(|()| clock.now() - sent).unwrap() }));
+        env.sleep(gap).await;
+    }
+    let longest = join_all(waits).await.into_iter().max().unwrap();
+    require_exactly(&read(&stream).await, 0..events);
+    longest
+}
+
+/// Light and heavy clients, some of which have the stricken host as their home.
+fn appends_resume_in_time_after(fault: impl Fn(&Cluster)) {
+    run(3, async |cluster| {
+        let mut loads = Vec::new();
+        for (index, gap_ms) in [5, 5, 5, 5, 100, 100, 100, 100, 100, 100].into_iter().enumerate() {
+            let name = format!("client-{index}");
+            let client = cluster.client(&name).await;
+            let stream = client.create_stream(&name, 6, StreamSettings::default()).await.unwrap();
+            loads.push(longest_stall(&cluster, stream, MILLISECOND * gap_ms));
+        }
+        let strike = async {
+            cluster.world.sleep(SECOND * 2).await;
+            fault(&cluster);
+        };
+        let (stalls, ()) = futures::join!(join_all(loads), strike);
+        println!("{stalls:.2?}");
+        assert!(stalls.iter().all(|stall| *stall < STALL_LIMIT), "{stalls:?}");
+        assert!(cluster.world.count("client_append_failed") > 0);
+    });
+}
+
+#[test]
+fn appends_resume_within_three_seconds_of_a_hosts_crash() {
+    appends_resume_in_time_after(|cluster| cluster.hosts[0].crash());
+}
+
+#[test]
+fn appends_resume_within_three_seconds_of_a_hosts_freeze() {
+    appends_resume_in_time_after(|cluster| cluster.hosts[0].pause());
+}
+
+#[test]
+fn appends_resume_within_three_seconds_when_only_clients_can_reach_a_host() {
+    appends_resume_in_time_after(|cluster| cluster.isolate(&cluster.hosts[0]));
+}
+
+#[test]
+fn a_client_that_cannot_reach_an_owner_relays_through_another_host() {
+    appends_resume_in_time_after(|cluster| {
+        (0..10).for_each(|index| {
+            cluster.world.cut(&cluster.world.node(&format!("client-{index}")), &cluster.hosts[0])
+        });
+    });
+}
+
+#[test]
+fn a_home_that_cannot_reach_an_owner_is_left() {
+    run(3, async |cluster| {
+        let stream = cluster.stream("events", 6).await;
+        cluster.world.cut(&cluster.hosts[0], &cluster.hosts[1]);
+        for index in 0..8 {
+            let terminal = cluster.client("terminal").await.stream("events").await.unwrap();
+            write(&terminal, index * 10..(index + 1) * 10).await;
+        }
+        require_exactly(&read(&stream).await, 0..80);
+        assert!(cluster.world.count("client_left_home") > 0);
+    });
+}
+
+#[test]
+fn a_terminal_has_one_socket_and_no_timers_while_idle_and_a_heavy_client_goes_to_owners() {
+    run(3, async |cluster| {
+        cluster.stream("events", 6).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        for number in 0..100 {
+            write(&stream, number..number + 1).await;
+            assert_eq!(meter.sockets(), 1);
+            env.sleep(SECOND / 10).await;
+        }
+        cluster.world.sleep(SECOND).await;
+        let timers = meter.timers();
+        cluster.world.sleep(SECOND * 60).await;
+        assert_eq!(meter.timers(), timers);
+
+        write(&stream, 100..50_000).await;
+        assert_eq!(meter.sockets(), cluster.hosts.len());
+    });
+}
+
+#[test]
+fn a_client_that_is_told_to_disconnect_stays_away_and_then_resumes() {
+    run(3, async |cluster| {
+        cluster.stream("events", 6).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let client = cluster.client_on(&env, Settings::default()).await;
+        let stream = client.stream("events").await.unwrap();
+        // Frozen hosts cannot answer, so the appends are sure to be in flight.
+        cluster.hosts.iter().for_each(|host| host.pause());
+        let drop_out = async {
+            env.sleep(MILLISECOND * 3).await;
+            client.disconnect_for(SECOND * 2);
+            cluster.hosts.iter().for_each(|host| host.resume());
+            for _ in 0..19 {
+                env.sleep(SECOND / 10).await;
+                assert_eq!(meter.sockets(), 0);
+            }
+        };
+        futures::join!(write(&stream, 0..500), drop_out);
+        require_exactly(&read(&stream).await, 0..500);
+        assert!(cluster.world.count("client_append_failed") > 0);
+    });
+}
+
+#[test]
+fn connecting_to_a_dead_cluster_names_the_address_that_cannot_be_reached() {
+    World::run(0, async |world| {
+        let address = world.node("nobody").address(PORT);
+        let outcome =
+            Client::connect_with(&world.env(), std::slice::from_ref(&address), Settings::default()).await;
+        assert!(matches!(outcome, Err(Error::Unreachable { address: named, .. }) if named == address));
+    });
+}
+
+#[test]
+fn a_writer_with_a_deadline_gives_up_truthfully_and_takes_no_more() {
+    run(3, async |cluster| {
+        cluster.stream("events", 1).await;
+        let settings = Settings { write_deadline: Some(SECOND * 5), ..Settings::default() };
+        let stream = cluster.client_on(&cluster.world.env(), settings).await.stream("events").await.unwrap();
+        cluster.hosts.iter().for_each(|host| host.pause());
+        let mut writer = stream.writer();
+        let sent = writer.write("key", "sent").await.unwrap();
+        cluster.world.sleep(SECOND * 3).await;
+        let held = writer.write("key", "held").await.unwrap();
+        assert_eq!(sent.await.unwrap_err().kind(), ErrorKind::Unknown);
+        assert_eq!(held.await.unwrap_err().kind(), ErrorKind::NotApplied);
+        assert!(writer.write("key", "more").await.is_err() && writer.flush().await.is_err());
+    });
+}

@@ -1,0 +1,15 @@
+//! The client against real hosts, controllers and log servers, in a simulated world.
+
+mod cluster;
+mod connections;
+mod events;
+mod meter;
+mod readers;
+mod stages;
+mod transactions;
+mod writers;
+
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);

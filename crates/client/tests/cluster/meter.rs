@@ -1,0 +1,103 @@
+//! A machine that counts what a client asks of it.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::Instant;
+
+use anabranch_client::{Address, Timestamp};
+use anabranch_platform::{Env, Listener, Platform, Socket};
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, ReadBuf};
+
+#[derive(Default)]
+pub struct Meter {
+    timers: AtomicUsize,
+    sockets: AtomicUsize,
+    received_bytes: AtomicUsize,
+}
+
+impl Meter {
+    pub fn on(env: Env) -> (Arc<Self>, Env) {
+        let meter = Arc::<Self>::default();
+        (meter.clone(), Env::new(Metered(env, meter)))
+    }
+
+    /// Ever set.
+    pub fn timers(&self) -> usize {
+        self.timers.load(Relaxed)
+    }
+
+    /// Open now.
+    pub fn sockets(&self) -> usize {
+        self.sockets.load(Relaxed)
+    }
+
+    pub fn received_bytes(&self) -> usize {
+        self.received_bytes.load(Relaxed)
+    }
+}
+
+struct Metered(Env, Arc<Meter>);
+
+#[async_trait]
+impl Platform for Metered {
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        self.0.wall_clock()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.1.timers.fetch_add(1, Relaxed);
+        self.0.sleep_until(deadline)
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(task).detach();
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    fn count(&self, event: &'static str) {
+        self.0.count(event);
+    }
+
+    async fn connect(&self, address: &Address) -> io::Result<Socket> {
+        let Socket { reader, writer } = self.0.connect(address).await?;
+        self.1.sockets.fetch_add(1, Relaxed);
+        Ok(Socket { reader: Box::new(Incoming(reader, self.1.clone())), writer })
+    }
+
+    async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        self.0.listen(address).await
+    }
+}
+
+struct Incoming(Box<dyn AsyncRead + Send + Unpin>, Arc<Meter>);
+
+impl AsyncRead for Incoming {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        out: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = out.filled().len();
+        let poll = Pin::new(&mut self.0).poll_read(cx, out);
+        self.1.received_bytes.fetch_add(out.filled().len() - before, Relaxed);
+        poll
+    }
+}
+
+impl Drop for Incoming {
+    fn drop(&mut self) {
+        self.1.sockets.fetch_sub(1, Relaxed);
+    }
+}
