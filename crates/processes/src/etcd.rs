@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -34,18 +34,48 @@ impl Etcd {
 
     /// Keeps data and logs in `folder`, and returns once there is a leader.
     pub fn start(folder: &Path) -> Result<Self> {
-        fs::create_dir_all(folder)?;
         let ports =
             (0..Self::MEMBERS).map(|_| Ok(Ports { clients: Port::reserve()?, peers: Port::reserve()? }));
         let ports = ports.collect::<Result<Vec<_>>>()?;
-        let peers =
-            ports.iter().enumerate().map(|(index, ports)| format!("etcd-{index}={}", url(&ports.peers)));
-        let peers = peers.collect::<Vec<_>>().join(",");
+        let peers: Vec<_> = ports.iter().map(|ports| ports.peers.address()).collect();
         let members =
             ports.into_iter().enumerate().map(|(index, ports)| Member::start(folder, index, ports, &peers));
         let mut etcd = Self { members: members.collect::<Result<_>>()? };
         etcd.wait_until_healthy()?;
         Ok(etcd)
+    }
+
+    /// Starts one member of a cluster whose others may be on other machines. Returns at once.
+    pub fn start_member(
+        folder: &Path,
+        index: usize,
+        clients: &Address,
+        peers: &[Address],
+    ) -> Result<Process> {
+        fs::create_dir_all(folder)?;
+        let (name, output) = (format!("etcd-{index}"), File::create(log(folder, index))?);
+        let cluster: Vec<_> =
+            peers.iter().enumerate().map(|(index, peer)| format!("etcd-{index}=http://{peer}")).collect();
+        let mut command = Command::new("etcd");
+        command
+            .args(["--name", &name, "--initial-cluster", &cluster.join(","), "--data-dir"])
+            .arg(folder.join(&name));
+        for (listen, advertise, address) in [
+            ("--listen-client-urls", "--advertise-client-urls", clients),
+            ("--listen-peer-urls", "--initial-advertise-peer-urls", &peers[index]),
+        ] {
+            // It listens only on numeric addresses.
+            let numeric = address
+                .as_str()
+                .to_socket_addrs()?
+                .min()
+                .with_context(|| format!("cannot resolve {address}"))?;
+            command.args([listen, &format!("http://{numeric}"), advertise, &format!("http://{address}")]);
+        }
+        // Without the first, history fills etcd's quota. Without the second, a returning member forces an election.
+        command.args(["--auto-compaction-retention=10m", "--pre-vote=true"]);
+        command.stdout(output.try_clone()?).stderr(output);
+        Process::start(command).context("etcd must be installed; `make tools` does that")
     }
 
     pub fn addresses(&self) -> Vec<Address> {
@@ -74,29 +104,9 @@ impl Etcd {
 }
 
 impl Member {
-    fn start(folder: &Path, index: usize, ports: Ports, peers: &str) -> Result<Self> {
-        let name = format!("etcd-{index}");
-        let log = folder.join(format!("{name}.log"));
-        let output = File::create(&log)?;
-        let mut command = Command::new("etcd");
-        command.args(["--name", &name, "--initial-cluster", peers, "--data-dir"]).arg(folder.join(&name));
-        command.args([
-            "--listen-client-urls",
-            &url(&ports.clients),
-            "--advertise-client-urls",
-            &url(&ports.clients),
-        ]);
-        command.args([
-            "--listen-peer-urls",
-            &url(&ports.peers),
-            "--initial-advertise-peer-urls",
-            &url(&ports.peers),
-        ]);
-        // Without the first, history fills etcd's quota. Without the second, a returning member forces an election.
-        command.args(["--auto-compaction-retention=10m", "--pre-vote=true"]);
-        command.stdout(output.try_clone()?).stderr(output);
-        let process = Process::start(command).context("etcd must be installed; `make tools` does that")?;
-        Ok(Self { process, log, ports })
+    fn start(folder: &Path, index: usize, ports: Ports, peers: &[Address]) -> Result<Self> {
+        let process = Etcd::start_member(folder, index, &ports.clients.address(), peers)?;
+        Ok(Self { process, log: log(folder, index), ports })
     }
 
     fn wait_until_serving(&mut self) -> Result<()> {
@@ -120,6 +130,6 @@ impl Member {
     }
 }
 
-fn url(port: &Port) -> String {
-    format!("http://{}", port.address())
+fn log(folder: &Path, index: usize) -> PathBuf {
+    folder.join(format!("etcd-{index}.log"))
 }
