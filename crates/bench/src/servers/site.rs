@@ -1,0 +1,138 @@
+//! Starts the servers of this machine: a whole cluster, or one machine's share of a larger one.
+
+use std::any::Any;
+use std::path::{Path, PathBuf};
+
+use anabranch_processes::{Etcd, Flags, Launcher, Node, Plan, Role};
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum};
+
+use super::firewall::Firewall;
+use crate::store::Address;
+use crate::workload::{Action, CONTROLLERS, Workload};
+
+/// Of a host's memory, what is left for the log server beside it.
+const LOG_SERVER_MEMORY_SHARE: u64 = 5;
+const LOG_SERVER_MOST_MEMORY_BYTES: u64 = 300_000_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Registry {
+    #[default]
+    Embedded,
+    Etcd,
+}
+
+/// Where the servers of a run on many machines are.
+#[derive(Args, Clone)]
+pub struct Machines {
+    /// The storage machines' names or addresses, one for each host, in the same order everywhere
+    #[arg(long, value_delimiter = ',', required = true, value_name = "NAME,...")]
+    machines: Vec<String>,
+
+    /// The first of the six ports that each storage machine uses
+    #[arg(long, default_value = "7400", value_parser = clap::value_parser!(u16).range(1..65530))]
+    port: u16,
+}
+
+pub struct Site {
+    pub nodes: Vec<Node>,
+    /// The names and process ids of etcd's members here.
+    pub etcd: Vec<(String, u32)>,
+    /// In the whole cluster.
+    pub file_stores: u64,
+    pub firewall: Option<Firewall>,
+    /// Keeps etcd running and ports reserved.
+    pub _rest: Box<dyn Any + Send>,
+}
+
+impl Site {
+    pub fn whole(workload: &Workload, folder: &Path, registry: Registry) -> Result<Self> {
+        let (hosts, etcd) = (workload.hosts as usize, registry == Registry::Etcd);
+        let mut cluster =
+            Plan { hosts, etcd, flags: flags(workload), ..Plan::new(binary()?, folder) }.start()?;
+        let members = cluster.etcd.iter_mut().flat_map(|etcd| {
+            (0..Etcd::MEMBERS).map(|index| (format!("etcd-{index}"), etcd.member(index).id()))
+        });
+        let (etcd, nodes) = (members.collect(), std::mem::take(&mut cluster.nodes));
+        let file_stores = nodes.iter().filter(|node| node.role == Role::FileStore).count() as u64;
+        Ok(Self { nodes, etcd, file_stores, firewall: None, _rest: Box::new(cluster) })
+    }
+
+    /// Every machine has a host, a log server and an instance of the file store. The first three have the rest.
+    pub fn one_of(
+        machines: &Machines,
+        index: usize,
+        workload: &Workload,
+        folder: &Path,
+        registry: Registry,
+    ) -> Result<Self> {
+        let hosts = &machines.machines;
+        ensure!(hosts.len() == workload.hosts as usize, "--machines must name {} machines", workload.hosts);
+        ensure!(index < hosts.len(), "--index must be below {}", hosts.len());
+        let isolates = workload.faults.iter().any(|fault| fault.action == Action::Isolate);
+        let spared_port = machines.port(Role::FileStore);
+        let firewall =
+            isolates.then(|| Firewall::new(folder, &hosts[index], hosts, spared_port)).transpose()?;
+
+        let registries = machines.all(machines.port(Role::Registry))?;
+        let (mut etcd, mut roles) = (None, vec![Role::FileStore, Role::LogServer, Role::Host]);
+        roles.extend((index < CONTROLLERS as usize).then_some(Role::Controller));
+        match registry {
+            Registry::Embedded if index == 0 => roles.insert(0, Role::Registry),
+            Registry::Etcd if index < Etcd::MEMBERS => {
+                let peers = &machines.all(machines.port(Role::Registry) + 1)?[..Etcd::MEMBERS];
+                etcd = Some(Etcd::start_member(&folder.join("etcd"), index, &registries[index], peers)?);
+            }
+            Registry::Embedded | Registry::Etcd => {}
+        }
+        let launcher = Launcher {
+            binary: binary()?,
+            folder: folder.into(),
+            registry: match registry {
+                Registry::Embedded => registries[0].to_string(),
+                Registry::Etcd => format!("etcd://{}", list(&registries[..Etcd::MEMBERS])),
+            },
+            long_term: format!("file-store://{}", list(&machines.all(spared_port)?)),
+            flags: flags(workload),
+        };
+        let start = |role| launcher.start(role, index, machines.all(machines.port(role))?.swap_remove(index));
+        let mut nodes = roles.into_iter().map(start).collect::<Result<Vec<_>>>()?;
+        nodes.iter_mut().try_for_each(Node::wait_until_serving)?;
+        let members = etcd.iter().map(|process| (format!("etcd-{index}"), process.id())).collect();
+        Ok(Self { nodes, etcd: members, file_stores: hosts.len() as u64, firewall, _rest: Box::new(etcd) })
+    }
+
+    pub fn hosts(&self) -> Vec<Address> {
+        self.nodes.iter().filter(|node| node.role == Role::Host).map(|node| node.address.clone()).collect()
+    }
+}
+
+impl Machines {
+    fn port(&self, role: Role) -> u16 {
+        let roles = [Role::Host, Role::LogServer, Role::Controller, Role::FileStore, Role::Registry];
+        self.port + roles.iter().position(|other| *other == role).expect("every role is there") as u16
+    }
+
+    fn all(&self, port: u16) -> Result<Vec<Address>> {
+        self.machines.iter().map(|machine| Ok(format!("{machine}:{port}").parse()?)).collect()
+    }
+}
+
+/// The store's settings are its defaults, apart from these.
+fn flags(workload: &Workload) -> Flags {
+    let budget = workload.log_budget_bytes.map(|bytes| (Role::LogServer, vec![format!("--budget={bytes}")]));
+    let for_host = |bytes: u64| bytes - (bytes / LOG_SERVER_MEMORY_SHARE).min(LOG_SERVER_MOST_MEMORY_BYTES);
+    let memory =
+        workload.memory_bytes.map(|bytes| (Role::Host, vec![format!("--memory={}", for_host(bytes))]));
+    budget.into_iter().chain(memory).collect()
+}
+
+fn binary() -> Result<PathBuf> {
+    let binary = std::env::current_exe()?.with_file_name("anabranch");
+    ensure!(binary.exists(), "{} is missing; `make build` puts it beside this program", binary.display());
+    Ok(binary)
+}
+
+pub fn list(addresses: &[Address]) -> String {
+    addresses.iter().map(Address::as_str).collect::<Vec<_>>().join(",")
+}

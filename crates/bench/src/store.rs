@@ -1,0 +1,81 @@
+//! The store under test, as its public client shows it.
+//!
+//! This is the only module that names the client, so it is what another store would have to stand in for, along with
+//! [`crate::servers`]. Workloads, events, histories, the checker and the report know nothing of either.
+
+use std::time::{Duration, SystemTime};
+
+pub use anabranch_client::{
+    Ack, Address, Client, Cut, Error, ErrorKind, KeyRange, Position, ReadOptions, Reader, Result, ScalePlan,
+    Segment, Start, Status, Step, StoredEvent, Stream, StreamMap, Transaction, Worker, Writer,
+};
+use anabranch_client::{
+    Autoscale, CommitMode, Retention, Settings, StreamSettings, Timestamp, WorkerOptions,
+};
+use anabranch_platform::Env;
+
+use crate::clock::Clock;
+use crate::history::Answer;
+use crate::workload::{Mode, Workload};
+
+/// Longer than any run.
+const NEVER: Duration = Duration::from_secs(1 << 20);
+
+/// A new instance of the client library. It outlasts any outage, since the director is what keeps time.
+pub async fn connect(env: &Env, hosts: &[Address]) -> Result<Client> {
+    Client::connect_with(env, hosts, Settings { call_deadline: None, ..Settings::default() }).await
+}
+
+pub async fn create(client: &Client, workload: &Workload, stream: u32) -> Result<Stream> {
+    let audit = workload.stages.audit.filter(|_| stream == workload.audit_stream());
+    let autoscale = workload.autoscale.filter(|_| audit.is_none()).map(|autoscale| Autoscale {
+        min_segments: autoscale.min_segments,
+        max_segments: autoscale.max_segments,
+        events_per_s: autoscale.events_per_s,
+    });
+    let settings =
+        StreamSettings { retention: Retention { age: workload.retention, bytes: None }, autoscale };
+    let segments = audit.map_or(workload.segments[0].1, |audit| audit.segments);
+    client.create_stream(&name(stream), segments, settings).await
+}
+
+pub async fn open(client: &Client, stream: u32) -> Result<Stream> {
+    client.stream(&name(stream)).await
+}
+
+/// Joins a stage's group as `worker`, in place of any earlier life of it.
+pub async fn join(
+    input: &Stream,
+    workload: &Workload,
+    stage: u32,
+    worker: u32,
+    clock: &Clock,
+) -> Result<Worker> {
+    let row = workload.stage(stage);
+    // The client would draw a phase itself, but not from the workload's seed.
+    let phase = if row.mode == Mode::Worker { workload.chance("phase", [worker.into(), 0]) } else { 0.0 };
+    let zero = clock.wall_zero.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let defaults = WorkerOptions::default();
+    let options = WorkerOptions {
+        name: Some(format!("worker-{worker}")),
+        commit_every: row.commit_every,
+        mode: if row.mode == Mode::Stage { CommitMode::Stage } else { CommitMode::Aligned },
+        origin: Timestamp(0) + zero + row.commit_every.mul_f64(phase),
+        transaction_timeout: workload.stages.txn_timeout,
+        idle_commit_every: if workload.retention.is_some() { defaults.idle_commit_every } else { NEVER },
+        ..defaults
+    };
+    input.worker(&format!("stage-{stage}"), options).await
+}
+
+pub fn answer<T>(result: &Result<T>) -> Answer {
+    match result.as_ref().map_err(Error::kind) {
+        Ok(_) => Answer::Ok,
+        Err(ErrorKind::Refused | ErrorKind::NotApplied) => Answer::Refused,
+        Err(ErrorKind::Unknown) => Answer::Unknown,
+    }
+}
+
+fn name(stream: u32) -> String {
+    format!("stream-{stream}")
+}

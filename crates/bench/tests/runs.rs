@@ -1,0 +1,168 @@
+//! Whole runs against real processes. They use the `anabranch` program that `cargo test --workspace` builds.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use anabranch_processes::wait_for;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::{TempDir, tempdir};
+
+const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+
+/// Much of what smoke.toml leaves out, with no limit that depends on the machine's speed.
+const MEDLEY: &str = r#"
+    duration_s = 12
+    client_machines = 2
+    load = [[0, 200], [6, 600]]
+    burst = [500, 50, 0.3]
+    writers = 50
+    clients = 5
+    writer_life_s = 2
+    accounts = 1000
+    hot = [[2, 8, 3, 0.4, 2]]
+    event_bytes = [[99, 64, 500], [1, 20000, 100000]]
+    direct_share = 0.1
+    stages = [[3, 300, "worker", false], [3, 500, "stage", true]]
+    audit = [0.3, 3]
+    abort_share = 0.1
+    abandon_share = 0.1
+    txn_timeout_s = 20
+    segments = [[0, 3], [4, 8]]
+    tail_readers = 1
+    catchup = [[6, 1, 60]]
+    faults = [
+      { at_s = 1, role = "long_term", action = "slow", for_s = 2 },
+      { at_s = 2, role = "clients", action = "drop", count = 3, for_s = 0.5 },
+      { at_s = 2, role = "stage1", action = "pause", for_s = 1 },
+      { at_s = 3, role = "log", action = "slow", mb_s = 0.1, for_s = 1 },
+      { at_s = 4, on = "scale", role = "controller", action = "pause", for_s = 2 },
+      { at_s = 7, on = "commit", role = "stage2", action = "crash", count = 2, for_s = 1 },
+      { at_s = 9, role = "host", action = "wipe", for_s = 1 },
+    ]
+    ack_p99_ms = 0
+    commit_p99_ms = 0
+    stall_s = 0
+    recover_s = 60
+"#;
+
+fn bench(folder: &TempDir, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_anabranch-bench"));
+    command.current_dir(folder).args(arguments.split_whitespace()).stdout(Stdio::null());
+    command
+}
+
+fn exit_code(mut command: Command) -> i32 {
+    command.status().unwrap().code().unwrap()
+}
+
+fn report(folder: &TempDir) -> Value {
+    serde_json::from_slice(&fs::read(folder.path().join("report.json")).unwrap()).unwrap()
+}
+
+/// Whether any process was started on `data`, or anything is in it.
+fn remains(data: &Path) -> bool {
+    let commands =
+        fs::read_dir("/proc").unwrap().filter_map(|it| fs::read(it.ok()?.path().join("cmdline")).ok());
+    commands
+        .map(|command| String::from_utf8_lossy(&command).into_owned())
+        .any(|it| it.contains(data.to_str().unwrap()))
+        || fs::read_dir(data).unwrap().next().is_some()
+}
+
+fn with_workload(toml: &str) -> TempDir {
+    let folder = tempdir().unwrap();
+    fs::write(folder.path().join("workload.toml"), toml).unwrap();
+    folder
+}
+
+#[test]
+fn the_smoke_workload_passes_and_its_history_fails_once_an_event_is_taken_out() {
+    let folder = with_workload(&fs::read_to_string(SMOKE).unwrap());
+    let code =
+        exit_code(bench(&folder, "run workload.toml --dir data --history history --report report.json"));
+    let report = report(&folder);
+    assert_eq!(
+        (code, &report["pass"]),
+        (0, &Value::Bool(true)),
+        "{} {}",
+        report["violations"],
+        report["misses"]
+    );
+    assert_eq!(report["events_verified"], report["events_sent"]);
+    for key in
+        ["events_sent", "score", "transactions_committed", "takeovers", "peak_log_mb", "peak_memory_mb"]
+    {
+        assert!(report[key].as_f64().unwrap() > 0.0, "{key}");
+    }
+    assert_eq!(report["faults"][0]["pids"].as_array().unwrap().len(), 2);
+    assert!(!remains(&folder.path().join("data")));
+    assert_eq!(exit_code(bench(&folder, "check history")), 0);
+
+    let index: Value =
+        serde_json::from_slice(&fs::read(folder.path().join("history/part.json")).unwrap()).unwrap();
+    let number = index["readings"].as_array().unwrap().iter().position(|it| it["reader"] == "final").unwrap();
+    let table = folder.path().join(format!("history/seen-{number}.csv"));
+    fs::write(&table, fs::read_to_string(&table).unwrap().trim_end().rsplit_once('\n').unwrap().0).unwrap();
+    assert_eq!(exit_code(bench(&folder, "check history")), 1);
+}
+
+#[test]
+fn parts_that_are_started_one_by_one_merge_into_one_report() {
+    let folder = with_workload(MEDLEY);
+    // All of 127.0.0.0/8 is this machine. These addresses are this test's own, so their ports are free.
+    let [_, high, middle, low] = (std::process::id() << 2).to_be_bytes();
+    let [a, b, c, director] = [0, 1, 2, 3].map(|index| format!("127.{high}.{middle}.{}", low + index));
+    let start = |part: String| {
+        bench(&folder, &format!("{part} workload.toml --director {director}:7399 --history out"))
+            .spawn()
+            .unwrap()
+    };
+    let servers =
+        (0..3).map(|index| start(format!("servers --index {index} --machines {a},{b},{c} --dir data")));
+    let loads = (0..2).map(|index| start(format!("load --index {index} --hosts {a}:7400,{b}:7400,{c}:7400")));
+    let parts: Vec<Child> = servers.chain(loads).collect();
+    let ended: Vec<_> = parts.into_iter().map(|mut part| part.wait().unwrap().code()).collect();
+    assert_eq!(ended, [Some(0); 5]);
+    assert!(!remains(&folder.path().join("data")));
+
+    let code = exit_code(bench(&folder, "merge out --report report.json"));
+    let report = report(&folder);
+    assert_eq!(code, 0, "{} {}", report["violations"], report["misses"]);
+    assert_eq!(report["events_verified"], report["events_sent"]);
+    assert_eq!(report["faults"].as_array().unwrap().len(), 7);
+    fs::remove_dir_all(folder.path().join("out/servers-1")).unwrap();
+    assert_eq!(exit_code(bench(&folder, "merge out")), 2);
+}
+
+#[test]
+fn a_run_that_is_interrupted_or_killed_leaves_nothing_behind() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let folder = with_workload("duration_s = 1000\nload = [[0, 10]]");
+        let data = folder.path().join("data");
+        let mut run = bench(&folder, "run workload.toml --dir data").spawn().unwrap();
+        let last_log = data.join(format!("anabranch_bench_{}/logs/controller-2.log", run.id()));
+        wait_for("the servers to start", || Ok(last_log.exists().then_some(()))).unwrap();
+        kill_process(Pid::from_child(&run), signal).unwrap();
+        let code = run.wait().unwrap().code();
+        if signal == Signal::INT {
+            assert_eq!((code, remains(&data)), (Some(2), false));
+        }
+        wait_for("the sweeper", || Ok((!remains(&data)).then_some(()))).unwrap();
+    }
+}
+
+#[test]
+fn a_missed_limit_is_reported_and_a_workload_that_cannot_run_is_refused() {
+    let folder =
+        with_workload("duration_s = 6\nload = [[0, 100]]\nstages = []\nack_p99_ms = 0.001\nstall_s = 0");
+    assert_eq!(exit_code(bench(&folder, "run workload.toml --report report.json")), 1);
+    let report = report(&folder);
+    assert!(report["misses"][0].as_str().unwrap().starts_with("ack_p99_ms"), "{}", report["misses"]);
+    assert_eq!(report["violations"], Value::Array(Vec::new()));
+
+    for toml in ["speed = 1", "client_machines = 1"] {
+        assert_eq!(exit_code(bench(&with_workload(toml), "run workload.toml")), 2);
+    }
+}
