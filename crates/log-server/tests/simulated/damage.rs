@@ -1,6 +1,7 @@
 //! Damage is told apart from a torn write, reported, and served around.
 
 use anabranch_model::Lsn;
+use anabranch_platform::{AlignedBuffer, Disk};
 use anabranch_wire::calls::log_server::{Entry, Stored};
 
 use crate::rig::{FILE_BYTES, PEN, Pen, Rig, runs, with_server};
@@ -155,7 +156,7 @@ fn a_payload_cannot_pose_as_a_batch() {
         other.start().await;
         other.store(PEN, 0..5).await;
         let (name, entry_offset) = other.place(PEN, 0);
-        let file = anabranch_platform::Disk::open(&other.disk, &name).await.unwrap();
+        let file = other.disk.open(&name).await.unwrap();
         let head = PEN.entry(0).head;
         let forged = file.read((entry_offset + head.len()) as u64, 12_000).await.unwrap();
 
@@ -182,4 +183,20 @@ fn a_failed_sync_stops_the_server_and_what_it_left_in_the_cache_is_not_believed(
             assert_eq!(account(rig).await, told);
         });
     }
+}
+
+#[test]
+fn a_server_whose_disk_fails_notes_a_last_mark() {
+    with_server(10, async |rig| {
+        rig.store(PEN, 0..2).await;
+        rig.disk.fail_next_sync();
+        assert!(rig.send(PEN, PEN.entry(2)).await.is_err());
+        rig.stopped().await;
+        // With the failed batch's header gone too, nothing on the disk shows that entry 1 was ever durable.
+        let (name, offset) = rig.place(PEN, 1);
+        let file = rig.disk.open(&name).await.unwrap();
+        let rest = AlignedBuffer::padded(&[0; 4096], rig.disk.block_bytes());
+        file.write_synced(offset.next_multiple_of(rig.disk.block_bytes()) as u64, rest).await.unwrap();
+        assert!(!rig.power_cycle().await);
+    });
 }

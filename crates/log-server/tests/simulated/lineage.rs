@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anabranch_model::{Checksum, Error};
 use anabranch_platform::{AlignedBuffer, Disk};
+use anabranch_registry::records::LogRecord;
 
 use crate::rig::{PEN, Rig, start_registry, with_server};
 
@@ -94,8 +95,7 @@ fn it_serves_while_the_registry_is_away_and_notes_its_mark_afterwards() {
 fn an_idle_server_writes_nothing_to_the_registry() {
     with_server(5, async |rig| {
         let registry = rig.registry();
-        let revision =
-            async || registry.list::<anabranch_registry::records::LogRecord>().await.unwrap().revision;
+        let revision = async || registry.list::<LogRecord>().await.unwrap().revision;
         rig.store(PEN, 0..1).await;
         rig.idle().await;
         let before = revision().await;

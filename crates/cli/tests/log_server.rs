@@ -1,0 +1,186 @@
+//! A log server as a real process, on a real disk.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anabranch_model::{Address, LedgerNumber, LogId, Lsn, OwnerEpoch};
+use anabranch_platform::Env;
+use anabranch_processes::Process;
+use anabranch_wire::calls::log_server::{
+    Append, Entry, Fence, LogStart, MAX_ENTRY_BYTES, Parts, Read, Stored, Survey, Tail, Urgency,
+};
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use bytes::Bytes;
+use tempfile::TempDir;
+
+const BUDGET_BYTES: usize = 20 << 20;
+const LOG: LogId = LogId::Controller;
+const OWNER: OwnerEpoch = OwnerEpoch(1);
+const LEDGER: LedgerNumber = LedgerNumber(1);
+
+/// A registry, and a folder for its one log server.
+struct Cluster {
+    _registry: Process,
+    address: Address,
+    folder: TempDir,
+}
+
+impl Cluster {
+    fn start() -> Self {
+        let (folder, mut command) = (TempDir::new().unwrap(), Command::new(env!("CARGO_BIN_EXE_anabranch")));
+        command.args(["registry", "--data-dir"]).arg(folder.path().join("registry"));
+        let mut registry = Process::start_node(command).unwrap();
+        Self { address: registry.listening().unwrap(), _registry: registry, folder }
+    }
+
+    fn data_dir(&self) -> PathBuf {
+        self.folder.path().join("journal")
+    }
+
+    fn command(&self, name: &str, data_dir: &Path) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_anabranch"));
+        command.args(["log-server", "--name", name, "--registry", self.address.as_str()]);
+        command.arg(format!("--budget={BUDGET_BYTES}")).arg("--data-dir").arg(data_dir);
+        command
+    }
+
+    /// Starts the log server, and fences its ledger.
+    async fn log_server(&self) -> Server {
+        let mut process = Process::start_node(self.command("a", &self.data_dir())).unwrap();
+        let settings = PeerSettings { cluster: None, patience: Duration::from_secs(120) };
+        let peer = Peer::new(&Env::real(), process.listening().unwrap(), settings);
+        let tail = peer.call(&Fence { log: LOG, owner: OWNER, ledger: LEDGER }).await.unwrap().unwrap();
+        Server { _process: process, peer, tail }
+    }
+
+    fn files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
+        let paths = fs::read_dir(self.data_dir()).unwrap().map(|entry| entry.unwrap().path());
+        paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+}
+
+/// Killed when dropped.
+struct Server {
+    _process: Process,
+    peer: Peer,
+    tail: Tail,
+}
+
+impl Server {
+    async fn append(&self, entry: &Entry) -> Stored {
+        let append = Append {
+            log: LOG,
+            owner: OWNER,
+            ledger: LEDGER,
+            boot: self.tail.identity.boot,
+            first: Lsn(0),
+            acknowledged: Lsn(0),
+            urgency: Urgency::Data,
+            entry: entry.info,
+        };
+        self.peer.call_with(&append, &[entry.head.clone(), entry.body.clone()]).await.unwrap().0
+    }
+
+    async fn store(&self, entries: &[Entry]) {
+        for entry in entries {
+            assert!(matches!(self.append(entry).await, Stored::Durable(_)));
+        }
+    }
+
+    async fn read_from(&self, first: u64) -> Vec<Entry> {
+        let (entries, parts) = (Lsn(first)..Lsn(u64::MAX), Parts::Whole);
+        let read = Read { log: LOG, ledger: LEDGER, entries, parts, max_bytes: u32::MAX };
+        let (infos, mut body) = self.peer.call_with(&read, &[]).await.unwrap();
+        infos.into_iter().map(|info| Entry::split_from(info, parts, &mut body).unwrap()).collect()
+    }
+}
+
+fn entry(lsn: u64, bytes: usize) -> Entry {
+    let head = Bytes::from(format!("<entry {lsn}>"));
+    let body = (head.len()..bytes).map(|at| (at as u64 % 251 + lsn) as u8).collect();
+    Entry::new(Lsn(lsn), head, body)
+}
+
+#[track_caller]
+fn assert_fails_saying(mut command: Command, text: &str) {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains(text), "{}: {said}", output.status);
+}
+
+#[tokio::test]
+async fn entries_of_every_size_survive_a_kill() {
+    let cluster = Cluster::start();
+    let sizes = [0, 100, 4096, MAX_ENTRY_BYTES, 300_000, 1];
+    let entries: Vec<_> = (0..).zip(sizes).map(|(lsn, bytes)| entry(lsn, bytes)).collect();
+    let first = cluster.log_server().await;
+    first.store(&entries).await;
+    let before = first.tail.identity;
+    drop(first);
+
+    let second = cluster.log_server().await;
+    assert_eq!((second.tail.identity.lineage, second.tail.damaged), (before.lineage, false));
+    assert_ne!(second.tail.identity.boot, before.boot);
+    assert!(second.read_from(0).await == entries);
+}
+
+#[tokio::test]
+async fn the_folder_stays_within_its_budget_as_files_are_used_again() {
+    let cluster = Cluster::start();
+    let server = cluster.log_server().await;
+    let mut next = 0;
+    for _ in 0..3 {
+        let start = next;
+        while let Stored::Durable(_) = server.append(&entry(next, 1 << 20)).await {
+            next += 1;
+        }
+        assert!(next - start >= 16, "only {} entries fitted", next - start);
+        assert!(cluster.files().values().map(Vec::len).sum::<usize>() <= BUDGET_BYTES);
+        assert_eq!(server.read_from(start).await.len() as u64, next - start);
+        let start = LogStart { ledger: LEDGER, lsn: Lsn(next) };
+        server.peer.call(&Survey { log: LOG, start }).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_flipped_bit_and_a_file_cut_short_are_reported_and_the_rest_is_served() {
+    let cluster = Cluster::start();
+    let entries: Vec<_> = (0..5).map(|lsn| entry(lsn, 10_000)).collect();
+    cluster.log_server().await.store(&entries).await;
+    let place = |entry: &Entry| {
+        let within = |bytes: &[u8]| bytes.windows(entry.head.len()).position(|window| window == entry.head);
+        cluster.files().into_iter().find_map(|(path, bytes)| Some((path, within(&bytes)? as u64))).unwrap()
+    };
+    let ((path, second), (_, last)) = (place(&entries[1]), place(&entries[4]));
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(b"=", second).unwrap();
+    file.set_len(last + 5).unwrap();
+
+    let server = cluster.log_server().await;
+    assert!(server.tail.damaged);
+    assert_eq!(server.tail.held, [Lsn(0)..Lsn(1), Lsn(2)..Lsn(4)]);
+    assert!(server.read_from(2).await == entries[2..4]);
+}
+
+#[tokio::test]
+async fn a_data_folder_in_use_is_refused_and_its_server_is_unharmed() {
+    let cluster = Cluster::start();
+    let server = cluster.log_server().await;
+    assert_fails_saying(cluster.command("a", &cluster.data_dir()), "already in use");
+    server.store(&[entry(0, 100)]).await;
+}
+
+#[tokio::test]
+async fn another_clusters_disk_and_another_servers_are_refused_and_left_untouched() {
+    let (cluster, other) = (Cluster::start(), Cluster::start());
+    cluster.log_server().await.store(&[entry(0, 100)]).await;
+    let before = cluster.files();
+    assert_fails_saying(other.command("a", &cluster.data_dir()), "the data folder belongs to cluster");
+    assert_fails_saying(cluster.command("b", &cluster.data_dir()), "belongs to log server a, not to b");
+    assert!(cluster.files() == before);
+    assert_eq!(cluster.log_server().await.read_from(0).await, [entry(0, 100)]);
+}
