@@ -1,0 +1,120 @@
+use std::time::Duration;
+
+use anabranch_client::ReadOptions;
+use anabranch_model::{AbortReason, Autoscale, Error, Retention, StreamSettings};
+use anabranch_wire::calls::control::{ScalePlan, TxnStatus};
+use anabranch_world::Conditions;
+
+use crate::cluster::*;
+use crate::tills::{KEYS, ONE_EVENT_BYTES, Tills, contents, one_event};
+
+#[test]
+fn commit_takes_one_verification_one_log_write_and_one_merge() {
+    run(1, 1, async |cluster @ Cluster { world, client }| {
+        let stream = client.create_stream("payments", 300, Default::default()).await.unwrap();
+        world.set_conditions(Conditions { latency: Duration::from_millis(40), ..Conditions::default() });
+        let (peer, mut took) = (cluster.peer(&cluster.leader().await), Duration::ZERO);
+        for _ in 0..20 {
+            let commit = one_event(client, &stream, ONE_EVENT_BYTES).await;
+            let began = world.elapsed();
+            peer.call(&commit).await.unwrap();
+            took += world.elapsed() - began;
+        }
+        // The others are the call itself and the container's own log write.
+        let round_trips = took.as_secs_f64() / 20.0 / 0.060;
+        println!("{round_trips:.2} round trips");
+        assert!(round_trips < 5.5);
+    });
+}
+
+#[test]
+fn false_receipt_is_refused_whether_it_is_verified_or_carried() {
+    for (scales, length) in [false, true]
+        .into_iter()
+        .flat_map(|it| [ONE_EVENT_BYTES - 1, ONE_EVENT_BYTES + 1, u64::MAX].map(|length| (it, length)))
+    {
+        run(1, 1, async |cluster @ Cluster { client, .. }| {
+            let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
+            let commit = one_event(client, &stream, length).await;
+            stream.scale(ScalePlan::To(if scales { 4 } else { 1 })).await.unwrap();
+            let answer = cluster.peer(&cluster.leader().await).call(&commit).await;
+            assert_eq!(answer, Err(Error::Aborted { txn: commit.txn, reason: AbortReason::FalseReceipt }));
+            assert_eq!(contents(&stream).await, [].into());
+        });
+    }
+}
+
+#[test]
+fn transaction_times_out_on_time_and_is_later_forgotten() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let txn = client.begin(10 * SECOND).await.unwrap().id();
+        let took = cluster.until(async || client.outcome(txn).await != Ok(TxnStatus::Open)).await;
+        assert!(took.abs_diff(10 * SECOND) < SECOND / 5, "{took:?}");
+        assert_eq!(client.commit(txn).await, Err(Error::Aborted { txn, reason: AbortReason::TimedOut }));
+        assert!(
+            cluster.until(async || client.outcome(txn).await == Ok(TxnStatus::Forgotten)).await
+                > 599 * SECOND
+        );
+    });
+}
+
+#[test]
+fn scales_without_pause_and_carrying_commits_do_not_starve_each_other() {
+    run(1, 1, async |cluster @ Cluster { world, .. }| {
+        let tills = Tills::open(cluster).await;
+        for count in (0..300).map(|scale| [2, 9, 5][scale % 3]) {
+            assert_eq!(
+                tills.stream.scale(ScalePlan::To(count)).await.unwrap().segments.len(),
+                count as usize
+            );
+        }
+        assert!(tills.audit().await < SECOND / 2);
+        assert!(world.count("carry_overtaken") > 0);
+    });
+}
+
+#[test]
+fn events_leave_the_head_soon_after_their_age_and_not_before() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let retention = Retention { age: Some(30 * SECOND), bytes: None };
+        let stream =
+            client.create_stream("payments", 3, StreamSettings { retention, autoscale: None }).await.unwrap();
+        let (start, mut writer) = (stream.head().await.unwrap(), stream.writer());
+        for key in 0..KEYS {
+            drop(writer.write([key], b"payment").await.unwrap());
+        }
+        writer.flush().await.unwrap();
+        let tail = stream.tail().await.unwrap();
+        let took = cluster.until(async || stream.head().await.unwrap() == tail).await;
+        assert!((30 * SECOND..45 * SECOND).contains(&took), "{took:?}");
+
+        let options =
+            || ReadOptions { from: anabranch_client::Start::At(start.clone()), ..ReadOptions::default() };
+        let read = async || stream.reader(options()).await?.next_event().await;
+        assert!(
+            cluster.until(async || matches!(read().await, Err(Error::Truncated { .. }))).await > 4 * SECOND
+        );
+    });
+}
+
+#[test]
+fn stream_scales_up_with_its_load_and_down_after_it() {
+    run(1, 1, async |cluster @ Cluster { world, client }| {
+        let autoscale = Some(Autoscale { min_segments: 2, max_segments: 64, events_per_s: 50.0 });
+        let settings = StreamSettings { autoscale, ..StreamSettings::default() };
+        let stream = client.create_stream("payments", 2, settings).await.unwrap();
+        let (env, mut writer) = (world.env(), stream.writer());
+        let load = world.env().spawn(async move {
+            for key in 0u32.. {
+                drop(writer.write(key.to_le_bytes(), b"payment").await.unwrap());
+                env.sleep(SECOND / 1600).await;
+            }
+        });
+        let segments = async || stream.map().await.unwrap().segments.len();
+        assert!(cluster.until(async || segments().await >= 16).await < 10 * SECOND);
+        world.sleep(30 * SECOND).await;
+        assert!((22..=64).contains(&segments().await));
+        drop(load);
+        assert!(cluster.until(async || segments().await == 2).await < 25 * SECOND);
+    });
+}

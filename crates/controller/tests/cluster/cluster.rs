@@ -1,0 +1,144 @@
+//! Three of each role, with default settings, each on a machine of its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_client::Client;
+use anabranch_model::{Address, ContainerId, LogId};
+use anabranch_platform::{Env, Listener};
+use anabranch_registry::records::{LogRecord, Owner};
+use anabranch_registry::{Location, Registry, embedded};
+use anabranch_storage::file_store::{self, FileStore};
+use anabranch_wire::calls::orders::Phase;
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_world::{Node, World};
+
+const PORT: u16 = 7400;
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const HOSTS: [&str; 3] = ["host-0", "host-1", "host-2"];
+pub const LOG_SERVERS: [&str; 3] = ["log-0", "log-1", "log-2"];
+pub const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+
+pub struct Cluster {
+    pub world: World,
+    pub client: Client,
+}
+
+/// Runs a scenario on a cluster with this many controllers, once it serves.
+pub fn run(seed: u64, controllers: usize, scenario: impl AsyncFnOnce(&Cluster)) {
+    World::run(seed, |world| async move {
+        world.set_time_limit(3600 * SECOND);
+        for name in [&["registry", "store"][..], &LOG_SERVERS, &HOSTS].concat() {
+            start(&world, name);
+        }
+        world.sleep(SECOND).await;
+        CONTROLLERS[..controllers].iter().for_each(|name| start(&world, name));
+        let hosts = HOSTS.map(|name| world.node(name).address(PORT));
+        let client = Client::connect_with(&world.env(), &hosts, Default::default()).await.unwrap();
+        let cluster = Cluster { world, client };
+        cluster.until_containers_are_home().await;
+        scenario(&cluster).await;
+    });
+}
+
+/// Starts the role that the name begins with.
+pub fn start(world: &World, name: &str) {
+    let (world, node) = (world.clone(), world.node(name));
+    node.clone().start(|env| async move {
+        let listener = env.listen(&node.address(PORT)).await.unwrap();
+        panic!("{node} stopped: {}", serve(&world, &node, &env, listener).await);
+    });
+}
+
+async fn serve(world: &World, node: &Node, env: &Env, listener: Box<dyn Listener>) -> String {
+    let (name, machine, address) =
+        (node.name().parse().unwrap(), node.name().parse().unwrap(), node.address(PORT));
+    let registry = registry(world, env);
+    match node.name().split('-').next().unwrap() {
+        "registry" => {
+            format!("{:?}", embedded::serve(env, embedded::MemoryStore::default().open(env), listener).await)
+        }
+        "store" => {
+            let shelf = file_store::MemoryShelf::default();
+            format!("{:?}", file_store::serve(env, shelf, Default::default(), listener).await)
+        }
+        "log" => {
+            let (budget_bytes, file_bytes) = (64 << 20, Some(1 << 20));
+            let settings =
+                anabranch_log_server::Settings { name, machine, address, budget_bytes, file_bytes };
+            anabranch_log_server::run(env, Arc::new(node.disk()), registry, listener, settings)
+                .await
+                .to_string()
+        }
+        "host" => {
+            let storage = Arc::new(FileStore::new(env, &[world.node("store").address(PORT)]));
+            let node = anabranch_ledger::Node { name, machine, address };
+            format!(
+                "{:?}",
+                anabranch_host::run(env, node, registry, storage, listener, Default::default()).await
+            )
+        }
+        _ => {
+            let node = anabranch_ledger::Node { name, machine, address };
+            anabranch_controller::run(env, registry, listener, node, Default::default()).await.to_string()
+        }
+    }
+}
+
+fn registry(world: &World, env: &Env) -> Registry {
+    Location::Embedded(world.node("registry").address(PORT)).connect(env)
+}
+
+impl Cluster {
+    pub async fn owner(&self, log: LogId) -> Owner {
+        registry(&self.world, &self.world.env())
+            .get_patiently::<LogRecord>(&log)
+            .await
+            .unwrap()
+            .unwrap()
+            .value
+            .owner
+    }
+
+    pub async fn leader(&self) -> Node {
+        self.world.node(self.owner(LogId::Controller).await.node.as_str())
+    }
+
+    pub async fn host_of(&self, container: u32) -> String {
+        self.owner(LogId::Container(ContainerId(container))).await.node.to_string()
+    }
+
+    /// For calls that the client library would not make, or would retry.
+    pub fn peer(&self, node: &Node) -> Peer {
+        let address: Address = node.address(PORT);
+        Peer::new(&self.world.env(), address, PeerSettings { cluster: None, patience: 600 * SECOND })
+    }
+
+    pub fn cut(&self, node: &Node, others: &[&str]) {
+        others
+            .iter()
+            .filter(|&&other| other != node.name())
+            .for_each(|other| self.world.cut(node, &self.world.node(other)));
+    }
+
+    /// Gives the simulated time that it took.
+    pub async fn until(&self, condition: impl AsyncFn() -> bool) -> Duration {
+        let began = self.world.elapsed();
+        while !condition().await {
+            self.world.sleep(SECOND / 50).await;
+        }
+        self.world.elapsed() - began
+    }
+
+    pub async fn until_containers_are_home(&self) -> Duration {
+        self.until(async || {
+            let hosts = self.client.status().await.map(|status| status.hosts).unwrap_or_default();
+            let at_home = |containers: &[_]| matches!(containers, [Phase::Serving]);
+            let phases = hosts
+                .iter()
+                .map(|host| host.containers.iter().map(|it| it.phase.clone()).collect::<Vec<_>>());
+            !hosts.is_empty() && { phases }.all(|phases| at_home(&phases))
+        })
+        .await
+    }
+}

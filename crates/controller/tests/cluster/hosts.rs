@@ -1,0 +1,132 @@
+use std::collections::BTreeMap;
+
+use anabranch_world::Node;
+
+use crate::cluster::*;
+use crate::tills::Tills;
+
+#[test]
+fn failed_hosts_container_moves_within_two_seconds_and_comes_back() {
+    for (seed, fail) in (0..9).zip([Node::crash, Node::pause, Node::lose_power].into_iter().cycle()) {
+        run(seed, 1, async |cluster @ Cluster { world, .. }| {
+            let (tills, host) = (Tills::open(cluster).await, world.node(HOSTS[0]));
+            fail(&host);
+            let took = cluster.until(async || cluster.host_of(0).await != HOSTS[0]).await;
+            world.sleep(20 * SECOND).await;
+            if seed % 3 == 1 {
+                host.resume()
+            } else {
+                start(world, HOSTS[0])
+            }
+            world.sleep(SECOND).await;
+            cluster.until_containers_are_home().await;
+
+            let stall = tills.audit().await;
+            println!("seed {seed}: moved in {took:?}, slowest transaction {stall:?}");
+            assert!(took < 2 * SECOND && stall < 3 * SECOND, "{took:?} {stall:?}");
+            assert_eq!((world.count("host_declared_down"), world.count("container_moved")), (1, 2));
+        });
+    }
+}
+
+#[test]
+fn host_and_leader_failing_together_stall_commits_for_under_three_seconds() {
+    for seed in 0..4 {
+        run(seed, 3, async |cluster @ Cluster { world, .. }| {
+            let tills = Tills::open(cluster).await;
+            for node in [cluster.leader().await, world.node(HOSTS[0]), world.node(LOG_SERVERS[0])] {
+                node.lose_power();
+            }
+            world.sleep(5 * SECOND).await;
+            let stall = tills.audit().await;
+            println!("seed {seed}: {stall:?}");
+            assert!(stall < 3 * SECOND, "{stall:?}");
+        });
+    }
+}
+
+#[test]
+fn hosts_that_all_restart_get_their_own_containers_again() {
+    run(1, 1, async |cluster @ Cluster { world, .. }| {
+        let tills = Tills::open(cluster).await;
+        HOSTS.iter().for_each(|name| world.node(name).crash());
+        for name in HOSTS {
+            world.sleep(SECOND / 2).await;
+            start(world, name);
+        }
+        cluster.until_containers_are_home().await;
+        tills.audit().await;
+        assert_eq!(world.count("host_declared_down"), 0);
+    });
+}
+
+#[test]
+fn paused_controller_wakes_and_declares_no_one_dead() {
+    run(1, 1, async |cluster @ Cluster { world, .. }| {
+        let (tills, leader) = (Tills::open(cluster).await, cluster.leader().await);
+        leader.pause();
+        world.sleep(120 * SECOND).await;
+        leader.resume();
+        world.sleep(5 * SECOND).await;
+        tills.audit().await;
+        assert_eq!((world.count("host_declared_down"), world.count("container_moved")), (0, 0));
+    });
+}
+
+#[test]
+fn controller_that_was_cut_off_declares_no_one_dead() {
+    for (seed, others) in (0..8).zip([HOSTS.to_vec(), [HOSTS, LOG_SERVERS].concat()].into_iter().cycle()) {
+        run(seed, 1, async |cluster @ Cluster { world, .. }| {
+            let (tills, leader) = (Tills::open(cluster).await, cluster.leader().await);
+            cluster.cut(&leader, &others);
+            world.sleep(90 * SECOND).await;
+            for other in others.iter().rev() {
+                world.mend(&leader, &world.node(other));
+                world.sleep(SECOND / 4).await;
+            }
+            world.sleep(5 * SECOND).await;
+            tills.audit().await;
+            assert_eq!((world.count("host_declared_down"), world.count("container_moved")), (0, 0));
+        });
+    }
+}
+
+#[test]
+fn container_stuck_on_a_host_without_log_servers_is_moved() {
+    run(1, 1, async |cluster @ Cluster { world, .. }| {
+        let (tills, host) = (Tills::open(cluster).await, world.node(HOSTS[0]));
+        cluster.cut(&host, &LOG_SERVERS);
+        world.node(HOSTS[1]).crash();
+        host.crash();
+        start(world, HOSTS[0]);
+        cluster
+            .until(async || cluster.host_of(0).await == HOSTS[2] && cluster.host_of(1).await == HOSTS[2])
+            .await;
+        assert!(tills.audit().await < 10 * SECOND);
+    });
+}
+
+#[test]
+fn joining_host_is_given_segments_and_a_long_dead_one_loses_them() {
+    run(1, 1, async |cluster @ Cluster { world, client }| {
+        let stream = client.create_stream("scored", 12, Default::default()).await.unwrap();
+        let spread = async || {
+            let mut spread = BTreeMap::<_, usize>::new();
+            stream
+                .map()
+                .await
+                .unwrap()
+                .segments
+                .iter()
+                .for_each(|it| *spread.entry(it.container).or_default() += 1);
+            spread.into_values().collect::<Vec<_>>()
+        };
+        let tills = Tills::open(cluster).await;
+        assert_eq!(spread().await, [4; 3]);
+        start(world, "host-3");
+        cluster.until(async || spread().await == [3; 4]).await;
+        world.node(HOSTS[0]).crash();
+        assert!(cluster.until(async || spread().await == [4; 3]).await > 60 * SECOND);
+        tills.audit().await;
+    });
+}

@@ -1,0 +1,169 @@
+use std::time::Duration;
+
+use anabranch_model::LogId;
+use anabranch_wire::calls::control::{GetOutcome, ListStreams, ScalePlan, TxnStatus};
+use anabranch_world::{Conditions, Node};
+use futures::future::join;
+
+use crate::cluster::*;
+use crate::tills::{KEYS, ONE_EVENT_BYTES, Tills, contents, one_event};
+
+#[test]
+fn run_without_faults_has_no_takeover_even_on_a_slow_network() {
+    for seed in 0..4 {
+        run(seed, 3, async |cluster @ Cluster { world, .. }| {
+            let tills = Tills::open(cluster).await;
+            world.set_conditions(Conditions {
+                spike_chance: 0.01,
+                longest_spike: SECOND / 2,
+                ..Default::default()
+            });
+            world.sleep(60 * SECOND).await;
+            assert_eq!(tills.stream.map().await.unwrap().epoch.0, 0);
+            tills.audit().await;
+            assert_eq!(
+                (cluster.owner(LogId::Controller).await.epoch.0, world.count("container_moved")),
+                (1, 0)
+            );
+        });
+    }
+}
+
+#[test]
+fn commits_resume_within_two_seconds_however_the_leader_fails() {
+    for (seed, fail) in (0..9).zip([Node::crash, Node::pause, Node::lose_power].into_iter().cycle()) {
+        run(seed, 3, async |cluster @ Cluster { world, .. }| {
+            let tills = Tills::open(cluster).await;
+            fail(&cluster.leader().await);
+            world.sleep(5 * SECOND).await;
+            let stall = tills.audit().await;
+            println!("seed {seed}: {stall:?}");
+            assert!(stall < 2 * SECOND, "{stall:?}");
+            assert_eq!(
+                (cluster.owner(LogId::Controller).await.epoch.0, world.count("container_moved")),
+                (2, 0)
+            );
+        });
+    }
+}
+
+#[test]
+fn deposed_leader_gives_no_stale_answer_and_then_stands_by() {
+    run(1, 2, async |cluster @ Cluster { world, client }| {
+        let (old, mut transaction) = (cluster.leader().await, client.begin(60 * SECOND).await.unwrap());
+        let peer = cluster.peer(&old);
+        assert_eq!(peer.call(&GetOutcome { txn: transaction.id() }).await, Ok(TxnStatus::Open));
+        old.pause();
+        let stale = join(peer.call(&GetOutcome { txn: transaction.id() }), peer.call(&ListStreams));
+        transaction.commit().await.unwrap();
+        let tills = Tills::open(cluster).await;
+        cluster.cut(&old, &["registry"]);
+        old.resume();
+        assert!(matches!(stale.await, (Err(_), Err(_))));
+
+        world.heal();
+        world.sleep(SECOND).await;
+        cluster.leader().await.crash();
+        world.sleep(SECOND).await;
+        assert!(tills.audit().await < 2 * SECOND);
+        assert!(cluster.leader().await == old);
+    });
+}
+
+#[test]
+fn restarted_controller_and_reset_connections_do_not_disturb_the_leader() {
+    run(1, 3, async |cluster @ Cluster { world, .. }| {
+        let first = cluster.leader().await;
+        first.crash();
+        cluster.until(async || cluster.leader().await != first).await;
+        start(world, first.name());
+        world.sleep(5 * SECOND).await;
+        let leader = cluster.leader().await;
+        [CONTROLLERS, HOSTS].concat().iter().for_each(|other| world.reset(&leader, &world.node(other)));
+        world.sleep(5 * SECOND).await;
+        assert_eq!((cluster.owner(LogId::Controller).await.epoch.0, world.count("container_moved")), (2, 0));
+    });
+}
+
+#[test]
+fn controllers_cut_off_from_each_other_duel_ever_more_seldom() {
+    run(1, 2, async |cluster @ Cluster { world, .. }| {
+        cluster.cut(&cluster.leader().await, &CONTROLLERS[..2]);
+        world.sleep(300 * SECOND).await;
+        let (settled, tills) = (cluster.owner(LogId::Controller).await.epoch.0, Tills::open(cluster).await);
+        world.sleep(100 * SECOND).await;
+        assert!(tills.audit().await < SECOND);
+        assert!(cluster.owner(LogId::Controller).await.epoch.0 <= settled + 1);
+    });
+}
+
+#[test]
+fn isolated_standby_does_not_depose_the_leader() {
+    run(1, 2, async |cluster @ Cluster { world, .. }| {
+        let leader = cluster.leader().await;
+        let standby = CONTROLLERS.into_iter().find(|&name| name != leader.name()).unwrap();
+        cluster.cut(&world.node(standby), &[CONTROLLERS, HOSTS, LOG_SERVERS].concat());
+        world.sleep(30 * SECOND).await;
+        assert_eq!(cluster.owner(LogId::Controller).await.epoch.0, 1);
+    });
+}
+
+#[test]
+fn leader_is_replaced_if_it_alone_lacks_log_servers_but_not_if_all_do() {
+    run(1, 3, async |cluster @ Cluster { world, .. }| {
+        let tills = Tills::open(cluster).await;
+        LOG_SERVERS[..2].iter().for_each(|name| world.node(name).crash());
+        world.sleep(20 * SECOND).await;
+        LOG_SERVERS[..2].iter().for_each(|name| start(world, name));
+        world.sleep(10 * SECOND).await;
+        assert_eq!(cluster.owner(LogId::Controller).await.epoch.0, 1);
+
+        cluster.cut(&cluster.leader().await, &LOG_SERVERS);
+        world.sleep(10 * SECOND).await;
+        assert_eq!(cluster.owner(LogId::Controller).await.epoch.0, 2);
+        tills.audit().await;
+    });
+}
+
+#[test]
+fn commit_and_scale_survive_the_leaders_crash_at_any_moment() {
+    let mut resumed = 0;
+    for moment in 0..80 {
+        run(moment, 2, async |cluster @ Cluster { world, client }| {
+            let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
+            let (leader, mut transaction) =
+                (cluster.leader().await, client.begin(60 * SECOND).await.unwrap());
+            for key in 0..KEYS {
+                transaction.write(&stream, [key], b"payment").await.unwrap();
+            }
+            transaction.flush().await.unwrap();
+            let crash = async {
+                world.sleep(Duration::from_micros(250 * moment)).await;
+                leader.crash();
+            };
+            let ((map, commit), ()) =
+                join(join(stream.scale(ScalePlan::To(7)), transaction.commit()), crash).await;
+            assert_eq!(map.map(|map| (map.epoch.0, map.segments.len())), Ok((1, 7)));
+            assert_eq!(contents(&stream).await, [(commit.unwrap(), KEYS.into())].into());
+            resumed += world.count("commit_resumed");
+        });
+    }
+    assert!(resumed > 0);
+}
+
+#[test]
+fn new_leader_finishes_a_commit_whose_client_has_gone() {
+    run(1, 2, async |cluster @ Cluster { world, client }| {
+        let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
+        let (commit, leader) = (one_event(client, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
+        cluster.cut(&leader, &HOSTS);
+        assert!(world.env().timeout(SECOND / 2, cluster.peer(&leader).call(&commit)).await.is_none());
+        leader.crash();
+
+        cluster.until(async || matches!(client.outcome(commit.txn).await, Ok(TxnStatus::Committed(_)))).await;
+        assert_eq!(
+            (contents(&stream).await.into_values().sum::<usize>(), world.count("commit_resumed")),
+            (1, 1)
+        );
+    });
+}

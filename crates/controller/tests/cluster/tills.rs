@@ -1,0 +1,85 @@
+//! A steady run of transactions, and an audit of them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anabranch_client::{Client, ReadOptions, Stream};
+use anabranch_model::{CommitNumber, EventHeader, Offset, Participant};
+use anabranch_platform::{Env, Task};
+use anabranch_wire::calls::control::{Commit, Receipt};
+use tokio::sync::watch;
+
+use crate::cluster::{Cluster, SECOND};
+
+const TILLS: usize = 3;
+pub const KEYS: u8 = 24;
+pub const ONE_EVENT_BYTES: u64 = (EventHeader::BYTES + b"key".len() + b"payment".len()) as u64;
+
+pub struct Tills {
+    pub stream: Stream,
+    open: watch::Sender<bool>,
+    tills: Vec<Task<Vec<(CommitNumber, Duration)>>>,
+}
+
+impl Tills {
+    pub async fn open(cluster: &Cluster) -> Self {
+        let stream = cluster.client.create_stream("payments", 6, Default::default()).await.unwrap();
+        let (env, open) = (cluster.world.env(), watch::Sender::new(true));
+        let till = |_| env.spawn(till(env.clone(), cluster.client.clone(), stream.clone(), open.subscribe()));
+        let tills = (0..TILLS).map(till).collect();
+        cluster.world.sleep(SECOND).await;
+        Self { stream, open, tills }
+    }
+
+    /// Checks that the stream holds each commit whole and once, and nothing else. Gives the slowest one's time.
+    pub async fn audit(self) -> Duration {
+        self.open.send_replace(false);
+        let commits: Vec<_> = futures::future::join_all(self.tills).await.concat();
+        assert_eq!(
+            contents(&self.stream).await,
+            commits.iter().map(|&(commit, _)| (commit, KEYS.into())).collect()
+        );
+        commits.into_iter().map(|(_, took)| took).max().expect("something was committed")
+    }
+}
+
+async fn till(
+    env: Env,
+    client: Client,
+    stream: Stream,
+    open: watch::Receiver<bool>,
+) -> Vec<(CommitNumber, Duration)> {
+    let mut commits = Vec::new();
+    while *open.borrow() {
+        let began = env.now();
+        let mut transaction = client.begin(60 * SECOND).await.unwrap();
+        for key in 0..KEYS {
+            transaction.write(&stream, [key], b"payment").await.unwrap();
+        }
+        commits.push((transaction.commit().await.unwrap(), env.now() - began));
+        env.sleep(SECOND / 10).await;
+    }
+    commits
+}
+
+/// How many events each commit has. Each key's must be in the order of the commits.
+pub async fn contents(stream: &Stream) -> BTreeMap<CommitNumber, usize> {
+    let until = Some(stream.tail().await.unwrap());
+    let mut reader = stream.reader(ReadOptions { until, ..ReadOptions::default() }).await.unwrap();
+    let (mut contents, mut latest) = (BTreeMap::new(), BTreeMap::new());
+    while let Some(event) = reader.next_event().await.unwrap() {
+        assert!(latest.insert(event.key().to_vec(), event.commit.unwrap()) < event.commit);
+        *contents.entry(event.commit.unwrap()).or_default() += 1;
+    }
+    contents
+}
+
+/// Writes one event in a transaction, and gives a request to commit it whose receipt claims `length`.
+pub async fn one_event(client: &Client, stream: &Stream, length: u64) -> Commit {
+    let mut transaction = client.begin(60 * SECOND).await.unwrap();
+    transaction.write(stream, b"key", b"payment").await.unwrap();
+    transaction.flush().await.unwrap();
+    let shadows = vec![(transaction.segments()[0], Offset(length))];
+    let receipt = Receipt { participant: Participant(0), shadows, advances: Vec::new() };
+    Commit { txn: transaction.id(), receipt: Some(receipt) }
+}
