@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream};
 use anabranch_model::{Cut, StreamName};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures::FutureExt;
 
@@ -68,7 +68,7 @@ fn place(text: &str) -> Result<Place> {
     match text {
         "head" => Ok(Place::Head),
         "tail" => Ok(Place::Tail),
-        token => token.parse().map(Place::At).context("give head, tail, or all that `anabranch cut` printed"),
+        token => token.parse().map(Place::At).map_err(|error| anyhow!("{error}, nor head or tail")),
     }
 }
 

@@ -1,7 +1,7 @@
 //! `anabranch up`.
 
 use std::convert::Infallible;
-use std::io::{Write, stdout};
+use std::io::{Write, stderr, stdout};
 use std::net::TcpListener;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -71,7 +71,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         }
     })?;
     drop(cluster);
-    eprintln!("Stopped. The data stays in {}.", folder.display());
+    report(&format!("Stopped. The data stays in {}.", folder.display()));
     Ok(())
 }
 
@@ -133,4 +133,9 @@ async fn keep_running(env: &Env, cluster: &mut Cluster) -> Result<Infallible> {
             }
         }
     }
+}
+
+/// The cluster runs on even if no one is reading.
+fn report(news: &str) {
+    writeln!(stderr(), "{news}").ok();
 }
