@@ -1,7 +1,11 @@
-.PHONY: build test lint tools
+.PHONY: build demo test lint tools
 
 build:
 	cargo build --release --locked
+
+# The fraud pipeline in examples/, through a scale-up, a crash and a scale-down, to its audit.
+demo: build
+	target/release/anabranch-demo
 
 test: tools lint
 	cargo test --workspace --locked

@@ -1,0 +1,9 @@
+//! The user's commands, run as processes against real clusters.
+
+mod demo;
+mod events;
+mod file_store;
+mod shell;
+mod streams;
+mod transactions;
+mod up;

@@ -1,0 +1,52 @@
+use anabranch_processes::{Role, wait_for};
+use serde_json::json;
+
+use crate::shell::Shell;
+
+#[test]
+fn a_stream_is_created_configured_and_deleted() {
+    let shell = Shell::with_streams(&[]);
+    let created = &shell.json("stream create s --autoscale 2..8 --retain-for 1h")[0];
+    assert_eq!((&created["segments"], &created["retain_for_s"]), (&json!(2), &json!(3600.0)));
+    shell.fails("", "stream create s", "exists already");
+
+    shell.run("stream configure s --retain-bytes 1GB --segment-rate 70");
+    assert!(shell.run("stream list").ends_with("1h or 1.0 GB  2..8 at 70/s"));
+    shell.run("stream configure s --retain-for off --retain-bytes off --autoscale off");
+    assert!(shell.run("stream describe s").contains("everything  off"));
+
+    shell.run("stream delete s");
+    assert!(shell.json("stream list").is_empty());
+    for words in ["write s", "read s", "cut s", "stream describe s", "stream scale s 2", "stream delete s"] {
+        shell.fails("", words, "there is no stream named s");
+    }
+    shell.fails("", "stream create a/b", "not a valid stream name");
+}
+
+#[test]
+fn a_scale_with_a_gap_or_an_overlap_changes_nothing() {
+    let shell = Shell::with_streams(&["s"]);
+    let first = shell.json("stream describe s")[0]["active"][0].clone();
+    assert_eq!(first["keys"], "00000000..40000000");
+    let scale = |ranges| format!("stream scale s --seal {} --into {ranges}", first["id"]);
+    shell.fails("", &scale("0..10,11..40000000"), "gap");
+    shell.fails("", &scale("0..10,f..40000000"), "overlap");
+    assert_eq!(shell.json("stream epochs s").len(), 1);
+
+    shell.run(&scale("0..10,10..40000000"));
+    let epochs = shell.json("stream epochs s");
+    assert_eq!((&epochs[1]["segments"], &epochs[1]["sealed"]), (&json!(5), &json!([first["id"]])));
+}
+
+#[test]
+fn status_shows_a_dead_host_while_the_others_serve_its_events() {
+    let mut shell = Shell::with_streams(&["s"]);
+    shell.pipe("before", "write s");
+    shell.cluster.as_mut().unwrap().node(Role::Host, 0).process.kill().unwrap();
+    let down =
+        || shell.run("status").lines().any(|line| line.starts_with("host-0 ") && line.ends_with("DOWN"));
+    wait_for("the host to be missed", || Ok(down().then_some(()))).unwrap();
+    shell.pipe("after", "write s");
+    assert_eq!(shell.run("read s"), "before\nafter");
+    assert_eq!(shell.json("status")[0]["log_servers"].as_array().unwrap().len(), 3);
+}

@@ -1,0 +1,73 @@
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+
+use anabranch_processes::{Port, wait_for};
+
+use crate::shell::{Running, Shell, numbers};
+
+fn up(shell: &Shell, hosts: usize) -> Running {
+    fs::write(shell.folder.path().join("small.toml"), "[log-server]\nbudget = '512MiB'").unwrap();
+    let mut up = shell.start(&format!("up --config small.toml --hosts {hosts} --listen {}", shell.hosts));
+    let greeting = up.lines().next().unwrap_or_else(|| up.complaints().collect());
+    assert_eq!(greeting, format!("Anabranch is ready at {}", shell.hosts));
+    up
+}
+
+/// The ids of the nodes that run as `role`, or of them all.
+fn nodes(up: &Running, role: Option<&str>) -> Vec<u32> {
+    let threads = fs::read_dir(format!("/proc/{}/task", up.0.id())).unwrap();
+    let children =
+        threads.filter_map(|thread| fs::read_to_string(thread.unwrap().path().join("children")).ok());
+    let has_role = |id: &u32| {
+        let command = fs::read_to_string(format!("/proc/{id}/cmdline")).unwrap_or_default();
+        role.is_none() || command.split('\0').nth(1) == role
+    };
+    children.collect::<String>().split_whitespace().map(|id| id.parse().unwrap()).filter(has_role).collect()
+}
+
+fn signal(name: &str, id: u32) {
+    assert!(Command::new("sh").args(["-c", &format!("kill -{name} {id}")]).status().unwrap().success());
+}
+
+#[test]
+fn ctrl_c_stops_every_node_and_the_data_is_there_again_even_with_fewer_hosts() {
+    let port = Port::reserve().unwrap();
+    let shell = Shell::at(port.address());
+    let mut first = up(&shell, 5);
+    shell.run("stream create s --segments 16");
+    shell.pipe(numbers(0..200).replace('\n', ",x\n"), "write s --key-separator ,");
+    let ids = nodes(&first, None);
+    assert_eq!(ids.len(), 1 + 1 + 5 + 5 + 3);
+    signal("INT", first.0.id());
+    assert!(first.0.wait().unwrap().success());
+    assert!(ids.iter().all(|id| !Path::new(&format!("/proc/{id}")).exists()));
+
+    let _second = up(&shell, 1);
+    assert_eq!(shell.run("read s").lines().count(), 200);
+}
+
+#[test]
+fn a_node_that_dies_is_reported_and_restarted() {
+    let port = Port::reserve().unwrap();
+    let shell = Shell::at(port.address());
+    let mut up = up(&shell, 1);
+    shell.run("stream create s");
+    shell.pipe("kept", "write s");
+    assert_eq!(nodes(&up, Some("log-server")).len(), 3);
+    signal("KILL", nodes(&up, Some("host"))[0]);
+    let mut complaints = up.complaints();
+    assert!(complaints.any(|line| line.starts_with("host-0 ended (signal: 9")));
+    wait_for("the host", || Ok(shell.output(b"", "status").status.success().then_some(()))).unwrap();
+    assert_eq!(shell.run("read s"), "kept");
+
+    shell.fails("", "up --listen 127.0.0.1:0", "already in use; stop the other process");
+}
+
+#[test]
+fn a_busy_port_is_a_clear_error() {
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = taken.local_addr().unwrap();
+    Shell::at(address).fails("", &format!("up --listen {address}"), "choose another port with --listen");
+}
