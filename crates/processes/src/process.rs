@@ -49,6 +49,22 @@ impl Process {
         self.child.id()
     }
 
+    /// The memory that it has resident. (On Linux only.)
+    pub fn memory_bytes(&self) -> Result<u64> {
+        self.status_bytes("VmRSS:")
+    }
+
+    /// The most that it has had resident since it last started. (On Linux only.)
+    pub fn peak_memory_bytes(&self) -> Result<u64> {
+        self.status_bytes("VmHWM:")
+    }
+
+    fn status_bytes(&self, field: &str) -> Result<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.id()))?;
+        let kib = status.lines().find_map(|line| line.strip_prefix(field)?.trim().strip_suffix(" kB"));
+        Ok(kib.with_context(|| format!("{} has ended", self.program))?.parse::<u64>()? << 10)
+    }
+
     /// How it ended, if it has.
     pub fn ended(&mut self) -> Result<Option<ExitStatus>> {
         Ok(self.child.try_wait()?)

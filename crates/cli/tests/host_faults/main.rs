@@ -1,0 +1,8 @@
+//! A whole cluster of real processes, while hosts and long-term storage fail under load.
+
+mod handover;
+mod objects;
+mod outbox;
+mod throttling;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");
