@@ -1,4 +1,4 @@
-.PHONY: build demo test lint tools
+.PHONY: build demo test lint tools bench-log bench-takeover
 
 build:
 	cargo build --release --locked
@@ -13,6 +13,15 @@ test: tools lint
 lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# One log on three servers, against fio on the same disk. It takes 10 GB under TMPDIR.
+bench-log:
+	@scripts/require fio
+	cargo bench --locked -p anabranch-cli --bench log
+
+# What a host's failure costs. PARTS may name some of: stalls history writers. It takes 25 GB under TMPDIR.
+bench-takeover:
+	cargo bench --locked -p anabranch-cli --bench takeover -- $(PARTS)
 
 # Installs what the tests need beyond Rust, a C compiler and make, or says how to.
 tools:
