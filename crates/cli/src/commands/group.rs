@@ -39,6 +39,8 @@ pub fn run(settings: &Settings) -> Result<()> {
             output.show(&json(&group), describe(&group))
         }
         Action::Delete { group } => {
+            // The store takes a missing group for a repeat. Here it is more likely a typo.
+            client.group(group.as_str()).await?;
             client.delete_group(group.as_str()).await?;
             output.show(&json!({ "deleted": group }), format!("deleted {group}"))
         }

@@ -124,11 +124,8 @@ async fn keep_running(env: &Env, cluster: &mut Cluster) -> Result<Infallible> {
         env.sleep(CHECK_EVERY).await;
         for node in &mut cluster.nodes {
             if let Some(status) = node.process.ended()? {
-                eprintln!(
-                    "{} ended ({status}), and is being restarted. See {}",
-                    node.name,
-                    node.log.display()
-                );
+                let (name, log) = (&node.name, node.log.display());
+                report(&format!("{name} ended ({status}), and is being restarted. See {log}"));
                 node.process.restart()?;
             }
         }

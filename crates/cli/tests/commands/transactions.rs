@@ -67,4 +67,5 @@ async fn a_group_shows_its_members_and_position_and_is_deleted_only_when_empty()
     assert_eq!(shell.run(&format!("read s --from {}", position.as_str().unwrap())), "to do");
     shell.run("group delete g");
     shell.fails("", "group describe g", "does not exist");
+    shell.fails("", "group delete g", "does not exist");
 }
