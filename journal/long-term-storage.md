@@ -58,3 +58,8 @@ Only the page cache matters: filling it cost seven to nine times as much. We exp
 could not see it. `fallocate` stays because a full disk then refuses a put before it is sent. In a profile of puts,
 25% was copying in user space, 21% the kernel's copy from the socket, and 6% the checksum. Reading from the socket straight
 into the aligned block would save that first quarter, but needs a protocol of its own beside our calls.
+
+## A connection from before a restart
+
+The test of a restart failed at first. The put had heard its connection break, but the list that followed used the other
+connection, whose reset was still on its way. Every call on that connection can be repeated, so the client now does so, once.

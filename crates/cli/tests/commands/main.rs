@@ -2,6 +2,7 @@
 
 mod demo;
 mod events;
+mod faults;
 mod file_store;
 mod shell;
 mod streams;

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Command, Output, Stdio};
 
-use anabranch_processes::{Cluster, Plan, Role};
+use anabranch_processes::{Cluster, Node, Plan, Role};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -11,7 +11,7 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");
 
 pub struct Shell {
     pub hosts: String,
-    pub cluster: Option<Cluster>,
+    cluster: Option<Cluster>,
     /// Where commands run.
     pub folder: TempDir,
 }
@@ -23,14 +23,22 @@ impl Shell {
 
     /// A cluster of its own, with an empty stream of each name.
     pub fn with_streams(names: &[&str]) -> Self {
+        Self::with_plan(names, |plan| plan)
+    }
+
+    pub fn with_plan(names: &[&str], adjust: impl FnOnce(Plan) -> Plan) -> Self {
         let folder = TempDir::new().unwrap();
         let plan = Plan::new(BINARY, folder.path().join("cluster")).flag(Role::LogServer, "--budget=512MiB");
-        let cluster = plan.start().unwrap();
+        let cluster = adjust(plan).start().unwrap();
         let shell = Self { hosts: cluster.hosts(), cluster: Some(cluster), folder };
         for name in names {
             shell.run(&format!("stream create {name}"));
         }
         shell
+    }
+
+    pub fn node(&mut self, role: Role, index: usize) -> &mut Node {
+        self.cluster.as_mut().unwrap().node(role, index)
     }
 
     pub fn command(&self, words: &str) -> Command {

@@ -42,7 +42,7 @@ fn a_scale_with_a_gap_or_an_overlap_changes_nothing() {
 fn status_shows_a_dead_host_while_the_others_serve_its_events() {
     let mut shell = Shell::with_streams(&["s"]);
     shell.pipe("before", "write s");
-    shell.cluster.as_mut().unwrap().node(Role::Host, 0).process.kill().unwrap();
+    shell.node(Role::Host, 0).process.kill().unwrap();
     let down =
         || shell.run("status").lines().any(|line| line.starts_with("host-0 ") && line.ends_with("DOWN"));
     wait_for("the host to be missed", || Ok(down().then_some(()))).unwrap();

@@ -1,0 +1,44 @@
+use std::fs;
+
+use anabranch_processes::{Plan, Role, wait_for};
+
+use crate::shell::{Shell, numbers};
+
+#[test]
+fn a_cluster_on_etcd_outlives_a_wiped_log_server_and_a_frozen_host() {
+    let mut shell = Shell::with_plan(&["s"], |plan| Plan { etcd: true, file_stores: 2, ..plan });
+    shell.pipe(numbers(0..100), "write s");
+    let log_server = shell.node(Role::LogServer, 0);
+    log_server.wipe().unwrap();
+    assert!(!log_server.folder.exists());
+    log_server.restart().unwrap();
+    for host in 0..3 {
+        shell.node(Role::Host, host as usize).process.freeze().unwrap();
+        shell.pipe(numbers(100 + host..101 + host), "write s");
+        shell.node(Role::Host, host as usize).process.resume().unwrap();
+    }
+    assert_eq!(shell.run("read s"), numbers(0..103).trim_end());
+}
+
+#[test]
+fn a_damaged_long_term_object_is_reported_and_never_printed() {
+    const WORD: &[u8] = b"precious";
+    let one_host = |plan| Plan { hosts: 1, ..plan }.flag(Role::Host, "--tier-after=100ms");
+    let mut shell = Shell::with_plan(&["s"], one_host);
+    shell.pipe(WORD, "write s");
+    let folder = shell.node(Role::FileStore, 0).folder.clone();
+    let tiered = || {
+        let objects = fs::read_dir(&folder)?.map(|entry| entry.unwrap().path());
+        let object = objects.into_iter().find(|path| path.to_string_lossy().contains("stream-"));
+        Ok(object.filter(|_| shell.json("status")[0]["hosts"][0]["containers"][0]["backlog_bytes"] == 0))
+    };
+    let object = wait_for("tiering", tiered).unwrap();
+    let mut bytes = fs::read(&object).unwrap();
+    let at = bytes.windows(WORD.len()).position(|window| window == WORD).unwrap();
+    bytes[at] ^= 1;
+    fs::write(&object, bytes).unwrap();
+
+    // Empties its cache.
+    shell.node(Role::Host, 0).restart().unwrap();
+    shell.fails("", "read s", "damaged");
+}
