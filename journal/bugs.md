@@ -6,3 +6,4 @@ What it was, what found it, and why earlier tests had not.
 - The same first tests of calls showed three more: a stream went on after an unreadable reply, leaving a gap; a server dropped its goodbye if the caller had closed its own half; and a call id could be used twice, after which a stream might never hear that its caller had left.
 - A flipped bit in an event's length was reported as an oversized event, not as damage. Shown by `any_flipped_bit_or_missing_tail_is_damage`; events had no tests before.
 - An event could be stored twice if its reply was lost, its writer's marks expired, and its segment was then sealed. The client took any sealed mark above 0 as the last word on all its events there. That stopped being true when containers began to answer with the writer's `acknowledged` number, which a later append to another segment can set. Now only the answer to the oldest unacknowledged append counts. Found by reading the new rule, and shown by the writer's randomized test once its model of the store had that rule; the model had not been changed with the host.
+- A reader of 256 segments with a buffer of 8 MiB read 20 MB ahead: each subscription holds one delivery while its window fills again, and a host may overshoot a window. Found by counting a reader's bytes against real hosts; the tests of its core have no windows.
