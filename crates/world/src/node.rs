@@ -150,7 +150,11 @@ impl Platform for Simulated {
 
     fn count(&self, event: &'static str) {
         tracing::debug!(event);
-        *self.world.state().counts.entry(event).or_default() += 1;
+        let mut state = self.world.state();
+        *state.counts.entry(event).or_default() += 1;
+        for waiter in state.awaiting_count.drain(..) {
+            let _ = waiter.send((self.process.node, event));
+        }
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {

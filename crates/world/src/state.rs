@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
 
 use crate::clock::{Clock, Micros};
 use crate::disk::DiskState;
@@ -40,6 +41,7 @@ pub(crate) struct State {
     pub network: Network,
     pub nodes: Vec<NodeState>,
     pub counts: FxHashMap<&'static str, u64>,
+    pub awaiting_count: Vec<oneshot::Sender<(NodeId, &'static str)>>,
     pub trace: u64,
     pub polls: u64,
     pub running: NodeId,
@@ -57,6 +59,7 @@ impl State {
             network: Network::default(),
             nodes: Vec::new(),
             counts: FxHashMap::default(),
+            awaiting_count: Vec::new(),
             trace: 0,
             polls: 0,
             running: NodeId(0),

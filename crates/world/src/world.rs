@@ -11,6 +11,7 @@ use anabranch_platform::Env;
 use fastrand::Rng;
 use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
 use tracing::subscriber::DefaultGuard;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
@@ -145,6 +146,14 @@ impl World {
     /// How often `Env::count` was called with this event, on any node.
     pub fn count(&self, event: &str) -> u64 {
         self.state().counts.get(event).copied().unwrap_or(0)
+    }
+
+    /// Waits for the next call of `Env::count`, so that a fault can be aimed at a rare moment.
+    pub async fn next_count(&self) -> (Node, &'static str) {
+        let (waiter, counted) = oneshot::channel();
+        self.state().awaiting_count.push(waiter);
+        let (id, event) = counted.await.expect("the world keeps its waiters");
+        (Node { world: self.clone(), id, name: self.state().nodes[id.0].name.clone() }, event)
     }
 
     pub fn counts(&self) -> BTreeMap<&'static str, u64> {

@@ -89,6 +89,15 @@ fn a_wall_clock_jumps_on_one_node_only() {
 }
 
 #[test]
+fn a_scenario_hears_what_is_counted_and_where() {
+    World::run(0, |world| async move {
+        world.node("a").start(|env| async move { env.count("rare") });
+        let (node, event) = world.next_count().await;
+        assert_eq!((node.name(), event, world.count("rare")), ("a", "rare", 1));
+    });
+}
+
+#[test]
 fn nothing_outlives_its_world() {
     let ticks = World::run(0, |world| async move { ticking(&world.node("a")) });
     assert_eq!(Arc::strong_count(&ticks), 1);
