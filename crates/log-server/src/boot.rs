@@ -97,15 +97,15 @@ async fn settle_lineage(
     let position = journal.durable();
     journal.manifest.note_boot(boot);
     loop {
-        let reached = |mark: &Versioned<Mark>| {
-            mark.value.is_about(&journal.manifest) && position >= mark.value.position
-        };
-        recovered.damaged |= previous.as_ref().is_some_and(|mark| !reached(mark));
-        if recovered.damaged {
+        // A journal that ends before its own mark may be an old copy, but so it looks if its last header is damaged.
+        let own_mark = previous.as_ref().filter(|mark| mark.value.is_about(&journal.manifest));
+        recovered.damaged |= own_mark.is_some_and(|mark| position < mark.value.position);
+        let is_unbroken = own_mark.is_some() && !recovered.damaged;
+        if recovered.damaged || (previous.is_some() && !is_unbroken) {
             env.count("log_server_lineage_broken");
             tracing::warn!("the disk is damaged, empty or old, so what it lacks will not be believed");
         }
-        if recovered.damaged || previous.is_none() {
+        if !is_unbroken {
             journal.manifest.lineage = Lineage(env.random());
         }
         manifests.write(journal.next_manifest()).await.map_err(disk_failed)?;

@@ -16,9 +16,20 @@ fn a_wiped_disk_does_not_get_its_lineage_back_by_restarting() {
         rig.node.crash();
         rig.disk.wipe();
         assert!(!rig.power_cycle().await);
-        assert!(rig.fence(PEN).await.damaged);
         assert!(rig.power_cycle().await);
         assert_ne!(rig.identity.lineage, first);
+    });
+}
+
+/// A takeover that never believes would otherwise wait for ever, though every member lacks the entry.
+#[test]
+fn an_empty_disk_is_not_a_damaged_one() {
+    with_server(1, async |rig| {
+        rig.store(PEN, 0..3).await;
+        rig.node.crash();
+        rig.disk.wipe();
+        assert!(!rig.power_cycle().await);
+        assert!(!rig.fence(PEN).await.damaged);
     });
 }
 
