@@ -1,4 +1,4 @@
-.PHONY: build demo test lint tools bench-log bench-takeover
+.PHONY: build demo test soak mutants lint tools bench-log bench-takeover
 
 build:
 	cargo build --release --locked
@@ -9,6 +9,15 @@ demo: build
 
 test: tools lint
 	cargo test --workspace --locked
+
+# Many more simulated clusters than `make test` runs. SIM_THREADS limits the cores that it takes.
+SEEDS = 10000
+soak:
+	cargo run --profile sim --locked -p anabranch-sim -- ledger --seeds $(SEEDS)
+
+# Plants protocol bugs one at a time, and requires that each is caught. MUTANTS names some to run only those.
+mutants:
+	cargo run --locked -p anabranch-mutants -- $(MUTANTS)
 
 lint:
 	cargo fmt --all --check

@@ -1,0 +1,145 @@
+//! The real registry and the real log servers, on simulated machines. A scenario adds the rest.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_log_server::Settings;
+use anabranch_model::{Address, ClusterId};
+use anabranch_platform::Env;
+use anabranch_registry::embedded::{self, MemoryStore};
+use anabranch_registry::{Location, Registry};
+use anabranch_world::{Conditions, Node, World};
+use fastrand::Rng;
+use parking_lot::Mutex;
+
+use crate::flaky_registry::FlakyRegistry;
+use crate::{Chance, Process};
+
+const PORT: u16 = 7400;
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// Of each ledger.
+    pub copies: usize,
+    pub log_servers: usize,
+    pub file_bytes: u64,
+    pub budget_bytes: u64,
+    /// As in `LogSettings`.
+    pub believe_after: Option<Duration>,
+}
+
+impl Shape {
+    pub fn draw(rng: &mut Rng) -> Self {
+        let (copies, file_bytes) = (rng.pick(&[3, 3, 5]), rng.pick(&[4 << 10, 8 << 10, 32 << 10]));
+        Self {
+            copies,
+            log_servers: copies + rng.pick(&[0, 0, 1, 2]),
+            file_bytes,
+            budget_bytes: rng.pick(&[512 << 10, 1 << 20, 4 << 20]),
+            believe_after: rng.pick(&[None, Some(1), Some(30), Some(30)]).map(Duration::from_secs),
+        }
+    }
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub shape: Shape,
+    pub id: ClusterId,
+    pub log_servers: Vec<Arc<Process>>,
+    /// The network between faults.
+    pub conditions: Conditions,
+    pub(crate) registry: FlakyRegistry,
+    processes: Mutex<Vec<Arc<Process>>>,
+}
+
+impl Cluster {
+    pub async fn start(world: &World, shape: Shape) -> Arc<Self> {
+        let mut rng = world.rng();
+        let conditions = Conditions {
+            latency: Duration::from_micros(rng.pick(&[50, 500, 5000])),
+            partial_chance: rng.pick(&[0.0, 0.02, 0.3]),
+            buffer_bytes: rng.pick(&[8 << 10, 1 << 20]),
+            ..Conditions::default()
+        };
+        tracing::info!(?shape, ?conditions);
+        world.set_conditions(conditions.clone());
+        world.set_longest_poll(Duration::from_micros(rng.pick(&[0, 10, 100])));
+
+        let (store, address) = (MemoryStore::default(), address_of(&world.node("registry")));
+        let registry = FlakyRegistry::new(world, Location::Embedded(address.clone()));
+        let mut processes = vec![Process::new(world, "registry", move |env| {
+            serve_registry(env, store.clone(), address.clone())
+        })];
+        let log_servers: Vec<_> =
+            (0..shape.log_servers).map(|number| log_server(world, number, &shape, &registry)).collect();
+        processes.extend_from_slice(&log_servers);
+        processes.iter().for_each(Process::start);
+        let id = registry.connect(&world.env()).cluster().await.expect("the registry is new");
+        let (world, processes) = (world.clone(), processes.into());
+        Arc::new(Self { world, shape, id, log_servers, conditions, registry, processes })
+    }
+
+    /// Starts `program` on a node of its own, and again after each crash. Storms strike it like any other.
+    pub fn add<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        name: &str,
+        program: impl Fn(Env, Registry) -> F + Send + Sync + 'static,
+    ) -> Arc<Process> {
+        let registry = self.registry.clone();
+        let process =
+            Process::new(&self.world, name, move |env| program(env.clone(), registry.connect(&env)));
+        self.processes.lock().push(process.clone());
+        process.start();
+        process
+    }
+
+    /// The registry first, then the log servers, then those that were added.
+    pub fn processes(&self) -> Vec<Arc<Process>> {
+        self.processes.lock().clone()
+    }
+
+    pub fn surviving_log_servers(&self) -> impl Iterator<Item = &Arc<Process>> {
+        self.log_servers.iter().filter(|server| !server.is_lost())
+    }
+
+    pub fn check_disk_budgets(&self) {
+        for Process { node, .. } in self.log_servers.iter().map(Arc::as_ref) {
+            let used_bytes = node.disk().used_bytes();
+            assert!(
+                used_bytes <= self.shape.budget_bytes,
+                "{node} is over its budget, at {used_bytes} bytes"
+            );
+        }
+    }
+}
+
+pub(crate) fn address_of(node: &Node) -> Address {
+    node.address(PORT)
+}
+
+async fn serve_registry(env: Env, store: MemoryStore, address: Address) {
+    let listener = env.listen(&address).await.expect("the port is free");
+    let Err(error) = embedded::serve(&env, store.open(&env), listener).await;
+    panic!("the registry stopped: {error}");
+}
+
+fn log_server(world: &World, number: usize, shape: &Shape, registry: &FlakyRegistry) -> Arc<Process> {
+    let (name, registry) = (format!("log-{number}"), registry.clone());
+    let node = world.node(&name);
+    let settings = Settings {
+        name: name.parse().expect("it is a valid name"),
+        machine: name.parse().expect("it is a valid name"),
+        address: address_of(&node),
+        budget_bytes: shape.budget_bytes,
+        file_bytes: Some(shape.file_bytes),
+    };
+    Process::new(world, &name, move |env| {
+        let (disk, registry, settings) = (Arc::new(node.disk()), registry.connect(&env), settings.clone());
+        async move {
+            let listener = env.listen(&settings.address).await.expect("the port is free");
+            let error = anabranch_log_server::run(&env, disk, registry, listener, settings).await;
+            assert!(error.to_string().starts_with("the disk failed"), "a log server stopped: {error}");
+            env.count("log_server_stopped_by_its_disk");
+        }
+    })
+}

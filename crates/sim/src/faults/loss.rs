@@ -1,0 +1,125 @@
+//! Faults that destroy what was durable, held to the very edge of what the store promises to survive.
+//!
+//! - Only a minority of a ledger's copies is lost at a time. A victim counts until the auditor has read every
+//!   entry back from a full set of servers.
+//! - A restarted server may be believed wrongly if it has lost something *unnoticeably* while another stays away
+//!   for `believe_after`. That is two failures, so where a storm is long enough for it, every loss is one that the
+//!   server's mark gives away.
+//! - An owner that never believes may wait for ever for a machine that is gone or a disk that is damaged. A journal
+//!   that ends before its mark counts as damaged.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::{Strike, passing};
+use crate::{Auditor, Chance, Cluster, Process};
+
+/// How long after a storm a server may still be out of touch.
+const AFTERMATH: Duration = Duration::from_secs(10);
+
+/// The first may have been on its way, and a copy of a running disk may be a batch ahead of the third.
+const MARKS_TO_BE_PAST_A_COPY: usize = 4;
+
+pub struct Losses {
+    auditor: Auditor,
+    victims: Mutex<Vec<Arc<Process>>>,
+    may_go_unnoticed: bool,
+    believes: bool,
+}
+
+impl Losses {
+    pub fn new(cluster: &Arc<Cluster>, storm: Duration) -> Self {
+        let believe_after = cluster.shape.believe_after;
+        Self {
+            auditor: Auditor::new(cluster),
+            victims: Mutex::default(),
+            may_go_unnoticed: believe_after.is_none_or(|wait| wait > storm + AFTERMATH),
+            believes: believe_after.is_some(),
+        }
+    }
+}
+
+impl Strike {
+    /// A log server that may lose its data now, if there is one.
+    fn claim_victim(&mut self) -> Option<Arc<Process>> {
+        let victim = self.log_server();
+        let mut victims = self.losses.victims.lock();
+        let is_taken = victim.is_lost() || victims.iter().any(|other| other.node == victim.node);
+        if is_taken || victims.len() == self.cluster.shape.copies / 2 {
+            return None;
+        }
+        victims.push(victim.clone());
+        Some(victim)
+    }
+
+    async fn release_once_made_good(&self, victim: &Process) {
+        self.losses.auditor.wait_until_made_good(&victim.name()).await;
+        self.losses.victims.lock().retain(|other| other.node != victim.node);
+        self.count("loss_made_good");
+    }
+
+    /// Stops the victim, changes its disk, and starts it again.
+    async fn tamper(&mut self, victim: &Arc<Process>, event: &'static str, change: impl FnOnce()) {
+        victim.lose_power();
+        change();
+        self.count(event);
+        self.cluster.world.sleep(self.rng.span(self.span)).await;
+        victim.start();
+    }
+
+    fn count(&self, event: &'static str) {
+        self.cluster.world.env().count(event);
+    }
+}
+
+pub async fn wipe(mut strike: Strike) {
+    let Some(victim) = strike.claim_victim() else { return };
+    strike.tamper(&victim, "loss_by_wipe", || victim.node.disk().wipe()).await;
+    strike.release_once_made_good(&victim).await;
+}
+
+pub async fn old_copy(mut strike: Strike) {
+    let Some(victim) = strike.losses.believes.then(|| strike.claim_victim()).flatten() else { return };
+    let copy = victim.node.disk().copy();
+    let event = if strike.losses.may_go_unnoticed {
+        strike.cluster.world.sleep(strike.rng.span(Duration::from_secs(4))).await;
+        "loss_by_recent_copy"
+    } else {
+        strike.losses.auditor.wait_for_marks(&victim.name(), MARKS_TO_BE_PAST_A_COPY).await;
+        "loss_by_copy_behind_its_mark"
+    };
+    strike.tamper(&victim, event, || victim.node.disk().restore(&copy)).await;
+    strike.release_once_made_good(&victim).await;
+}
+
+/// A flip in the last batch looks like a torn write. One in a header stays hidden until the next start, and marks
+/// every later one as damaged, so the disk counts as failed until it has been replaced.
+pub async fn flipped_bits(mut strike: Strike) {
+    let allowed = strike.losses.may_go_unnoticed && strike.losses.believes;
+    let Some(victim) = allowed.then(|| strike.claim_victim()).flatten() else { return };
+    for _ in 0..strike.rng.up_to(64, 6) {
+        victim.node.disk().flip_any_bit();
+        strike.count("loss_by_flipped_bit");
+        strike.cluster.world.sleep(strike.rng.span(strike.span / 8)).await;
+    }
+    strike.last().await;
+    strike.losses.auditor.wait_until_made_good(&victim.name()).await;
+    strike.tamper(&victim, "loss_by_wipe", || victim.node.disk().wipe()).await;
+    strike.release_once_made_good(&victim).await;
+}
+
+/// Half of the time, it goes in a power cut. Without a spare to take its place, it counts as failed for good.
+pub async fn lost_machine(mut strike: Strike) {
+    let Some(victim) = strike.losses.believes.then(|| strike.claim_victim()).flatten() else { return };
+    victim.lose_for_good();
+    strike.count("loss_of_machine");
+    let (cluster, losses, rng) = (strike.cluster.clone(), strike.losses.clone(), strike.rng.fork());
+    if strike.rng.bool() {
+        passing::power_cut(Strike { cluster, losses, rng, aim: None, span: strike.span }).await;
+    }
+    if strike.cluster.surviving_log_servers().count() >= strike.cluster.shape.copies {
+        strike.release_once_made_good(&victim).await;
+    }
+}

@@ -1,0 +1,144 @@
+//! A spell of overlapping faults, after which everything that can be is put right.
+//!
+//! Each seed leaves out about half of the kinds, since a bug that needs two kinds many times over is hidden by
+//! the other ten. Half of the faults are aimed: they strike just after some node has counted an event, and the
+//! rarer the event, the likelier.
+
+mod loss;
+mod passing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_platform::Task;
+use anabranch_world::Node;
+use fastrand::Rng;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use self::loss::Losses;
+use crate::{Chance, Cluster, Process};
+
+const LONGEST_AIM: Duration = Duration::from_millis(500);
+/// Even the commonest event draws one fault in this many.
+const COMMON_AFTER: u64 = 30;
+
+/// Its name is counted each time that it strikes.
+type Fault = (&'static str, fn(Strike) -> BoxFuture<'static, ()>);
+
+macro_rules! faults {
+    ($($module:ident::$fault:ident),* $(,)?) => {
+        &[$((concat!("fault_", stringify!($fault)), |strike| $module::$fault(strike).boxed())),*]
+    };
+}
+
+const FAULTS: &[Fault] = faults![
+    passing::crash,
+    passing::power_loss,
+    passing::power_cut,
+    passing::pause,
+    passing::clock_jump,
+    passing::reset,
+    passing::isolation,
+    passing::frayed_links,
+    passing::partition,
+    passing::delays,
+    passing::registry_outage,
+    passing::registry_writes_astray,
+    passing::slow_disk,
+    passing::stalled_disk,
+    passing::full_disk,
+    passing::failed_sync,
+    loss::wipe,
+    loss::old_copy,
+    loss::flipped_bits,
+    loss::lost_machine,
+];
+
+#[derive(Clone, Debug)]
+pub struct Storm {
+    pub length: Duration,
+    longest_gap: Duration,
+    longest_fault: Duration,
+    /// Places in [`FAULTS`], each as often as its weight.
+    mix: Vec<usize>,
+}
+
+impl Storm {
+    pub fn draw(rng: &mut Rng) -> Self {
+        let mut mix = vec![rng.usize(..FAULTS.len())];
+        for fault in 0..FAULTS.len() {
+            mix.extend(std::iter::repeat_n(fault, rng.pick(&[0, 0, 1, 5])));
+        }
+        Self {
+            length: Duration::from_secs(rng.pick(&[2, 5, 10, 15])),
+            longest_gap: Duration::from_millis(rng.pick(&[300, 1000, 4000])),
+            longest_fault: Duration::from_secs(rng.pick(&[1, 5, 20])),
+            mix,
+        }
+    }
+
+    pub async fn run(&self, cluster: &Arc<Cluster>) {
+        let mut under_way = Vec::new();
+        cluster.world.env().timeout(self.length, self.strike_again_and_again(cluster, &mut under_way)).await;
+        drop(under_way);
+        passing::put_right(cluster);
+        tracing::info!("the storm is over");
+    }
+
+    async fn strike_again_and_again(&self, cluster: &Arc<Cluster>, under_way: &mut Vec<Task>) {
+        let (world, env, mut rng) = (&cluster.world, cluster.world.env(), cluster.world.rng());
+        let losses = Arc::new(Losses::new(cluster, self.length));
+        loop {
+            world.sleep(Duration::from_micros(rng.up_to(self.longest_gap.as_micros() as u64, 6))).await;
+            let aim = if rng.bool() { env.timeout(LONGEST_AIM, aim(cluster, &mut rng)).await } else { None };
+            let span = Duration::from_micros(rng.up_to(self.longest_fault.as_micros() as u64, 7));
+            let (name, fault) = FAULTS[rng.pick(&self.mix)];
+            let strike =
+                Strike { cluster: cluster.clone(), losses: losses.clone(), rng: rng.fork(), aim, span };
+            env.count(name);
+            under_way.push(env.spawn(fault(strike)));
+            cluster.check_disk_budgets();
+        }
+    }
+}
+
+async fn aim(cluster: &Cluster, rng: &mut Rng) -> Node {
+    let world = &cluster.world;
+    loop {
+        let (node, event) = world.next_count().await;
+        if rng.u64(..world.count(event).min(COMMON_AFTER)) == 0 {
+            world.sleep(rng.span(cluster.conditions.latency * 8)).await;
+            return node;
+        }
+    }
+}
+
+/// What one fault has to work with.
+struct Strike {
+    cluster: Arc<Cluster>,
+    losses: Arc<Losses>,
+    rng: Rng,
+    aim: Option<Node>,
+    span: Duration,
+}
+
+impl Strike {
+    fn process(&mut self) -> Arc<Process> {
+        self.victim_among(&self.cluster.processes())
+    }
+
+    fn log_server(&mut self) -> Arc<Process> {
+        self.victim_among(&self.cluster.clone().log_servers)
+    }
+
+    fn victim_among(&mut self, processes: &[Arc<Process>]) -> Arc<Process> {
+        let aimed = processes.iter().find(|process| Some(&process.node) == self.aim.as_ref());
+        aimed.filter(|_| self.rng.bool()).cloned().unwrap_or_else(|| self.rng.pick(processes))
+    }
+
+    /// Waits for as long as this fault lasts.
+    async fn last(&self) {
+        self.cluster.world.sleep(self.span).await;
+    }
+}

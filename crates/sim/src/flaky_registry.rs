@@ -1,0 +1,97 @@
+//! A way to the registry on which writes go astray in every way that [`Backend`] allows.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anabranch_model::{Error, Result};
+use anabranch_platform::Env;
+use anabranch_registry::{Backend, Listing, Location, Registry, Revision, Swap, Versioned};
+use anabranch_world::World;
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::Chance;
+
+const LONGEST_DELAY: Duration = Duration::from_secs(4);
+
+#[derive(Clone)]
+pub struct FlakyRegistry {
+    world: World,
+    location: Location,
+    sound_path: Arc<dyn Backend>,
+    astray_percent: Arc<AtomicU64>,
+}
+
+impl FlakyRegistry {
+    pub fn new(world: &World, location: Location) -> Self {
+        let sound_path = location.backend(&world.env());
+        Self { world: world.clone(), location, sound_path, astray_percent: Arc::default() }
+    }
+
+    pub fn connect(&self, env: &Env) -> Registry {
+        let path = Path { env: env.clone(), real: self.location.backend(env), flaky: self.clone() };
+        Registry::new(env, Arc::new(path))
+    }
+
+    /// The way from the scenario's own machine. Late writes take it, so that they may outlive their writer.
+    pub fn sound_path(&self) -> Arc<dyn Backend> {
+        self.sound_path.clone()
+    }
+
+    pub fn set_astray_percent(&self, percent: u64) {
+        self.astray_percent.store(percent, Relaxed);
+    }
+}
+
+struct Path {
+    env: Env,
+    real: Arc<dyn Backend>,
+    flaky: FlakyRegistry,
+}
+
+#[async_trait]
+impl Backend for Path {
+    async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {
+        self.real.get(key).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
+        self.real.list(prefix).await
+    }
+
+    async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
+        let FlakyRegistry { world, sound_path, astray_percent, .. } = &self.flaky;
+        let mut rng = world.rng();
+        if rng.u64(..100) >= astray_percent.load(Relaxed) {
+            return self.real.swap(key, expected, value).await;
+        }
+        let delay = rng.span(LONGEST_DELAY);
+        match rng.u8(..3) {
+            0 => {
+                self.env.count("fault_registry_write_slow");
+                self.env.sleep(delay).await;
+                return self.real.swap(key, expected, value).await;
+            }
+            1 => {
+                self.env.count("fault_registry_reply_lost");
+                self.real.swap(key, expected, value).await?;
+                self.env.sleep(delay).await;
+            }
+            _ => {
+                self.env.count("fault_registry_write_late");
+                let (late, path, key) = (world.sleep(delay), sound_path.clone(), key.to_owned());
+                let land = async move {
+                    late.await;
+                    path.swap(&key, expected, value).await
+                };
+                world.env().spawn(land).detach();
+            }
+        }
+        Err(Error::Interrupted("the registry's reply was lost".into()))
+    }
+
+    async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
+        self.real.watch(prefix, since).await
+    }
+}

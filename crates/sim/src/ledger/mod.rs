@@ -1,0 +1,185 @@
+//! The `ledger` scenario: hosts fight over a few logs during a storm, and must then get on with them.
+//!
+//! A takeover may begin at any time, also in the middle of another, and no owner is ever told that it has been
+//! replaced. Some logs are written raw (`entries`), and some hold a state machine (`machine`).
+
+mod contest;
+mod entries;
+mod history;
+mod machine;
+mod owner;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_ledger::{LogClient, LogSettings, Node};
+use anabranch_model::{ContainerId, LogId};
+use anabranch_platform::Env;
+use anabranch_world::World;
+use fastrand::Rng;
+use futures::FutureExt;
+use parking_lot::Mutex;
+
+use self::contest::{Contest, Phase};
+use crate::cluster::address_of;
+use crate::{Auditor, Chance, Cluster, Scenario, Shape, Storm};
+
+pub const SCENARIO: Scenario = Scenario {
+    name: "ledger",
+    run: |world| run(world).boxed_local(),
+    must_reach: &[
+        "journal_batch_torn",
+        "ledger_member_full",
+        "ledger_member_left_behind",
+        "ledger_member_restarted",
+        "ledger_read_passed_over",
+        "ledger_repaired",
+        "ledger_rolled",
+        "ledger_stand_in_added",
+        "log_owner_stopped",
+        "log_server_disk_full",
+        "log_server_lineage_broken",
+        "log_server_read_damaged_entry",
+        "log_server_stopped_by_its_disk",
+        "loss_by_copy_behind_its_mark",
+        "loss_by_flipped_bit",
+        "loss_by_recent_copy",
+        "loss_by_wipe",
+        "loss_made_good",
+        "loss_of_machine",
+        "registry_write_found_in_place",
+        "snapshot_restored",
+        "takeover_believed",
+        "takeover_overtaken",
+        "takeover_wrote_back",
+    ],
+};
+
+/// For each step after the storm. The longest honest wait is `believe_after`.
+const PROGRESS_WITHIN: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// A process that may own logs, as it was last started.
+type Host = Arc<Mutex<Option<(Env, LogClient)>>>;
+
+struct Trial {
+    cluster: Arc<Cluster>,
+    hosts: Vec<Host>,
+    contests: Vec<Arc<Contest>>,
+    rng: Rng,
+}
+
+async fn run(world: World) {
+    let mut rng = world.rng();
+    let cluster = Cluster::start(&world, Shape::draw(&mut rng)).await;
+    let (settings, storm) = (draw_settings(&cluster.shape, &mut rng), Storm::draw(&mut rng));
+    tracing::info!(?settings, ?storm);
+    let hosts = (0..rng.usize(2..=3)).map(|number| add_host(&cluster, number, &settings, &mut rng)).collect();
+    let logs = [LogId::Container(ContainerId(0)), LogId::Controller, LogId::Container(ContainerId(1))];
+    let contests =
+        logs[..rng.pick(&[1, 1, 2, 3])].iter().map(|&log| Contest::draw(log, &settings, &mut rng)).collect();
+    let mut trial = Trial { cluster: cluster.clone(), hosts, contests, rng };
+    tokio::select! {
+        biased;
+        () = storm.run(&cluster) => {}
+        () = trial.take_over_at_random() => {}
+    }
+    trial.require_recovery().await;
+}
+
+pub(crate) fn draw_settings(shape: &Shape, rng: &mut Rng) -> LogSettings {
+    LogSettings {
+        copies: shape.copies,
+        believe_after: shape.believe_after,
+        patience: Duration::from_millis(rng.pick(&[250, 1000])),
+        upkeep_interval: Duration::from_millis(rng.pick(&[250, 1000])),
+        repair_after: Duration::from_millis(rng.pick(&[0, 1000, 5000])),
+        max_lag_bytes: rng.pick(&[4 << 10, 32 << 10, 1 << 20]),
+        // As in production, the reserve has room for all that is in flight.
+        max_unacknowledged_bytes: shape.budget_bytes / rng.pick(&[256, 512]),
+        entry_bytes: rng.pick(&[128, 2048]),
+        replay_bytes: rng.pick(&[8 << 10, 1 << 20]),
+        truncate_bytes: rng.pick(&[16 << 10, 64 << 20]),
+    }
+}
+
+fn add_host(cluster: &Cluster, number: usize, settings: &LogSettings, rng: &mut Rng) -> Host {
+    let (name, host, settings, id) =
+        (format!("host-{number}"), Host::default(), settings.clone(), cluster.id);
+    let node = Node {
+        name: name.parse().expect("it is a valid name"),
+        // This decides only which servers it prefers. It fails apart from them.
+        machine: rng.pick(&cluster.log_servers).node.name().parse().expect("it is a valid name"),
+        address: address_of(&cluster.world.node(&name)),
+    };
+    let started = host.clone();
+    cluster.add(&name, move |env, registry| {
+        let client = LogClient::new(&env, &registry, id, node.clone(), settings.clone());
+        *started.lock() = Some((env, client));
+        std::future::pending()
+    });
+    host
+}
+
+impl Trial {
+    fn take_over(&mut self, contest: &Arc<Contest>, at_same_epoch: bool) {
+        let (env, client) = self.rng.pick(&self.hosts).lock().clone().expect("it has been started");
+        contest.challenge(&env, client, at_same_epoch);
+    }
+
+    fn take_over_the_abandoned(&mut self) {
+        for contest in self.contests.clone().iter().filter(|contest| contest.is_abandoned()) {
+            self.take_over(contest, false);
+        }
+    }
+
+    async fn take_over_at_random(&mut self) {
+        let longest_gap_micros = self.rng.pick(&[1_000_000, 4_000_000, 30_000_000]);
+        loop {
+            let gap = Duration::from_micros(self.rng.up_to(longest_gap_micros, 5));
+            let (world, at) = (self.cluster.world.clone(), self.cluster.world.elapsed() + gap);
+            while let Some(left) = at.checked_sub(world.elapsed()).filter(|left| !left.is_zero()) {
+                self.take_over_the_abandoned();
+                world.sleep(left.min(LOOK_EVERY)).await;
+            }
+            let contest = self.rng.pick(&self.contests);
+            self.take_over(&contest, false);
+            while self.rng.one_in(3) {
+                world.sleep(self.rng.span(self.cluster.conditions.latency * 40)).await;
+                let at_same_epoch = self.rng.one_in(3);
+                self.take_over(&contest, at_same_epoch);
+            }
+        }
+    }
+
+    /// An owner that has come through the storm is not replaced at first, since it must recover unaided.
+    async fn require_recovery(&mut self) {
+        let (auditor, contests) = (Auditor::new(&self.cluster), self.contests.clone());
+        let owners_work = async || contests.iter().try_for_each(|contest| contest.owner_works());
+        contests.iter().for_each(|contest| contest.enter(Phase::Calm));
+        self.require("owners at work", owners_work).await;
+        self.require("all copies", async || auditor.all_copies().await).await;
+
+        contests.iter().for_each(|contest| self.take_over(contest, false));
+        self.require("new owners at work", owners_work).await;
+
+        contests.iter().for_each(|contest| contest.enter(Phase::Draining));
+        let Shape { budget_bytes, file_bytes, .. } = self.cluster.shape;
+        // A machine takes a snapshot only when that is worth it, as it is on a server that is half full.
+        let kept_bytes =
+            if contests.iter().any(|contest| contest.has_machine) { budget_bytes / 2 } else { 0 };
+        self.require("room", async || auditor.room_freed(kept_bytes + file_bytes).await).await;
+        self.cluster.check_disk_budgets();
+    }
+
+    async fn require(&mut self, what: &str, check: impl AsyncFn() -> Result<(), String>) {
+        let world = self.cluster.world.clone();
+        let deadline = world.elapsed() + PROGRESS_WITHIN;
+        while let Err(why) = check().await {
+            assert!(world.elapsed() < deadline, "no progress towards {what}: {why}");
+            self.take_over_the_abandoned();
+            world.sleep(LOOK_EVERY).await;
+        }
+        tracing::info!("reached: {what}");
+    }
+}

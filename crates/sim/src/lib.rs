@@ -1,0 +1,22 @@
+//! Runs the real code as whole clusters, under faults, with one seed deciding each run.
+//!
+//! A [`Scenario`] starts a [`Cluster`], adds its own processes, lets a [`Storm`] loose on them, and then requires
+//! progress. To add one, write it beside `ledger` and list it in [`SCENARIOS`].
+
+mod auditor;
+mod chance;
+mod cluster;
+mod faults;
+mod flaky_registry;
+mod ledger;
+mod process;
+mod runner;
+
+pub use auditor::Auditor;
+pub use chance::Chance;
+pub use cluster::{Cluster, Shape};
+pub use faults::Storm;
+pub use process::Process;
+pub use runner::{Run, Scenario, Summary};
+
+pub const SCENARIOS: &[Scenario] = &[ledger::SCENARIO];

@@ -1,0 +1,36 @@
+//! Every scenario, under a few hundred seeds. `make soak` runs many more.
+
+use std::process::Command;
+
+use anabranch_sim::SCENARIOS;
+
+/// Gives what it printed, which includes a hash of every run's trace.
+fn simulate(scenario: &str, seeds: u64, threads: Option<&str>) -> String {
+    let mut sim = Command::new(env!("CARGO_BIN_EXE_anabranch-sim"));
+    sim.args([scenario, "--seeds", &seeds.to_string()]).envs(threads.map(|threads| ("SIM_THREADS", threads)));
+    let output = sim.output().unwrap();
+    let printed = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{printed}");
+    printed
+}
+
+#[test]
+fn ledgers_keep_their_promises_and_every_rare_path_is_reached() {
+    assert!(simulate("ledger", 400, None).contains("400 seeds passed"));
+}
+
+#[test]
+fn one_seed_twice_gives_the_same_trace_and_another_seed_does_not() {
+    for scenario in SCENARIOS {
+        let [first, again, other] = [1, 1, 2].map(|seed| scenario.run_seed(seed).unwrap());
+        assert_eq!(first, again);
+        assert_ne!(first.trace, other.trace);
+    }
+}
+
+#[test]
+fn separate_processes_give_the_same_traces() {
+    for scenario in SCENARIOS {
+        assert_eq!(simulate(scenario.name, 24, Some("3")), simulate(scenario.name, 24, Some("4")));
+    }
+}
