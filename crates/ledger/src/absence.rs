@@ -107,3 +107,6 @@ impl<'a> Evidence<'a> {
         self.ledger.members.iter().map(describe).collect::<Vec<_>>().join(", ")
     }
 }
+
+#[cfg(test)]
+mod tests;

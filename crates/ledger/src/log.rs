@@ -119,6 +119,14 @@ impl Log {
         self.unacknowledged_bytes() <= self.shared.client.settings.max_unacknowledged_bytes
     }
 
+    /// Whether a quorum has room for more [`Urgency::Data`]. Append none without it, or a stricter rule of your own.
+    ///
+    /// Data that waits for room is carried into the reserve by any urgent entry behind it, and by a takeover. So
+    /// each new owner would use up more of the reserve, until none could take over or truncate.
+    pub fn has_room(&self) -> bool {
+        self.shared.window.lock().has_room()
+    }
+
     /// Waits until the entry `lsn` is acknowledged.
     pub async fn acknowledgement(&self, lsn: Lsn) -> Result<(), Stopped> {
         let mut progress = self.watch();

@@ -65,3 +65,6 @@ pub(crate) fn is_better(chosen: &[Candidate], usable: &[Candidate], members: usi
     let no_worse = fit(chosen) == fit(usable) && fit(chosen) >= quorum(copies);
     usable.len() < quorum(copies) || fit(chosen) > fit(usable) || (no_worse && !unchanged)
 }
+
+#[cfg(test)]
+mod tests;

@@ -162,6 +162,13 @@ impl Window {
             .unwrap_or_default()
     }
 
+    /// Whether a quorum, when last heard from, had room for more than is in flight.
+    pub fn has_room(&self) -> bool {
+        let (ledger, in_flight_bytes) = (self.newest_ledger(), self.unacknowledged_bytes());
+        ledger.followers.iter().filter(|follower| follower.room.free_bytes > in_flight_bytes).count()
+            >= ledger.quorum
+    }
+
     pub fn append(&mut self, head: Bytes, body: Bytes, urgency: Urgency) -> Lsn {
         let entry = Entry::new(self.next, head, body);
         match urgency {
@@ -261,3 +268,6 @@ impl Window {
         self.kept(lsn).map_or(self.appended_bytes, |kept| kept.offset_bytes)
     }
 }
+
+#[cfg(test)]
+mod tests;

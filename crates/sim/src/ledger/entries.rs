@@ -36,7 +36,7 @@ async fn follow(owner: &Owner, log: &Log) -> Stopped {
 async fn write(owner: &Owner, log: &Log) -> Infallible {
     let mut rng = owner.rng();
     loop {
-        for _ in (0..owner.burst(&mut rng)).take_while(|_| log.is_ready()) {
+        for _ in (0..owner.burst(&mut rng)).take_while(|_| log.is_ready() && log.has_room()) {
             let (item, body_bytes) = (rng.u64(..), owner.body_bytes(&mut rng));
             let place = owner.contest.history.lock().proposed(owner.epoch, item);
             let head = Bytes::from([item, body_bytes as u64].map(u64::to_be_bytes).concat());

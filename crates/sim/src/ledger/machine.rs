@@ -137,7 +137,7 @@ impl Load<'_> {
 
     fn write(&mut self) {
         for _ in 0..self.owner.burst(&mut self.rng) {
-            if self.chain.log().is_ready() {
+            if self.chain.log().is_ready() && self.chain.log().has_room() {
                 let body_bytes = self.owner.body_bytes(&mut self.rng);
                 self.propose(false, body_bytes, Urgency::Data);
             }

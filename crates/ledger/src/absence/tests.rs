@@ -1,0 +1,53 @@
+use anabranch_model::{BootId, LedgerNumber, Lineage};
+use anabranch_wire::calls::log_server::Identity;
+
+use super::Standing::{Believable, Damaged, Doubtful, Unrestarted};
+use super::*;
+
+const BOUND: Identity = Identity { boot: BootId(1), lineage: Lineage(1) };
+
+/// Where a ledger ends, at once and after the wait, if its first members give these answers and the rest none.
+fn ends(copies: usize, members: usize, answers: &[(Standing, u64)]) -> [Option<u64>; 2] {
+    let name = |number: usize| number.to_string().parse::<NodeName>().unwrap();
+    let members = (0..members).map(|number| Member { server: name(number), identity: BOUND }).collect();
+    let ledger = Ledger { number: LedgerNumber(1), first: Lsn(0), copies, members, stand_ins: Vec::new() };
+    let mut evidence = Evidence::new(&ledger, Lsn(0));
+    for (number, &(standing, end)) in answers.iter().enumerate() {
+        let identity = match standing {
+            Unrestarted => BOUND,
+            Believable => Identity { boot: BootId(2), ..BOUND },
+            Doubtful | Damaged => Identity { boot: BootId(2), lineage: Lineage(2) },
+        };
+        let (held, damaged) = (Vec::from([Lsn(0)..Lsn(end)]), standing == Damaged);
+        evidence.add(name(number), Tail { identity, damaged, held, end: Lsn(end), acknowledged: Lsn(0) });
+    }
+    [false, true].map(|believe| evidence.unsettled(believe).map(|entries| entries.end.0))
+}
+
+#[test]
+fn a_quorum_of_unrestarted_servers_ends_a_ledger_at_the_longer_tail() {
+    assert_eq!(ends(3, 3, &[(Unrestarted, 4)]), [None, None]);
+    assert_eq!(ends(3, 3, &[(Unrestarted, 4), (Unrestarted, 7)]), [Some(7); 2]);
+    assert_eq!(ends(3, 2, &[(Unrestarted, 4)]), [Some(4); 2]);
+}
+
+#[test]
+fn a_server_that_lost_data_cannot_say_absent_unless_all_do() {
+    assert_eq!(ends(3, 3, &[(Unrestarted, 4), (Doubtful, 0)]), [None, None]);
+    assert_eq!(ends(3, 3, &[(Unrestarted, 4), (Doubtful, 0), (Doubtful, 7)]), [Some(7); 2]);
+    assert_eq!(ends(5, 5, &[(Doubtful, 0); 4]), [None, None]);
+}
+
+#[test]
+fn damage_is_not_taken_for_the_end() {
+    assert_eq!(ends(3, 3, &[(Unrestarted, 4), (Damaged, 4), (Doubtful, 4)]), [None, None]);
+}
+
+#[test]
+fn restarted_servers_are_believed_only_after_the_wait_and_never_against_a_copy() {
+    assert_eq!(ends(3, 3, &[(Believable, 4), (Believable, 5)]), [None, Some(5)]);
+    assert_eq!(
+        ends(5, 5, &[(Believable, 4), (Believable, 4), (Believable, 4), (Doubtful, 6)]),
+        [None, Some(6)]
+    );
+}
