@@ -12,7 +12,7 @@ pub struct Settings {
     pub tick: Duration,
     /// How often hosts report their load.
     pub report_interval: Duration,
-    /// How long a takeover may last before another host is given a try.
+    /// How long a container may be unable to serve before another host is given a try.
     pub takeover_patience: Duration,
     /// How long a host must have been up to be given its containers back, or other hosts' segments.
     pub settle_time: Duration,

@@ -41,6 +41,7 @@ fn state(report: &ContainerReport) -> String {
         Phase::Serving => "serving".into(),
         Phase::TakingOver(None) => "taking over".into(),
         Phase::TakingOver(Some(obstacle)) => format!("taking over: {obstacle}"),
+        Phase::WithoutQuorum => "waiting for log servers".into(),
         Phase::Lost(_) => "lost to another owner".into(),
     }
 }

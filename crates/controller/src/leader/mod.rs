@@ -168,6 +168,7 @@ impl Leader {
         self.has_quorum = has_quorum;
         if !has_quorum {
             self.drop_callers();
+            self.hosts.roster.excuse_waits();
         }
         let (before, Settings { tick, patience, .. }) = (self.now, &self.around.settings);
         self.now = self.around.env.now();

@@ -112,6 +112,11 @@ impl Roster {
         }
     }
 
+    /// While the controller itself lacks log servers, a container that waits for them is no better off elsewhere.
+    pub fn excuse_waits(&mut self) {
+        self.unserved.clear();
+    }
+
     /// Who could condemn a host that has not answered since `asked`, by answering now.
     pub fn witnesses(&self, host: &NodeName, asked: Instant, now: Instant) -> Vec<&HostRecord> {
         let suspect = self.contacts.get(host).is_some_and(|contact| match contact.link {
@@ -202,7 +207,7 @@ impl Roster {
                 (seat.host != seat.home && self.has_settled(&seat.home, now))
                     .then(|| (seat.home.clone(), seat.epoch))
             }
-            phase @ (Some(Phase::TakingOver(_)) | None) => {
+            phase @ (Some(Phase::TakingOver(_) | Phase::WithoutQuorum) | None) => {
                 if !self.is_stuck(container, seat, now) {
                     return None;
                 }

@@ -107,6 +107,22 @@ fn container_stuck_on_a_host_without_log_servers_is_moved() {
 }
 
 #[test]
+fn serving_container_is_moved_if_its_host_alone_lacks_log_servers_but_not_if_all_do() {
+    run(1, 1, async |cluster @ Cluster { world, .. }| {
+        let tills = Tills::open(cluster).await;
+        LOG_SERVERS.iter().for_each(|name| world.node(name).pause());
+        world.sleep(20 * SECOND).await;
+        LOG_SERVERS.iter().for_each(|name| world.node(name).resume());
+        world.sleep(10 * SECOND).await;
+        assert_eq!(world.count("container_moved"), 0);
+
+        cluster.cut(&world.node(HOSTS[0]), &LOG_SERVERS);
+        assert!(cluster.until(async || cluster.host_of(0).await != HOSTS[0]).await < 10 * SECOND);
+        tills.audit().await;
+    });
+}
+
+#[test]
 fn joining_host_is_given_segments_and_a_long_dead_one_loses_them() {
     run(1, 1, async |cluster @ Cluster { world, client }| {
         let stream = client.create_stream("scored", 12, Default::default()).await.unwrap();

@@ -90,6 +90,10 @@ impl Core {
         self.standing == Standing::Serving
     }
 
+    pub fn lacks_quorum(&self) -> bool {
+        self.standing == Standing::WithoutQuorum
+    }
+
     pub fn is_throttled(&self) -> bool {
         self.throttle.is_limiting() && (!self.admission.is_empty() || !self.throttle.allows())
     }

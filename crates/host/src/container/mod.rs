@@ -178,7 +178,7 @@ impl Container {
         ContainerReport {
             container: self.id,
             epoch: self.epoch,
-            phase: Phase::Serving,
+            phase: if core.lacks_quorum() { Phase::WithoutQuorum } else { Phase::Serving },
             backlog_bytes: core.state().shelves().values().map(crate::state::Shelf::backlog_bytes).sum(),
             throttled: core.is_throttled(),
             segments: core.segment_reports(),

@@ -70,6 +70,8 @@ pub enum Phase {
     /// The log has an owner of this epoch or a later one, which the host will not contest. That happens
     /// whenever a host restarts. Only an assignment with a higher epoch than this can bring the container back.
     Lost(OwnerEpoch),
+    /// It has been serving, but too few log servers answer it.
+    WithoutQuorum,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
