@@ -72,6 +72,8 @@ struct Leader {
     /// When this turn began.
     now: Instant,
     uptime: Uptime,
+    /// The last turn that put the time in the log.
+    clock_logged: Option<Instant>,
     has_quorum: bool,
     /// Not yet acted on. Each is marked if it follows from what a host did, and so holds whatever the log does.
     changes: VecDeque<(Change, bool)>,
@@ -102,16 +104,8 @@ pub async fn lead(
             return stopped;
         }
         note_standing(if leader.has_quorum { Standing::Sound } else { Standing::WithoutQuorum });
-        for event in first_event
-            .take()
-            .into_iter()
-            .chain(std::iter::from_fn(|| events.try_recv().ok()))
-            .take(TURN_SIZE)
-        {
-            leader.handle_event(event);
-        }
-        leader
-            .handle_calls(first_call.take().into_iter().chain(std::iter::from_fn(|| calls.try_recv().ok())));
+        ready(first_event.take(), &mut events).for_each(|event| leader.handle_event(event));
+        leader.handle_calls(ready(first_call.take(), &mut calls));
         let wake_at = leader.end_turn();
         if wake_at <= leader.now || !(events.is_empty() && calls.is_empty()) {
             tokio::task::yield_now().await;
@@ -130,6 +124,11 @@ pub async fn lead(
     }
 }
 
+/// As much as one turn takes from a channel, from which `first` has been taken already.
+fn ready<T>(first: Option<T>, rest: &mut mpsc::UnboundedReceiver<T>) -> impl Iterator<Item = T> {
+    first.into_iter().chain(std::iter::from_fn(|| rest.try_recv().ok())).take(TURN_SIZE)
+}
+
 impl Leader {
     fn new(around: &Surroundings, replicated: Replicated<State>, events: Events) -> Self {
         let (now, state) = (around.env.now(), replicated.state());
@@ -137,6 +136,7 @@ impl Leader {
             around: around.clone(),
             now,
             uptime: state.clock.uptime,
+            clock_logged: None,
             has_quorum: true,
             changes: VecDeque::new(),
             woken: VecDeque::new(),
@@ -220,16 +220,16 @@ impl Leader {
         self.follow_changes();
     }
 
-    fn handle_calls(&mut self, mut new: impl Iterator<Item = ControlCall>) {
-        // The first new call is already out of its channel, so it must be taken in this turn.
-        self.woken.extend(new.next());
-        for _ in 0..TURN_SIZE {
-            let Some(call) = self.woken.pop_front().or_else(|| new.next()) else { return };
+    /// A woken call may have taken effect already, so only a new one can be turned away as not applied.
+    fn handle_calls(&mut self, new: impl Iterator<Item = ControlCall>) {
+        for call in self.woken.drain(..self.woken.len().min(TURN_SIZE)).collect::<Vec<_>>() {
+            self.handle_call(call);
+        }
+        for call in new {
             match self.require_log() {
                 Err(error) if !matches!(call, ControlCall::GetStatus(_)) => call.fail(&error),
                 _ => self.handle_call(call),
             }
-            self.follow_changes();
         }
     }
 
@@ -272,6 +272,7 @@ impl Leader {
 
             ControlCall::GetStatus(call) => self.get_status(call),
         }
+        self.follow_changes();
     }
 
     fn propose(&mut self, record: Record) {
@@ -291,7 +292,7 @@ impl Leader {
     }
 
     fn log_clock(&mut self) {
-        if self.state().clock.uptime != self.uptime || self.state().clock.wall == Default::default() {
+        if self.clock_logged.replace(self.now) != Some(self.now) {
             self.journal
                 .propose(Record::Clock(Clock { uptime: self.uptime, wall: self.around.env.wall_clock() }));
         }
