@@ -43,6 +43,8 @@ pub struct Limits {
     pub segments: u32,
     /// Kept for one stream's retention. An age of more than this many intervals is enforced more coarsely.
     pub retention_cuts: usize,
+    /// Of one stream.
+    pub cuts_under_way: usize,
     pub open_transactions: usize,
     /// In one transaction.
     pub participants: usize,
@@ -85,6 +87,7 @@ impl Default for Limits {
             streams: 10_000,
             segments: 4096,
             retention_cuts: 2048,
+            cuts_under_way: 4096,
             open_transactions: 100_000,
             participants: 10_000,
             pieces: 400_000,

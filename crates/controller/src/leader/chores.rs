@@ -88,7 +88,9 @@ impl Leader {
             self.around.env.count("retention_enforced");
             self.propose(Record::Retain(stream));
         }
-        for stream in self.streams_where(|stream| stream.has_retention() && stream.is_published()) {
+        for stream in self.streams_where(|stream| {
+            stream.has_retention() && stream.is_published() && stream.cuts_under_way == 0
+        }) {
             self.propose_any(self.state().admit_cut(&[stream], &self.around.settings.limits).ok());
         }
     }

@@ -10,7 +10,7 @@ use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
 use super::retention::Milestone;
-use super::{Change, Record, State};
+use super::{Change, Record, State, Stream};
 use crate::Limits;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,8 +46,11 @@ impl State {
             return Err(Error::Invalid("a cut is of one or more streams, each named once".into()));
         }
         for &stream in streams {
-            let segments = &self.streams.get(stream)?.latest.segments;
-            self.queues.require_room(segments.iter().map(|segment| segment.container), limits)?;
+            let Stream { name, latest, cuts_under_way, .. } = self.streams.get(stream)?;
+            if *cuts_under_way >= limits.cuts_under_way {
+                return Err(Error::Unavailable(format!("{cuts_under_way} cuts of {name} are under way")));
+            }
+            self.queues.require_room(latest.segments.iter().map(|segment| segment.container), limits)?;
         }
         Ok(Record::Cut { streams: streams.to_vec(), retention_cuts: limits.retention_cuts })
     }
@@ -57,6 +60,7 @@ impl State {
         for (index, &id) in streams.iter().enumerate() {
             let stream = self.streams.stream_mut(id);
             assert!(stream.is_published(), "a predecessor could still grow behind this cut");
+            stream.cuts_under_way += 1;
             let mut places = Vec::new();
             for &segment in &stream.latest.segments {
                 cut.unmeasured.entry(segment.container).or_default().push((index, places.len()));
@@ -93,6 +97,7 @@ impl State {
         let mut positions = Vec::new();
         for (position, opening) in cut.positions {
             if let Some(stream) = self.streams.find_mut(position.stream) {
+                stream.cuts_under_way -= 1;
                 stream.note_milestone(opening.advanced_to(&position, self.clock.uptime), cut.retention_cuts);
             }
             positions.push(position);

@@ -38,6 +38,7 @@ pub struct Stream {
     pub epochs: Vec<(Timestamp, Option<Attempt>)>,
     /// Past and present, in order.
     pub segments: Vec<SegmentId>,
+    pub cuts_under_way: usize,
     pub(super) sealed_bytes: u64,
     pub(super) retained: Retained,
 }
@@ -160,6 +161,7 @@ impl State {
             steps_left: segments.len(),
             epochs: vec![(self.clock.wall, Some(request.attempt))],
             segments: segments.iter().map(|segment| segment.id).collect(),
+            cuts_under_way: 0,
             sealed_bytes: 0,
             retained: Retained::from_the_start(segments.len()),
             latest: Arc::new(StreamMap { stream: id, epoch: Epoch(0), segments }),

@@ -112,6 +112,18 @@ fn sweep_follows_the_merges_spares_the_undecided_and_does_not_pile_up() {
 }
 
 #[test]
+fn cuts_do_not_pile_up_behind_a_dead_container() {
+    let mut story = Story::default();
+    story.limits.cuts_under_way = 1;
+    let stream = story.create("payments", 2);
+    story.begin_cut(&[stream]);
+    story.obey(CONTAINERS[0]);
+    assert_eq!(story.state.admit_cut(&[stream], &story.limits).unwrap_err().kind(), ErrorKind::NotApplied);
+    story.obey(CONTAINERS[1]);
+    assert!(story.state.admit_cut(&[stream], &story.limits).is_ok());
+}
+
+#[test]
 fn batch_is_bounded_but_never_empty() {
     let mut story = Story::default();
     let stream = story.create("payments", 1);
