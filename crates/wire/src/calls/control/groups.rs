@@ -1,0 +1,91 @@
+//! Reader groups.
+
+use std::time::Duration;
+
+use anabranch_model::{Generation, GroupName, KeyRange, MemberName, Position, StreamId, StreamName};
+use serde::{Deserialize, Serialize};
+
+use super::Attempt;
+
+/// Creates the group if need be. A member of the same name is replaced, and this one takes over its keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinGroup {
+    pub attempt: Attempt,
+    pub group: GroupName,
+    pub stream: StreamId,
+    pub member: MemberName,
+    /// Where a new group starts. `None` is the stream's head.
+    pub start: Option<Position>,
+    /// A member that has not polled for this long is removed.
+    pub timeout: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub group: GroupName,
+    pub member: MemberName,
+    /// Unique in the cluster.
+    pub generation: Generation,
+}
+
+/// Shows that a member is alive. Answered when its share's version is not `seen`, or after a third of its timeout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Poll {
+    pub member: Membership,
+    pub seen: Option<u64>,
+}
+
+/// A member's keys. It loses some only by releasing them, leaving or being replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// Raised when the keys or `wanted` change, but not by commits.
+    pub version: u64,
+    /// The committed position of all its keys.
+    pub position: Position,
+    /// Keys that another member is waiting for. It should commit what it has read of them, then release them.
+    pub wanted: Vec<KeyRange>,
+}
+
+/// Gives up keys, at their committed position. Ignored unless `version` is the share's latest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub member: Membership,
+    pub version: u64,
+    pub ranges: Vec<KeyRange>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaveGroup {
+    pub member: Membership,
+}
+
+/// Every group, or only the one named.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListGroups {
+    pub only: Option<GroupName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupDescription {
+    pub name: GroupName,
+    pub stream: StreamName,
+    pub position: Position,
+    /// An estimate of what lies past the committed position.
+    pub lag_bytes: u64,
+    pub members: Vec<MemberDescription>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberDescription {
+    pub name: MemberName,
+    pub generation: Generation,
+    pub ranges: Vec<KeyRange>,
+    /// It is due keys that another member has not yet released.
+    pub waiting: bool,
+}
+
+/// Refused while the group has members.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteGroup {
+    pub group: GroupName,
+}

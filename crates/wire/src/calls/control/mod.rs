@@ -1,0 +1,55 @@
+//! What clients ask of the controller: streams, cuts, transactions and reader groups.
+//!
+//! Every call may be repeated after an unknown outcome. Where the request alone cannot tell a repeat from a new
+//! wish, it carries an [`Attempt`].
+
+mod groups;
+mod status;
+mod streams;
+mod transactions;
+
+use anabranch_model::{CommitNumber, Cut, Position, Segment, StreamMap};
+use serde::{Deserialize, Serialize};
+
+pub use groups::*;
+pub use status::*;
+pub use streams::*;
+pub use transactions::*;
+
+crate::service! {
+    ControlCall = 5 {
+        1: CreateStream -> StreamMap,
+        2: OpenStream -> StreamMap,
+        3: GetMap -> StreamMap,
+        4: ListStreams -> Vec<StreamSummary>,
+        5: DescribeStream -> StreamDescription,
+        6: ConfigureStream -> (),
+        7: DeleteStream -> (),
+        8: Scale -> StreamMap,
+        9: GetHead -> Position,
+        10: TakeCut -> Cut,
+        11: GetSegments -> Vec<Segment>,
+
+        20: Begin -> Enlisted,
+        21: JoinTxn -> Enlisted,
+        22: Renew -> (),
+        23: HandIn -> (),
+        24: Commit -> CommitNumber,
+        25: Abort -> (),
+        26: GetOutcome -> TxnStatus,
+        27: ListTxns -> Vec<TxnSummary>,
+
+        40: JoinGroup -> Membership,
+        41: Poll -> Share,
+        42: Release -> Share,
+        43: LeaveGroup -> (),
+        44: ListGroups -> Vec<GroupDescription>,
+        45: DeleteGroup -> (),
+
+        60: GetStatus -> Status,
+    }
+}
+
+/// Drawn at random for a request, and kept for its repeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Attempt(pub u64);

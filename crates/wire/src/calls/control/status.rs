@@ -1,0 +1,47 @@
+//! The state of the cluster.
+
+use anabranch_model::{Address, LogId, Machine, NodeName, OwnerEpoch};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::log_server::Room;
+use crate::calls::orders::ContainerReport;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatus;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub leader: NodeName,
+    pub hosts: Vec<HostStatus>,
+    pub log_servers: Vec<LogServerStatus>,
+    pub logs: Vec<LogStatus>,
+    pub open_transactions: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostStatus {
+    pub name: NodeName,
+    pub machine: Machine,
+    pub address: Address,
+    pub up: bool,
+    pub containers: Vec<ContainerReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogServerStatus {
+    pub name: NodeName,
+    pub machine: Machine,
+    pub address: Address,
+    /// `None` if it did not answer.
+    pub room: Option<Room>,
+}
+
+/// A log, as the registry has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogStatus {
+    pub log: LogId,
+    pub owner: NodeName,
+    pub epoch: OwnerEpoch,
+    /// The members of its open ledger.
+    pub servers: Vec<NodeName>,
+}

@@ -1,0 +1,117 @@
+//! Streams, their epochs, and cuts.
+
+use anabranch_model::{
+    Epoch, KeyRange, Offset, Segment, SegmentId, StreamId, StreamName, StreamSettings, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Attempt;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateStream {
+    pub attempt: Attempt,
+    pub name: StreamName,
+    pub segments: u32,
+    pub settings: StreamSettings,
+}
+
+/// Gives the stream's latest published epoch. One is published when all its segments have been created and all
+/// their predecessors sealed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenStream {
+    pub name: StreamName,
+}
+
+/// Gives a published epoch later than `after`. Waits a little for one, then fails in a way that can be retried.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMap {
+    pub stream: StreamId,
+    pub after: Epoch,
+}
+
+/// Every segment that the stream had in any epoch up to `through`. A named writer may have marks in them all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSegments {
+    pub stream: StreamId,
+    pub through: Epoch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListStreams;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StreamSummary {
+    pub name: StreamName,
+    pub id: StreamId,
+    pub epoch: Epoch,
+    pub segments: u32,
+    pub settings: StreamSettings,
+    /// As last reported, without what has been truncated.
+    pub bytes: u64,
+    pub events_per_s: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DescribeStream {
+    pub name: StreamName,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StreamDescription {
+    pub summary: StreamSummary,
+    /// When each epoch began, from epoch 0.
+    pub epochs: Vec<Timestamp>,
+    /// Past and present, in the order of their ids.
+    pub segments: Vec<SegmentDescription>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SegmentDescription {
+    pub segment: Segment,
+    pub created: Epoch,
+    /// The first epoch without it.
+    pub sealed: Option<Epoch>,
+    /// As last reported, unless it is sealed.
+    pub length: Offset,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfigureStream {
+    pub stream: StreamId,
+    pub settings: StreamSettings,
+}
+
+/// Deletes its groups too. Deleting a deleted stream succeeds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteStream {
+    pub stream: StreamId,
+}
+
+/// Answered once the new epoch is published.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scale {
+    pub attempt: Attempt,
+    pub stream: StreamId,
+    pub plan: ScalePlan,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScalePlan {
+    /// Halves the widest range, or merges the narrowest adjacent pair, lowest keys first on a tie, until there
+    /// are this many. It all takes one epoch.
+    To(u32),
+    /// The new ranges must cover exactly what the sealed segments did, without overlapping.
+    Replace { seal: Vec<SegmentId>, ranges: Vec<KeyRange> },
+}
+
+/// Where the stream's oldest events are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetHead {
+    pub stream: StreamId,
+}
+
+/// A cut that includes all that was acknowledged before this was sent. Its positions are in the order asked for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakeCut {
+    pub streams: Vec<StreamId>,
+}

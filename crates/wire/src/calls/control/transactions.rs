@@ -1,0 +1,113 @@
+//! Transactions.
+
+use std::time::Duration;
+
+use anabranch_model::{
+    AbortReason, CommitNumber, Offset, Participant, Position, SegmentId, Timestamp, TxnId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Attempt, Membership};
+
+/// Begins a transaction, and joins it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Begin {
+    pub attempt: Attempt,
+    pub timeout: Duration,
+    /// If this member leaves or is replaced, the transaction is aborted.
+    pub member: Option<Membership>,
+    /// Members of a group that name the same round share one transaction: if that round has one that can still
+    /// be joined, this joins it instead of beginning another.
+    pub round: Option<u64>,
+}
+
+/// The transaction cannot commit until the new participant has handed in a receipt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinTxn {
+    pub attempt: Attempt,
+    pub txn: TxnId,
+    pub member: Option<Membership>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enlisted {
+    pub txn: TxnId,
+    pub participant: Participant,
+}
+
+/// Makes the transaction time out `timeout` from now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renew {
+    pub txn: TxnId,
+    pub timeout: Duration,
+}
+
+/// All that one participant adds to a transaction. Its first receipt is final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub participant: Participant,
+    /// The length of its shadow of each segment that it wrote to, all acknowledged.
+    pub shadows: Vec<(SegmentId, Offset)>,
+    pub advances: Vec<Advance>,
+}
+
+/// Moves a group's committed position, for keys that `member` holds. Both positions cover the same keys.
+///
+/// `from` must mean the same as the committed position, however either is cut into places.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advance {
+    pub member: Membership,
+    pub from: Position,
+    pub to: Position,
+}
+
+/// Hands in a receipt, and leaves the commit to another participant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandIn {
+    pub txn: TxnId,
+    pub receipt: Receipt,
+}
+
+/// Hands in a receipt, closes joining, and commits once every participant has handed one in. Any number of
+/// participants may call it.
+///
+/// The answer is the commit's number, once all of it can be read, or `Error::Aborted`, or `Error::Forgotten`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub txn: TxnId,
+    pub receipt: Option<Receipt>,
+}
+
+/// Succeeds if the transaction is now aborted, for whatever reason. Gives `Error::Closed` if it has committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Abort {
+    pub txn: TxnId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetOutcome {
+    pub txn: TxnId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TxnStatus {
+    Open,
+    /// A commit has been asked for, and is undecided or cannot all be read yet.
+    Committing,
+    Committed(CommitNumber),
+    Aborted(AbortReason),
+    Forgotten,
+}
+
+/// The transactions that are open or committing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListTxns;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TxnSummary {
+    pub txn: TxnId,
+    pub status: TxnStatus,
+    pub began: Timestamp,
+    pub participants: u32,
+    pub receipts: u32,
+}
