@@ -90,3 +90,17 @@ fn retention_by_size_deletes_the_oldest_objects_and_keeps_the_newest_events() ->
         || Ok((stored_bytes(&site)? < most_bytes).then_some(())),
     )
 }
+
+/// The logs are small, so they are often short of room. Nothing is tiered for its age.
+#[test]
+fn objects_stay_large_when_the_log_is_short_of_room() -> Result<()> {
+    let site = Site::start(BINARY, |plan| {
+        plan.flag(Role::LogServer, "--budget=256MB").flag(Role::Host, "--tier-after=24h")
+    })?;
+    let shape = Shape { events_per_s: None, ..shape(500_000_000 / PAYLOAD_BYTES) };
+    let load = Load::start(&site, &site.create_stream("events", StreamSettings::default())?, shape);
+    load.reach(shape.events)?;
+    let average_bytes = stored_bytes(&site)? / site.objects()?.len() as u64;
+    ensure!(average_bytes >= 8_000_000, "objects average {average_bytes} bytes");
+    Ok(())
+}

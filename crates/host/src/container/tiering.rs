@@ -21,8 +21,9 @@ use super::cache::BlockId;
 use super::object::{BLOCK_BYTES, ObjectName, blank_blocks, contents, write_at};
 use crate::state::{ObjectNumber, Plan, Record, State, Tiered};
 
-/// A backlog is looked at this many times in `tier_after`.
+/// A backlog is looked at this many times in `tier_after`, and at least this often, since it may be growing fast.
 const LOOKS_PER_WAIT: u32 = 200;
+const LONGEST_BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
 /// How far one stream's uploads have been planned.
 #[derive(Default)]
@@ -54,7 +55,7 @@ pub(super) async fn tier(container: Arc<Container>) {
                 record(&container, tiered, &blocks);
             }
             _ = progress.changed(), if is_idle => {}
-            () = env.sleep(settings.tier_after / LOOKS_PER_WAIT), if !is_idle => {}
+            () = env.sleep((settings.tier_after / LOOKS_PER_WAIT).min(LONGEST_BETWEEN_LOOKS)), if !is_idle => {}
         }
     }
 }
@@ -67,8 +68,9 @@ fn plan_next(
     cursors: &mut BTreeMap<StreamId, Cursor>,
 ) -> Option<Plan> {
     let (settings, now) = (&container.settings, container.env.now());
-    let is_short_of_room = log.room.free_bytes < log.room.total_bytes / 2
-        || state.runs().logged_extents() > settings.max_logged_extents() / 2;
+    // Servers are shared, so a shortage of room may be another log's doing.
+    let pinned_before = log.pinned_before.filter(|_| log.room.free_bytes < log.room.total_bytes / 2);
+    let index_is_crowded = state.runs().logged_extents() > settings.max_logged_extents() / 2;
     cursors.retain(|stream, _| state.shelves().contains_key(stream));
     let mut due: Vec<(Range<Lsn>, StreamId)> = Vec::new();
     for (&stream, shelf) in state.shelves() {
@@ -81,7 +83,8 @@ fn plan_next(
         };
         let is_old = now >= *cursor.waiting_since.get_or_insert(now) + settings.tier_after;
         // A small object is worth making early only if it is what holds the log back.
-        let blocks_the_log = is_short_of_room && Some(entries.start) == state.oldest_body();
+        let blocks_the_log = (index_is_crowded || Some(entries.start) < pinned_before)
+            && Some(entries.start) == state.oldest_body();
         if bytes >= settings.object_bytes || is_old || blocks_the_log {
             due.push((entries, stream));
         }
