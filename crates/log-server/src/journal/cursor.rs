@@ -3,6 +3,11 @@
 use super::Geometry;
 use super::batch::{HEADER_BYTES, RECORD_BYTES, batch_bytes};
 
+/// Every record has a place in the index. So that the budget bounds that memory too, however small the entries,
+/// a file takes only one record for each so many bytes. A small file takes as many as one of a few MB.
+const FILE_BYTES_PER_RECORD: u64 = 4096;
+const MIN_RECORDS_PER_FILE: u64 = 1024;
+
 pub enum Step {
     /// Put this much of the entry in the open batch, with a record.
     Put(u64),
@@ -34,13 +39,15 @@ impl Cursor {
     /// What is left of the newest file.
     pub fn free_bytes(&self) -> u64 {
         let records_bytes = (self.batch_records + self.file_records) * RECORD_BYTES;
-        self.geometry.file_bytes.saturating_sub(self.offset + self.payload_bytes + records_bytes)
+        let free_bytes =
+            self.geometry.file_bytes.saturating_sub(self.offset + self.payload_bytes + records_bytes);
+        free_bytes.min(self.records_left() * FILE_BYTES_PER_RECORD)
     }
 
     /// Takes the next step toward placing an entry of which `left_bytes` remain.
     pub fn advance(&mut self, left_bytes: u64) -> Step {
         match self.room_bytes() {
-            Some(room_bytes) if room_bytes > 0 => {
+            Some(room_bytes) if room_bytes > 0 && self.records_left() > 0 => {
                 let bytes = left_bytes.min(room_bytes);
                 self.payload_bytes += bytes;
                 self.batch_records += 1;
@@ -74,6 +81,12 @@ impl Cursor {
                 Step::NextFile { .. } => files += 1,
             }
         }
+    }
+
+    fn records_left(&self) -> u64 {
+        (self.geometry.file_bytes / FILE_BYTES_PER_RECORD)
+            .max(MIN_RECORDS_PER_FILE)
+            .saturating_sub(self.file_records)
     }
 
     /// The payload that one more record may bring, leaving room for the file's summary.

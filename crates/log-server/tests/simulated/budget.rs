@@ -146,3 +146,18 @@ fn a_lower_budget_applies_once_the_journal_fits_in_it() {
         assert!(rig.launch().await.unwrap().unwrap_err().to_string().contains("too small"));
     });
 }
+
+#[test]
+fn tiny_entries_fill_the_budget_before_their_index_fills_memory() {
+    with_server(9, async |rig| {
+        rig.node.crash();
+        rig.disk.wipe();
+        (rig.settings.budget_bytes, rig.settings.file_bytes) = (21 << 20, Some(4 << 20));
+        rig.start().await;
+        let replies = futures::future::join_all((0..6000).map(|lsn| rig.append(QUIET, lsn))).await;
+        let stored = replies.iter().take_while(|stored| matches!(stored, Stored::Durable(_))).count();
+        assert!((4000..5120).contains(&stored) && matches!(replies[stored], Stored::Full(_)), "{stored}");
+        assert!(rig.power_cycle().await);
+        assert_eq!(rig.read(QUIET, 0..6000).await, QUIET.entries(0..stored as u64));
+    });
+}
