@@ -4,9 +4,14 @@ use std::time::Duration;
 
 use anabranch_model::{Checksum, Error};
 use anabranch_platform::{AlignedBuffer, Disk};
+use anabranch_registry::Revision;
 use anabranch_registry::records::LogRecord;
 
 use crate::rig::{PEN, Rig, start_registry, with_server};
+
+async fn registry_revision(rig: &Rig) -> Revision {
+    rig.registry().list::<LogRecord>().await.unwrap().revision
+}
 
 #[test]
 fn a_wiped_disk_does_not_get_its_lineage_back_by_restarting() {
@@ -105,13 +110,11 @@ fn it_serves_while_the_registry_is_away_and_notes_its_mark_afterwards() {
 #[test]
 fn an_idle_server_writes_nothing_to_the_registry() {
     with_server(5, async |rig| {
-        let registry = rig.registry();
-        let revision = async || registry.list::<LogRecord>().await.unwrap().revision;
         rig.store(PEN, 0..1).await;
         rig.idle().await;
-        let before = revision().await;
+        let before = registry_revision(rig).await;
         rig.idle().await;
-        assert_eq!(revision().await, before);
+        assert_eq!(registry_revision(rig).await, before);
     });
 }
 
@@ -158,5 +161,51 @@ fn a_journal_of_an_unknown_version_is_refused() {
         let file = rig.disk.open("manifest-b").await.unwrap();
         file.write_synced(0, AlignedBuffer::padded(&manifest, rig.disk.block_bytes())).await.unwrap();
         assert!(matches!(refusal(rig).await, Error::WrongVersion { found: 2, supported: 1, .. }));
+    });
+}
+
+/// Starts the server on a slow disk, where it takes two writes to size the manifests, and returns in the middle
+/// of its writing the first copy.
+async fn start_as_far_as_the_manifest(rig: &mut Rig) {
+    rig.disk.slow_writes(Duration::from_secs(1));
+    drop(rig.launch());
+    rig.world.sleep(Duration::from_millis(2500)).await;
+    rig.disk.slow_writes(Duration::ZERO);
+}
+
+#[test]
+fn starts_that_are_cut_short_never_tear_both_copies_of_the_manifest() {
+    with_server(9, async |rig| {
+        rig.store(PEN, 0..3).await;
+        for round in 0..600 {
+            start_as_far_as_the_manifest(rig).await;
+            if round % 2 == 0 {
+                rig.node.lose_power();
+            }
+            start_as_far_as_the_manifest(rig).await;
+            assert!(rig.power_cycle().await);
+        }
+    });
+}
+
+#[test]
+fn a_start_that_finds_damage_and_dies_before_its_mark_has_still_lost_the_lineage() {
+    with_server(10, async |rig| {
+        rig.store(PEN, 0..30).await;
+        rig.node.crash();
+        rig.disk.lose_file(&rig.place(PEN, 0).0);
+        start_as_far_as_the_manifest(rig).await;
+        let before = registry_revision(rig).await;
+        // A cut alone would only hold the mark up in the connection.
+        rig.world.reset(&rig.node, &rig.registry_node);
+        rig.world.sleep(Duration::from_millis(200)).await;
+        rig.world.cut(&rig.node, &rig.registry_node);
+        rig.idle().await;
+        rig.node.lose_power();
+        rig.world.heal();
+        rig.idle().await;
+        assert_eq!(registry_revision(rig).await, before, "the mark never arrived");
+        assert!(!rig.power_cycle().await);
+        assert!(rig.fence(PEN).await.damaged);
     });
 }
