@@ -8,3 +8,4 @@ What it was, what found it, and why earlier tests had not.
 - An event could be stored twice if its reply was lost, its writer's marks expired, and its segment was then sealed. The client took any sealed mark above 0 as the last word on all its events there. That stopped being true when containers began to answer with the writer's `acknowledged` number, which a later append to another segment can set. Now only the answer to the oldest unacknowledged append counts. Found by reading the new rule, and shown by the writer's randomized test once its model of the store had that rule; the model had not been changed with the host.
 - A reader of 256 segments with a buffer of 8 MiB read 20 MB ahead: each subscription holds one delivery while its window fills again, and a host may overshoot a window. Found by counting a reader's bytes against real hosts; the tests of its core have no windows.
 - Whenever a log server was half full, every container on it tiered whatever it had each 50 ms, though it held nothing back: objects averaged 1.2 MB, and some were 100 KB. A container now tiers early only what a server says is pinning it. Also, a backlog was looked at only 200 times in `--tier-after`, so a long setting stalled tiering. Seen in the file store's folder during a test with real processes, and shown by `objects_stay_large_when_the_log_is_short_of_room`; no earlier test had looked at objects' sizes.
+- With logging on, flipping a bit on a simulated disk hung the run: it logged under the world's lock, which the log's clock also takes. Found by replaying a failing seed with `WORLD_LOG=debug`; tests run without logging.
