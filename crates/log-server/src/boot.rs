@@ -95,6 +95,9 @@ async fn settle_lineage(
 ) -> Result<Noted> {
     let (boot, journal) = (BootId(env.random()), &mut recovered.journal);
     let position = journal.durable();
+    // A boot that wrote no mark told no one of the damage that it found.
+    let marked_boot = previous.as_ref().map(|mark| &mark.value.identity.boot);
+    recovered.damaged |= journal.manifest.damaged && journal.manifest.boots.first() != marked_boot;
     journal.manifest.note_boot(boot);
     loop {
         // A journal that ends before its own mark may be an old copy, but so it looks if its last header is damaged.
@@ -108,6 +111,7 @@ async fn settle_lineage(
         if !is_unbroken {
             journal.manifest.lineage = Lineage(env.random());
         }
+        journal.manifest.damaged = recovered.damaged;
         manifests.write(journal.next_manifest()).await.map_err(disk_failed)?;
         let mark = Mark { identity: Identity { boot, lineage: journal.manifest.lineage }, position };
         match registry.swap(&journal.manifest.server, previous.map(|mark| mark.revision), &mark).await? {

@@ -30,6 +30,8 @@ pub struct Manifest {
     pub lineage: Lineage,
     /// The latest boots that ran on this disk, newest first.
     pub boots: Vec<BootId>,
+    /// The newest of them found damage, of which the disk may bear no other trace.
+    pub damaged: bool,
     pub next_turn: Turn,
     /// Oldest first.
     pub files: Vec<Listed>,
@@ -55,7 +57,17 @@ pub struct Summary {
 impl Manifest {
     pub fn empty(cluster: ClusterId, server: NodeName, geometry: Geometry) -> Self {
         let (lineage, boots, files) = Default::default();
-        Self { edition: 0, cluster, server, geometry, lineage, boots, next_turn: Turn(1), files }
+        Self {
+            edition: 0,
+            cluster,
+            server,
+            geometry,
+            lineage,
+            boots,
+            damaged: false,
+            next_turn: Turn(1),
+            files,
+        }
     }
 
     /// The room that one copy needs.
