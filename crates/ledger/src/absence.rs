@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | a quorum lacks it, all unrestarted or unbound | never |
 //! | every member lacks it, and none has found damage | a quorum has lost its copies |
-//! | after a wait: a quorum lacks it, all unrestarted, unbound or of unbroken lineage, and nobody who answered has it | a quorum has lost its copies or stayed away |
+//! | after a wait: a quorum lacks it, all unrestarted, unbound or of unbroken lineage, and nobody who still answers has it | a quorum has lost its copies or stayed away |
 //!
 //! In each case so many servers are fenced, or restarted, that the old owner has no quorum left. A server that has
 //! not answered says nothing.
@@ -53,6 +53,16 @@ impl<'a> Evidence<'a> {
     pub fn add(&mut self, server: NodeName, tail: Tail) {
         self.acknowledged = self.acknowledged.max(tail.acknowledged);
         self.tails.insert(server, tail);
+    }
+
+    /// What a server lacked still counts, but it may never deliver what it had. Tells whether the ledger would now
+    /// be believed to end earlier.
+    pub fn note_away(&mut self, server: &NodeName) -> bool {
+        let before = self.believed_end();
+        if let Some(tail) = self.tails.get_mut(server) {
+            tail.held.clear();
+        }
+        self.believed_end() < before
     }
 
     pub fn tail(&self, server: &NodeName) -> Option<&Tail> {

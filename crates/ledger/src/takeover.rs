@@ -86,7 +86,13 @@ impl Takeover<'_> {
             match answer {
                 Ok(Ok(tail)) => evidence.add(server.clone(), tail),
                 Ok(Err(Superseded)) => return Err(Stopped::Superseded(self.epoch.next())),
-                Err(error) => tracing::debug!(log = %self.log, %server, %error, "cannot fence"),
+                Err(error) => {
+                    tracing::debug!(log = %self.log, %server, %error, "cannot fence");
+                    // The last server with an entry gets the whole wait in which to come back.
+                    if evidence.note_away(&server) {
+                        believable_since = None;
+                    }
+                }
             }
             fences.push(fence(server, Some(RETRY_AFTER)));
 

@@ -6,12 +6,18 @@ use super::*;
 
 const BOUND: Identity = Identity { boot: BootId(1), lineage: Lineage(1) };
 
-/// Where a ledger ends, at once and after the wait, if its first members give these answers and the rest none.
-fn ends(copies: usize, members: usize, answers: &[(Standing, u64)]) -> [Option<u64>; 2] {
-    let name = |number: usize| number.to_string().parse::<NodeName>().unwrap();
+fn name(number: usize) -> NodeName {
+    number.to_string().parse().unwrap()
+}
+
+fn ledger(copies: usize, members: usize) -> Ledger {
     let members = (0..members).map(|number| Member { server: name(number), identity: BOUND }).collect();
-    let ledger = Ledger { number: LedgerNumber(1), first: Lsn(0), copies, members, stand_ins: Vec::new() };
-    let mut evidence = Evidence::new(&ledger, Lsn(0));
+    Ledger { number: LedgerNumber(1), first: Lsn(0), copies, members, stand_ins: Vec::new() }
+}
+
+/// The first members give these answers, and the rest none.
+fn evidence<'a>(ledger: &'a Ledger, answers: &[(Standing, u64)]) -> Evidence<'a> {
+    let mut evidence = Evidence::new(ledger, Lsn(0));
     for (number, &(standing, end)) in answers.iter().enumerate() {
         let identity = match standing {
             Unrestarted => BOUND,
@@ -21,7 +27,13 @@ fn ends(copies: usize, members: usize, answers: &[(Standing, u64)]) -> [Option<u
         let (held, damaged) = (Vec::from([Lsn(0)..Lsn(end)]), standing == Damaged);
         evidence.add(name(number), Tail { identity, damaged, held, end: Lsn(end), acknowledged: Lsn(0) });
     }
-    [false, true].map(|believe| evidence.unsettled(believe).map(|entries| entries.end.0))
+    evidence
+}
+
+/// Where a ledger ends, at once and after the wait.
+fn ends(copies: usize, members: usize, answers: &[(Standing, u64)]) -> [Option<u64>; 2] {
+    let ledger = ledger(copies, members);
+    [false, true].map(|believe| evidence(&ledger, answers).unsettled(believe).map(|entries| entries.end.0))
 }
 
 #[test]
@@ -50,4 +62,15 @@ fn restarted_servers_are_believed_only_after_the_wait_and_never_against_a_copy()
         ends(5, 5, &[(Believable, 4), (Believable, 4), (Believable, 4), (Doubtful, 6)]),
         [None, Some(6)]
     );
+}
+
+#[test]
+fn a_sole_copy_whose_server_answers_and_then_dies_is_not_waited_for_for_ever() {
+    let ledger = ledger(5, 5);
+    let mut evidence =
+        evidence(&ledger, &[(Believable, 3), (Believable, 2), (Believable, 2), (Believable, 2)]);
+    assert!(!evidence.note_away(&name(1)));
+    assert_eq!(evidence.believed_end(), Some(Lsn(3)));
+    assert!(evidence.note_away(&name(0)));
+    assert_eq!(evidence.believed_end(), Some(Lsn(2)));
 }
