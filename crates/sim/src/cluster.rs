@@ -102,6 +102,11 @@ impl Cluster {
         self.log_servers.iter().filter(|server| !server.is_lost())
     }
 
+    /// Whether any fault has yet destroyed something durable.
+    pub fn has_lost_data(&self) -> bool {
+        self.world.counts().keys().any(|event| event.starts_with("loss_by_"))
+    }
+
     pub fn check_disk_budgets(&self) {
         for Process { node, .. } in self.log_servers.iter().map(Arc::as_ref) {
             let used_bytes = node.disk().used_bytes();

@@ -37,6 +37,7 @@ const FAULTS: &[Fault] = faults![
     passing::power_loss,
     passing::power_cut,
     passing::pause,
+    passing::sleeping_through_a_restart,
     passing::clock_jump,
     passing::reset,
     passing::isolation,

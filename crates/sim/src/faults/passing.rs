@@ -42,6 +42,20 @@ pub async fn pause(mut strike: Strike) {
     process.node.resume();
 }
 
+/// One process sleeps through a restart of all the others, and wakes among servers that have forgotten it.
+pub async fn sleeping_through_a_restart(mut strike: Strike) {
+    let (sleeper, mut others) = (strike.process(), strike.cluster.processes());
+    others.retain(|other| other.node != sleeper.node);
+    sleeper.node.pause();
+    strike.last().await;
+    for other in others {
+        other.crash();
+        other.start();
+    }
+    strike.cluster.world.sleep(strike.rng.span(Duration::from_secs(1))).await;
+    sleeper.node.resume();
+}
+
 pub async fn clock_jump(mut strike: Strike) {
     let jump = strike.rng.pick(&[Node::jump_clock_back, Node::jump_clock_forward]);
     jump(&strike.process().node, strike.rng.span(Duration::from_secs(3600)));

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::history::History;
 use super::owner::Owner;
-use crate::Chance;
+use crate::{Chance, Cluster};
 
 /// How many more acknowledgements show that an owner works.
 const ACKNOWLEDGEMENTS_REQUIRED: u64 = 3;
@@ -26,6 +26,7 @@ pub enum Phase {
 }
 
 pub struct Contest {
+    pub cluster: Arc<Cluster>,
     pub log: LogId,
     pub settings: LogSettings,
     pub has_machine: bool,
@@ -47,7 +48,7 @@ struct State {
 }
 
 impl Contest {
-    pub fn draw(log: LogId, settings: &LogSettings, rng: &mut Rng) -> Arc<Self> {
+    pub fn draw(cluster: &Arc<Cluster>, log: LogId, settings: &LogSettings, rng: &mut Rng) -> Arc<Self> {
         let state = State {
             phase: Phase::Storm,
             epoch: OwnerEpoch(0),
@@ -55,6 +56,7 @@ impl Contest {
             acknowledged_before: 0,
         };
         Arc::new(Self {
+            cluster: cluster.clone(),
             log,
             settings: settings.clone(),
             has_machine: rng.one_in(3),

@@ -7,7 +7,7 @@ use anabranch_ledger::{Entry, Log, Parts, Stopped, Urgency};
 use anabranch_model::Lsn;
 use bytes::{Buf, Bytes};
 
-use super::contest::Phase;
+use super::contest::{Contest, Phase};
 use super::owner::{Owner, filling};
 use crate::Chance;
 
@@ -15,11 +15,32 @@ const LONGEST_READ_GAP: Duration = Duration::from_secs(4);
 
 pub async fn work(owner: &Owner, log: Log) -> Result<Infallible, Stopped> {
     owner.contest.history.lock().took_over(owner.epoch, log.acknowledged().0);
+    check_last_entry_is_on_a_quorum(owner, &log);
     tokio::select! {
         biased;
         stopped = follow(owner, &log) => Err(stopped),
         never = write(owner, &log) => Ok(never),
         never = read(owner, &log) => Ok(never),
+    }
+}
+
+/// An inherited entry must be as safe as an acknowledged one. Waiting for a wipe of its only copy to show that
+/// it is not takes too much luck, so this looks at the disks, when no loss or later owner can have changed them.
+fn check_last_entry_is_on_a_quorum(owner: &Owner, log: &Log) {
+    let Contest { cluster, history, log: id, .. } = &*owner.contest;
+    let is_untouched = owner.contest.latest_epoch() == owner.epoch && !cluster.has_lost_data();
+    if is_untouched && log.start() < log.acknowledged() && owner.rng().one_in(4) {
+        let last = log.acknowledged().0 - 1;
+        let item = history.lock().item(owner.epoch, last).expect("it was proposed").to_be_bytes();
+        let quorum = cluster.shape.copies / 2 + 1;
+        let holders = cluster.log_servers.iter().filter(|server| server.node.disk().find(&item).is_some());
+        let copies = holders.take(quorum).count();
+        assert!(
+            copies == quorum,
+            "owner {} of {id} inherited entry {last} on only {copies} disks",
+            owner.epoch
+        );
+        owner.env.count("owner_saw_its_inheritance_on_disk");
     }
 }
 
@@ -39,7 +60,8 @@ async fn write(owner: &Owner, log: &Log) -> Infallible {
         for _ in (0..owner.burst(&mut rng)).take_while(|_| log.is_ready() && log.has_room()) {
             let (item, body_bytes) = (rng.u64(..), owner.body_bytes(&mut rng));
             let place = owner.contest.history.lock().proposed(owner.epoch, item);
-            let head = Bytes::from([item, body_bytes as u64].map(u64::to_be_bytes).concat());
+            // The item is there twice, so that one is whole on the disk wherever the journal splits the entry.
+            let head = Bytes::from([item, body_bytes as u64, item].map(u64::to_be_bytes).concat());
             let urgency = if rng.one_in(20) { Urgency::Control } else { Urgency::Data };
             assert_eq!(log.append(head, filling(item, body_bytes).into(), urgency), Lsn(place));
             owner.check_memory(log);

@@ -64,9 +64,15 @@ impl History {
 
     /// An owner found `item` at `place`.
     pub fn read(&self, epoch: OwnerEpoch, place: u64, item: u64) {
-        let reign = self.reigns.range(..=epoch).map(|(_, reign)| reign).rfind(|reign| reign.first <= place);
-        let expected = reign.and_then(|reign| reign.proposals.get((place - reign.first) as usize));
-        assert!(expected == Some(&item), "owner {epoch} of {} found the wrong item at {place}", self.log);
+        let is_right = self.item(epoch, place) == Some(item);
+        assert!(is_right, "owner {epoch} of {} found the wrong item at {place}", self.log);
+    }
+
+    /// What the log holds at `place`, for an owner that has taken over.
+    pub fn item(&self, epoch: OwnerEpoch, place: u64) -> Option<u64> {
+        let reign =
+            self.reigns.range(..=epoch).map(|(_, reign)| reign).rfind(|reign| reign.first <= place)?;
+        reign.proposals.get((place - reign.first) as usize).copied()
     }
 
     /// How many of its own proposals an owner was told are safe, if it has taken over.

@@ -47,6 +47,7 @@ pub const SCENARIO: Scenario = Scenario {
         "loss_by_wipe",
         "loss_made_good",
         "loss_of_machine",
+        "owner_saw_its_inheritance_on_disk",
         "registry_write_found_in_place",
         "snapshot_restored",
         "takeover_believed",
@@ -76,8 +77,10 @@ async fn run(world: World) {
     tracing::info!(?settings, ?storm);
     let hosts = (0..rng.usize(2..=3)).map(|number| add_host(&cluster, number, &settings, &mut rng)).collect();
     let logs = [LogId::Container(ContainerId(0)), LogId::Controller, LogId::Container(ContainerId(1))];
-    let contests =
-        logs[..rng.pick(&[1, 1, 2, 3])].iter().map(|&log| Contest::draw(log, &settings, &mut rng)).collect();
+    let contests = logs[..rng.pick(&[1, 1, 2, 3])]
+        .iter()
+        .map(|&log| Contest::draw(&cluster, log, &settings, &mut rng))
+        .collect();
     let mut trial = Trial { cluster: cluster.clone(), hosts, contests, rng };
     tokio::select! {
         biased;
