@@ -71,6 +71,35 @@ fn deposed_leader_gives_no_stale_answer_and_then_stands_by() {
 }
 
 #[test]
+fn leader_that_cannot_know_it_is_deposed_answers_no_read() {
+    run(1, 2, async |cluster @ Cluster { world, client }| {
+        let (old, mut transaction) = (cluster.leader().await, client.begin(60 * SECOND).await.unwrap());
+        world.sleep(SECOND).await;
+        old.pause();
+        cluster.cut(&old, &[&["registry"][..], &LOG_SERVERS].concat());
+        // A commit that reached the old leader would give it a record to wait for, and so hide a missing barrier.
+        cluster.until(async || cluster.leader().await != old).await;
+        world.sleep(SECOND).await;
+        transaction.commit().await.unwrap();
+        old.resume();
+        assert!(cluster.peer(&old).call(&GetOutcome { txn: transaction.id() }).await.is_err());
+    });
+}
+
+#[test]
+fn decision_that_never_reached_the_log_reaches_no_container() {
+    run(1, 2, async |cluster @ Cluster { world, client }| {
+        let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
+        let (commit, leader) = (one_event(client, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
+        cluster.cut(&leader, &LOG_SERVERS);
+        assert!(world.env().timeout(SECOND / 2, cluster.peer(&leader).call(&commit)).await.is_none());
+        leader.lose_power();
+        client.abort(commit.txn).await.unwrap();
+        assert_eq!(contents(&stream).await, [].into());
+    });
+}
+
+#[test]
 fn restarted_controller_and_reset_connections_do_not_disturb_the_leader() {
     run(1, 3, async |cluster @ Cluster { world, .. }| {
         let first = cluster.leader().await;

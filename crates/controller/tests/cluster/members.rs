@@ -88,6 +88,12 @@ fn only_the_dead_member_is_removed_whatever_happens_to_leaders_and_clocks() {
         world.sleep(100 * SECOND).await;
         leader.resume();
         world.sleep(10 * SECOND).await;
+        for others in [HOSTS, LOG_SERVERS] {
+            cluster.cut(&leader, &others);
+            world.sleep(100 * SECOND).await;
+            world.heal();
+            world.sleep(3 * SECOND).await;
+        }
         assert_eq!(world.count("member_timed_out"), 0);
         transaction.commit().await.unwrap();
 
