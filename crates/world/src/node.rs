@@ -58,6 +58,15 @@ impl Node {
         self.world.state().nodes[self.id.0].paused = true;
     }
 
+    /// Freezes the process once its tasks have taken this many more steps, unless the result has been dropped. So
+    /// a test can strike at each point of a protocol in turn.
+    pub fn pause_after(&self, polls: u64) -> impl Future<Output = ()> + use<> {
+        assert!(polls > 0, "use `pause` to freeze a node at once");
+        let (fuse, paused) = tokio::sync::oneshot::channel();
+        self.world.state().nodes[self.id.0].fuse = Some((polls, fuse));
+        paused.map(|paused| paused.expect("a node has one fuse at a time"))
+    }
+
     pub fn resume(&self) {
         tracing::info!("{self} resumed");
         let mut state = self.world.state();

@@ -29,9 +29,23 @@ pub(crate) struct NodeState {
     pub name: Arc<str>,
     pub life: u32,
     pub paused: bool,
+    /// It pauses after this many more polls, and says so.
+    pub fuse: Option<(u64, oneshot::Sender<()>)>,
     pub powered: bool,
     pub wall_offset: i64,
     pub disk: DiskState,
+}
+
+impl NodeState {
+    fn burn_fuse(&mut self) {
+        let is_spent = |(polls, _): &mut (u64, _)| {
+            *polls -= 1;
+            *polls == 0
+        };
+        if let Some((_, paused)) = self.fuse.take_if(is_spent) {
+            self.paused |= paused.send(()).is_ok();
+        }
+    }
 }
 
 pub(crate) struct State {
@@ -92,6 +106,7 @@ impl State {
             {
                 self.running = node;
                 self.polls += 1;
+                self.nodes[node.0].burn_fuse();
                 self.record(id.serial ^ self.clock.now.rotate_left(24));
                 let spinning = self.polls - self.rested_at_poll > MAX_POLLS_WITHOUT_REST;
                 assert!(!spinning, "a task on {} spins without waiting", self.nodes[node.0].name);

@@ -67,6 +67,7 @@ impl World {
                 name: name.into(),
                 life: 0,
                 paused: false,
+                fuse: None,
                 powered: true,
                 wall_offset: 0,
                 disk: Default::default(),

@@ -89,6 +89,22 @@ fn a_wall_clock_jumps_on_one_node_only() {
 }
 
 #[test]
+fn a_node_can_be_frozen_after_an_exact_number_of_steps() {
+    World::run(0, |world| async move {
+        let node = world.node("a");
+        node.start(|env| async move {
+            loop {
+                env.count("step");
+                env.sleep(Duration::from_secs(1)).await;
+            }
+        });
+        node.pause_after(3).await;
+        world.sleep(Duration::from_secs(100)).await;
+        assert_eq!(world.count("step"), 3);
+    });
+}
+
+#[test]
 fn a_scenario_hears_what_is_counted_and_where() {
     World::run(0, |world| async move {
         world.node("a").start(|env| async move { env.count("rare") });
