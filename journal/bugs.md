@@ -10,3 +10,4 @@ What it was, what found it, and why earlier tests had not.
 - Whenever a log server was half full, every container on it tiered whatever it had each 50 ms, though it held nothing back: objects averaged 1.2 MB, and some were 100 KB. A container now tiers early only what a server says is pinning it. Also, a backlog was looked at only 200 times in `--tier-after`, so a long setting stalled tiering. Seen in the file store's folder during a test with real processes, and shown by `objects_stay_large_when_the_log_is_short_of_room`; no earlier test had looked at objects' sizes.
 - With logging on, flipping a bit on a simulated disk hung the run: it logged under the world's lock, which the log's clock also takes. Found by replaying a failing seed with `WORLD_LOG=debug`; tests run without logging.
 - Damage went unreported if the start that found it died before writing its mark: the manifest had already forgotten the missing file. The lineage was still lost. The manifest now remembers. Found by `a_start_that_finds_damage_and_dies_before_its_mark_has_still_lost_the_lineage`; until an empty disk stopped counting as damaged, that rule had covered this case by accident.
+- A commit could carry for ever. When a relay's queue turned away one append of a step, the answers to the others were dropped and the other shadows' carries cancelled, so each try sent the same appends and met the same limit. Found by the `pipeline` scenario (6 of its first 200 seeds); shown by `a_carry_finishes_though_the_relay_takes_only_part_of_each_step`. Earlier tests had never filled a relay's queue.

@@ -11,7 +11,7 @@ use anabranch_platform::Backoff;
 use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, Piece};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -50,7 +50,9 @@ impl Host {
         }
         let carries = stream::iter(request.shadows)
             .map(|(shadow, length)| self.carry_shadow(container, shadow, length, &request.targets));
-        let carried: Vec<_> = carries.buffer_unordered(SHADOWS_PER_COMMIT).try_collect().await?;
+        // One shadow's failure must not cancel the others, or a full queue could keep all from getting anywhere.
+        let carried: Vec<_> = carries.buffer_unordered(SHADOWS_PER_COMMIT).collect().await;
+        let carried = carried.into_iter().collect::<Result<Vec<_>>>()?;
         Ok(carried.into_iter().collect::<Result<Vec<_>, _>>().map(|pieces| pieces.concat()))
     }
 
@@ -133,6 +135,7 @@ impl Host {
         }
     }
 
+    /// Fails only if no target answered. A busy host turns part of a step away, and the rest must still count.
     async fn send_carried(self: &Arc<Self>, appends: Vec<(Append, Bytes)>) -> Result<Known> {
         self.env.count("shadow_carried");
         let targets: Vec<_> = appends.iter().map(|(append, _)| append.segment).collect();
@@ -144,7 +147,11 @@ impl Host {
             Outcome::Failed(error) => Err(error),
             _ => Err(Error::Unavailable("the transaction has ended".into())),
         };
-        targets.into_iter().zip(outcomes).map(heard).collect()
+        let heard: Vec<_> = targets.into_iter().zip(outcomes).map(heard).collect();
+        match heard.iter().any(Result::is_ok) {
+            true => Ok(heard.into_iter().flatten().collect()),
+            false => heard.into_iter().collect(),
+        }
     }
 }
 
