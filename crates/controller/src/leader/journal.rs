@@ -71,7 +71,9 @@ impl Journal {
     pub fn propose(&mut self, record: Record) {
         let is_note = matches!(record, Record::Clock(_) | Record::Progress(_));
         self.urgent |= !is_note && !matches!(record, Record::HandIn(..) | Record::Close(_));
-        self.proposed = self.replicated.propose(record, Urgency::Control).next();
+        // Only a container that has an owner can free room on the log servers.
+        let urgency = if matches!(record, Record::Placement(_)) { Urgency::Relief } else { Urgency::Control };
+        self.proposed = self.replicated.propose(record, urgency).next();
         if !is_note || self.state().changes.iter().any(|change| matches!(change, Change::Stream(_))) {
             self.vital = self.proposed;
         }
