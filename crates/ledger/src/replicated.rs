@@ -60,6 +60,8 @@ struct Snapshots {
     checkpoint: Lsn,
     /// The first and last entries of one that is not yet.
     pending: Option<(Lsn, Lsn)>,
+    /// That one may use all of the servers' reserve.
+    is_relief: bool,
     last_bytes: u64,
     /// Since the last one.
     replay_bytes: u64,
@@ -230,27 +232,37 @@ impl<M: Machine> Replicated<M> {
         }
         let checkpoint = self.snapshots.checkpoint;
         self.log.truncate(oldest_body.map_or(checkpoint, |lsn| lsn.min(checkpoint)), checkpoint);
-        if let Some(urgency) = self.snapshot_due(oldest_body) {
-            self.snapshot(urgency);
+        match (self.snapshot_due(oldest_body), self.snapshots.pending) {
+            (Some(urgency), None) => self.snapshot(urgency),
+            // The one under way may be waiting for room that only it can free.
+            (Some(Urgency::Relief), Some(_)) if !self.snapshots.is_relief => {
+                self.log.client().env.count("snapshot_hurried");
+                self.snapshots.is_relief = true;
+                self.barrier_at(Urgency::Relief);
+                self.flush();
+            }
+            _ => {}
         }
     }
 
+    /// Only a snapshot that a server has asked for is sure to free room there. No other may draw on the
+    /// reserve: it would wait there, and be let in ahead of the next entry that does free room.
     fn snapshot_due(&self, oldest_body: Option<Lsn>) -> Option<Urgency> {
-        let Snapshots { checkpoint, pending, last_bytes, replay_bytes, logged_bytes } = self.snapshots;
-        if pending.is_some() {
-            return None;
-        }
+        let Snapshots { checkpoint, last_bytes, replay_bytes, logged_bytes, .. } = self.snapshots;
         let (settings, progress) = (&self.log.client().settings, self.log.progress());
         let holds_log_back = oldest_body.is_none_or(|lsn| lsn > checkpoint) && self.log.next() > checkpoint;
-        let is_asked = progress.pinned_before.is_some_and(|lsn| lsn > checkpoint);
+        if holds_log_back && progress.pinned_before.is_some_and(|lsn| lsn > checkpoint) {
+            return Some(Urgency::Relief);
+        }
+        if progress.room.free_bytes <= last_bytes {
+            return None;
+        }
         let worth_bytes = match is_cramped(progress.room) && oldest_body.is_some() {
             true => 2 * last_bytes,
             false => settings.truncate_bytes.max(TRUNCATION_GAIN * last_bytes),
         };
-        if holds_log_back && (is_asked || logged_bytes > worth_bytes) {
-            return Some(Urgency::Relief);
-        }
-        (replay_bytes > settings.replay_bytes.max(2 * last_bytes)).then_some(Urgency::Control)
+        let is_long = replay_bytes > settings.replay_bytes.max(2 * last_bytes);
+        (is_long || (holds_log_back && logged_bytes > worth_bytes)).then_some(Urgency::Control)
     }
 
     fn snapshot(&mut self, urgency: Urgency) {
@@ -261,8 +273,8 @@ impl<M: Machine> Replicated<M> {
         let heads = batch::heads(M::VERSION, Contents::Snapshot, &encoded, self.entry_bytes);
         let last = heads.fold(first, |_, head| self.log.append(head, Bytes::new(), urgency));
         let (checkpoint, last_bytes) = (self.snapshots.checkpoint, encoded.len() as u64);
-        self.snapshots =
-            Snapshots { checkpoint, pending: Some((first, last)), last_bytes, ..Snapshots::default() };
+        let (pending, is_relief) = (Some((first, last)), urgency == Urgency::Relief);
+        self.snapshots = Snapshots { checkpoint, pending, is_relief, last_bytes, ..Snapshots::default() };
         self.log.client().env.count("snapshot_taken");
     }
 }
