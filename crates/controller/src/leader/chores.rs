@@ -83,16 +83,18 @@ impl Leader {
         self.state().streams.iter().filter(|stream| wanted(stream)).map(Stream::id).collect()
     }
 
+    /// The cuts are admitted together, or the first streams' orders could fill the queues in every round.
     fn enforce_retention(&mut self) {
+        let due = self.streams_where(|stream| {
+            stream.has_retention() && stream.is_published() && stream.cuts_under_way == 0
+        });
+        let admit = |&stream| self.state().admit_cut(&[stream], &self.around.settings.limits).ok();
+        let cuts: Vec<_> = due.iter().filter_map(admit).collect();
         for stream in self.streams_where(|stream| stream.has_expired_events(self.uptime)) {
             self.around.env.count("retention_enforced");
             self.propose(Record::Retain(stream));
         }
-        for stream in self.streams_where(|stream| {
-            stream.has_retention() && stream.is_published() && stream.cuts_under_way == 0
-        }) {
-            self.propose_any(self.state().admit_cut(&[stream], &self.around.settings.limits).ok());
-        }
+        cuts.into_iter().for_each(|cut| self.propose(cut));
     }
 
     fn autoscale(&mut self) {
