@@ -11,9 +11,10 @@ test: tools lint
 	cargo test --workspace --locked
 
 # Many more simulated clusters than `make test` runs. SIM_THREADS limits the cores that it takes.
-SEEDS = 10000
+SEEDS = 100000
 soak:
 	cargo run --profile sim --locked -p anabranch-sim -- ledger --seeds $(SEEDS)
+	cargo run --profile sim --locked -p anabranch-sim -- pipeline --seeds $(SEEDS)
 
 # Plants protocol bugs one at a time, and requires that each is caught. MUTANTS names some to run only those.
 mutants:

@@ -9,6 +9,7 @@ mod cluster;
 mod faults;
 mod flaky_registry;
 mod ledger;
+pub mod pipeline;
 mod process;
 mod runner;
 
@@ -19,4 +20,4 @@ pub use faults::Storm;
 pub use process::Process;
 pub use runner::{Run, Scenario, Summary};
 
-pub const SCENARIOS: &[Scenario] = &[ledger::SCENARIO];
+pub const SCENARIOS: &[Scenario] = &[ledger::SCENARIO, pipeline::SCENARIO];

@@ -9,12 +9,16 @@ use anabranch_world::World;
 use futures::future::LocalBoxFuture;
 use parking_lot::Mutex;
 
+const SEEDS_IN_A_SOAK: u64 = 20_000;
+
 /// A workload with its faults and its checks. It panics when a promise is broken.
 pub struct Scenario {
     pub name: &'static str,
     pub run: fn(World) -> LocalBoxFuture<'static, ()>,
     /// Events of `Env::count` that a few hundred seeds must reach, or the scenario has gone soft.
     pub must_reach: &'static [&'static str],
+    /// The same, for tens of thousands.
+    pub must_reach_in_a_soak: &'static [&'static str],
 }
 
 /// What one seed did.
@@ -79,7 +83,13 @@ impl Scenario {
     }
 
     pub fn unreached(&self, summary: &Summary) -> Vec<&'static str> {
-        self.must_reach.iter().copied().filter(|event| !summary.reached.contains_key(event)).collect()
+        let in_a_soak = self.must_reach_in_a_soak.iter().filter(|_| summary.passed >= SEEDS_IN_A_SOAK);
+        self.must_reach
+            .iter()
+            .chain(in_a_soak)
+            .copied()
+            .filter(|event| !summary.reached.contains_key(event))
+            .collect()
     }
 
     pub fn command_to_repeat(&self, seed: u64) -> String {

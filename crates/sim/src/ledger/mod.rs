@@ -27,6 +27,7 @@ use crate::{Auditor, Chance, Cluster, Scenario, Shape, Storm};
 pub const SCENARIO: Scenario = Scenario {
     name: "ledger",
     run: |world| run(world).boxed_local(),
+    must_reach_in_a_soak: &[],
     must_reach: &[
         "journal_batch_torn",
         "ledger_member_full",

@@ -1,0 +1,128 @@
+//! A stage's workers. Each makes one event for each that it reads, and now and then has a mishap.
+
+use std::time::Duration;
+
+use anabranch_client::{Step, StoredEvent, Stream, Transaction, Worker, WorkerOptions};
+use anabranch_model::{Error, Result, StreamId};
+
+use super::super::history::{Author, Draft};
+use super::super::tuning::millis;
+use super::super::workload::Stage;
+use super::Actor;
+use crate::Chance;
+
+impl Actor {
+    pub(super) async fn work_for_ever(mut self, stage: Stage) {
+        loop {
+            let result = self.work(stage).await;
+            self.judge(result);
+            self.rest().await;
+        }
+    }
+
+    async fn work(&mut self, stage: Stage) -> Result<()> {
+        let (source, sink) = (self.open(stage.source).await?, self.open(stage.sink).await?);
+        let options = WorkerOptions {
+            name: (!self.rng.one_in(4)).then(|| self.name.clone()),
+            commit_every: stage.commit_every,
+            mode: stage.mode,
+            transaction_timeout: stage.commit_every + millis(&mut self.rng, &[2000, 6000]),
+            member_timeout: millis(&mut self.rng, &[1500, 4000]),
+            idle_commit_every: Duration::from_secs(2),
+            ..WorkerOptions::default()
+        };
+        let mut worker = source.worker(stage.sink, options.clone()).await?;
+        let mut author = self.play.history.new_author();
+        loop {
+            if let Step::Events(events) = worker.step().await? {
+                self.process(&mut worker, source.id(), &events, &sink, author).await?;
+                continue;
+            }
+            author = self.play.history.new_author();
+            if self.play.is_calm() || !self.rng.one_in(self.play.workload.mishap_odds) {
+                self.commit_work(&mut worker).await?;
+                continue;
+            }
+            match self.rng.u8(..5) {
+                flush @ (0 | 1) => {
+                    if flush == 1 {
+                        worker.flush().await?;
+                    }
+                    self.abort_work(&mut worker).await?;
+                }
+                2 => return Ok(()),
+                3 => {
+                    self.commit_work(&mut worker).await?;
+                    worker.transaction().inspect(|it| self.play.history.ask_to_commit(it.id()));
+                    return worker.leave().await;
+                }
+                _ => {
+                    let late = worker.abandon().await?;
+                    worker = source.worker(stage.sink, options.clone()).await?;
+                    self.commit_late(late, options.name.is_some());
+                }
+            }
+        }
+    }
+
+    async fn process(
+        &mut self,
+        worker: &mut Worker,
+        source: StreamId,
+        events: &[StoredEvent],
+        sink: &Stream,
+        author: Author,
+    ) -> Result<()> {
+        let history = self.play.history.clone();
+        for event in events {
+            let input = history.see(source, event);
+            let key = (history.notes().events[input.0].key * 3 + 1) % self.play.workload.keys;
+            let Draft { id, key, payload } = history.draft_hidden(author, sink, key, self.draw_event().1);
+            worker.write(sink, key, payload).await?;
+            if let Some(transaction) = worker.transaction() {
+                history.enlist(id, transaction.id(), Some(input));
+            }
+        }
+        Ok(())
+    }
+
+    /// The worker itself recovers from all but being replaced.
+    async fn commit_work(&mut self, worker: &mut Worker) -> Result<()> {
+        let (history, txn) = (self.play.history.clone(), worker.transaction().map(Transaction::id));
+        txn.inspect(|&txn| history.ask_to_commit(txn));
+        let answer = worker.commit().await;
+        if let (Some(txn), Some(answer)) = (txn, answer.clone().transpose()) {
+            history.end(txn, &answer);
+        }
+        match answer {
+            Err(replaced @ Error::Replaced { .. }) => return Err(replaced),
+            answer => self.judge(answer.map(drop)),
+        };
+        Ok(())
+    }
+
+    async fn abort_work(&self, worker: &mut Worker) -> Result<()> {
+        let (history, txn) = (&self.play.history, worker.transaction().map(Transaction::id));
+        match worker.abort().await {
+            // The last try at a commit, whose outcome was unknown, has won.
+            Err(Error::Closed(txn)) if history.notes().endings.contains_key(&txn) => Ok(()),
+            aborted => aborted.map(|()| txn.into_iter().for_each(|txn| history.note_aborted(txn))),
+        }
+    }
+
+    /// A worker that hung wakes up.
+    fn commit_late(&mut self, transaction: Option<Transaction>, was_replaced: bool) {
+        let Some(mut transaction) = transaction else { return };
+        let (history, env) = (self.play.history.clone(), self.env.clone());
+        let hang = self.env.sleep(self.rng.span(Duration::from_secs(4)));
+        let commit = async move {
+            hang.await;
+            history.ask_to_commit(transaction.id());
+            let answer = transaction.commit().await;
+            history.end(transaction.id(), &answer);
+            env.count("hung_worker_woke");
+            assert!(!(was_replaced && answer.is_ok()), "a replaced worker committed");
+        };
+        self.env.spawn(commit).detach();
+    }
+}

@@ -1,0 +1,173 @@
+//! Every real server on a simulated machine of its own: a [`Cluster`], with controllers, hosts and a file store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_client::Client;
+use anabranch_ledger::Node;
+use anabranch_model::Address;
+use anabranch_platform::{Env, Listener};
+use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
+use anabranch_wire::calls::orders::Phase;
+use anabranch_world::World;
+use parking_lot::Mutex;
+
+use super::Tuning;
+use crate::cluster::address_of;
+use crate::{Cluster, Process};
+
+const CONTROLLERS: usize = 3;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// For each step that must succeed once faults are over. The longest honest waits are for a missing log server to
+/// be given up, and for a container's next listing of its objects.
+const PROGRESS_WITHIN: Duration = Duration::from_secs(150);
+
+pub struct Deployment {
+    pub cluster: Arc<Cluster>,
+    pub tuning: Tuning,
+    pub controllers: Vec<Arc<Process>>,
+    pub shelf: MemoryShelf,
+    hosts: Mutex<Vec<Arc<Process>>>,
+    file_stores: Vec<Address>,
+    storage: FileStore,
+    /// A file store that restarts finds its disks no better.
+    storage_conditions: Arc<Mutex<Conditions>>,
+}
+
+impl Deployment {
+    pub async fn start(world: &World, tuning: Tuning) -> Arc<Self> {
+        tracing::info!(?tuning);
+        let cluster = Cluster::start(world, tuning.shape.clone()).await;
+        let (shelf, storage_conditions) = (MemoryShelf::default(), Arc::default());
+        let add = |number| add_file_store(&cluster, number, &shelf, &storage_conditions);
+        let file_stores: Vec<_> = (0..tuning.file_stores).map(add).collect();
+        let deployment = Arc::new(Self {
+            controllers: (0..CONTROLLERS).map(|number| add_controller(&cluster, number, &tuning)).collect(),
+            storage: FileStore::new(&world.env(), &file_stores),
+            file_stores,
+            hosts: Mutex::default(),
+            cluster,
+            tuning,
+            shelf,
+            storage_conditions,
+        });
+        (0..deployment.tuning.hosts).for_each(|_| deployment.add_host());
+        deployment
+    }
+
+    pub fn world(&self) -> &World {
+        &self.cluster.world
+    }
+
+    pub fn hosts(&self) -> Vec<Arc<Process>> {
+        self.hosts.lock().clone()
+    }
+
+    pub fn host_addresses(&self) -> Vec<Address> {
+        self.hosts().iter().map(|host| address_of(&host.node)).collect()
+    }
+
+    pub fn add_host(&self) {
+        let name = format!("host-{}", self.hosts().len());
+        let (node, settings) = (identify(&self.cluster, &name), self.tuning.host.clone());
+        let file_stores = self.file_stores.clone();
+        let host = self.cluster.add(&name, move |env, registry| {
+            let (node, settings, storage) =
+                (node.clone(), settings.clone(), FileStore::new(&env, &file_stores));
+            async move {
+                let listener = listen(&env, &node.address).await;
+                let Err(error) =
+                    anabranch_host::run(&env, node, registry, Arc::new(storage), listener, settings).await;
+                panic!("a host stopped: {error}");
+            }
+        });
+        self.hosts.lock().push(host);
+    }
+
+    /// A client that never gives up, on the scenario's own machine, which no fault reaches.
+    pub async fn client(&self) -> Client {
+        let settings = anabranch_client::Settings { call_deadline: None, ..Default::default() };
+        let (env, hosts) = (self.world().env(), self.host_addresses());
+        self.finish("connecting", Client::connect_with(&env, &hosts, settings)).await
+    }
+
+    /// Waits until every instance of the file store has heard.
+    pub async fn set_storage(&self, conditions: Conditions) {
+        *self.storage_conditions.lock() = conditions;
+        while self.storage.set_conditions(conditions).await.is_err() {
+            self.world().sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Waits for work that must succeed.
+    pub async fn finish<T>(&self, what: &str, work: impl Future<Output = anabranch_model::Result<T>>) -> T {
+        match self.world().env().timeout(PROGRESS_WITHIN, work).await {
+            Some(result) => result.unwrap_or_else(|error| panic!("{what} failed: {error}")),
+            None => panic!("no progress with {what}; {}", self.troubles().await),
+        }
+    }
+
+    /// Waits until `check` stops saying what is lacking.
+    pub async fn require<T>(&self, what: &str, mut check: impl AsyncFnMut() -> Result<T, String>) -> T {
+        let deadline = self.world().elapsed() + PROGRESS_WITHIN;
+        loop {
+            self.cluster.check_disk_budgets();
+            match check().await {
+                Ok(found) => return found,
+                Err(_) if self.world().elapsed() < deadline => {}
+                Err(why) => panic!("no progress towards {what}; {}; {why}", self.troubles().await),
+            }
+            self.world().sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// What an operator would see.
+    async fn troubles(&self) -> String {
+        let (env, hosts) = (self.world().env(), self.host_addresses());
+        let status = async { Client::connect_with(&env, &hosts, Default::default()).await?.status().await };
+        let Ok(status) = status.await else { return "no controller answers".into() };
+        let containers = status.hosts.iter().flat_map(|host| &host.containers);
+        let troubled = containers.filter(|it| it.throttled || it.phase != Phase::Serving);
+        let troubled = Vec::from_iter(troubled.map(|it| (it.container, &it.phase, it.backlog_bytes)));
+        let rooms = Vec::from_iter(status.log_servers.iter().map(|it| it.room.map(|room| room.free_bytes)));
+        format!("throttled or not serving: {troubled:?}; free bytes: {rooms:?}")
+    }
+}
+
+fn identify(cluster: &Cluster, name: &str) -> Node {
+    let address = address_of(&cluster.world.node(name));
+    Node { name: name.parse().expect("it is valid"), machine: name.parse().expect("it is valid"), address }
+}
+
+async fn listen(env: &Env, address: &Address) -> Box<dyn Listener> {
+    env.listen(address).await.expect("the port is free")
+}
+
+fn add_controller(cluster: &Cluster, number: usize, tuning: &Tuning) -> Arc<Process> {
+    let name = format!("controller-{number}");
+    let (node, settings) = (identify(cluster, &name), tuning.controller.clone());
+    cluster.add(&name, move |env, registry| {
+        let (node, settings) = (node.clone(), settings.clone());
+        async move {
+            let listener = listen(&env, &node.address).await;
+            let error = anabranch_controller::run(&env, registry, listener, node, settings).await;
+            panic!("a controller stopped: {error}");
+        }
+    })
+}
+
+fn add_file_store(
+    cluster: &Cluster,
+    number: usize,
+    shelf: &MemoryShelf,
+    conditions: &Arc<Mutex<Conditions>>,
+) -> Address {
+    let (name, shelf, conditions) = (format!("files-{number}"), shelf.clone(), conditions.clone());
+    let address = identify(cluster, &name).address;
+    let listens_at = address.clone();
+    cluster.add(&name, move |env, _| {
+        let (address, shelf, conditions) = (listens_at.clone(), shelf.clone(), *conditions.lock());
+        async move { match file_store::serve(&env, shelf, conditions, listen(&env, &address).await).await {} }
+    });
+    address
+}

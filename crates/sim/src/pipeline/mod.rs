@@ -1,0 +1,201 @@
+//! The `pipeline` scenario: the whole store, with real clients at work on it during a storm.
+//!
+//! Afterwards every client must get on, and every stage must catch up. Then the hosts restart, so that nothing is
+//! read from a cache, and the history is judged against all that the streams hold. Last, the streams are emptied,
+//! and neither the log servers nor long-term storage may be left holding anything.
+
+mod actors;
+mod check;
+mod deployment;
+mod history;
+mod paths;
+mod truth;
+mod tuning;
+mod workload;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_client::{Client, Stream};
+use anabranch_model::{Retention, StreamSettings};
+use anabranch_storage::file_store::Conditions;
+use anabranch_world::World;
+use fastrand::Rng;
+use futures::FutureExt;
+
+use self::actors::Play;
+pub use self::check::Truth;
+pub use self::deployment::Deployment;
+use self::history::TakenCut;
+pub use self::history::{Draft, History};
+pub use self::tuning::Tuning;
+use self::workload::Workload;
+use crate::{Auditor, Chance, Process, Scenario, Shape, Storm};
+
+pub const SCENARIO: Scenario = Scenario {
+    name: "pipeline",
+    run: |world| run(world).boxed_local(),
+    must_reach: paths::UNCOMMON,
+    must_reach_in_a_soak: paths::RARE,
+};
+
+struct Trial {
+    deployment: Arc<Deployment>,
+    play: Arc<Play>,
+    client: Client,
+    /// The chain, and last the one with a retention limit.
+    streams: Vec<Stream>,
+    performers: Vec<Arc<Process>>,
+}
+
+async fn run(world: World) {
+    let mut rng = world.rng();
+    let trial = Trial::start(&world, &mut rng).await;
+    let (deployment, storm) = (&trial.deployment, Storm::draw(&mut rng));
+    tracing::info!(?storm);
+    tokio::select! {
+        biased;
+        () = storm.run(&deployment.cluster) => {}
+        () = trouble_storage(deployment, rng.fork()) => {}
+        () = add_host(deployment, storm.length, rng.fork()) => {}
+    }
+    deployment.set_storage(Conditions::default()).await;
+    trial.play.calm_down();
+    deployment.require("a round by every actor", async || trial.play.all_finished()).await;
+    let trimmed_until = trial.end_retention().await;
+    let cut = trial.await_stages().await;
+    trial.performers.iter().for_each(|performer| performer.crash());
+    trial.restart_hosts().await;
+    trial.judge(cut, trimmed_until).await;
+    trial.empty_the_store(&mut rng).await;
+}
+
+async fn trouble_storage(deployment: &Deployment, mut rng: Rng) {
+    if rng.bool() {
+        return std::future::pending().await;
+    }
+    loop {
+        deployment.world().sleep(Duration::from_millis(rng.up_to(8000, 4))).await;
+        let conditions = Conditions {
+            write_bytes_per_s: rng.pick(&[None, None, Some(0), Some(2000)]),
+            latency: Duration::from_millis(rng.pick(&[0, 0, 50, 3000])),
+            outage: rng.one_in(4),
+        };
+        deployment.set_storage(conditions).await;
+    }
+}
+
+async fn add_host(deployment: &Deployment, within: Duration, mut rng: Rng) {
+    if rng.one_in(4) {
+        deployment.world().sleep(within.mul_f64(rng.f64())).await;
+        deployment.add_host();
+    }
+    std::future::pending().await
+}
+
+impl Trial {
+    async fn start(world: &World, rng: &mut Rng) -> Self {
+        let (deployment, workload) = (Deployment::start(world, Tuning::draw(rng)).await, Workload::draw(rng));
+        tracing::info!(?workload);
+        let (client, mut streams) = (deployment.client().await, Vec::new());
+        for name in workload.streams() {
+            let (segments, settings) =
+                (rng.u32(1..=workload.most_segments), workload.draw_settings(name, rng));
+            streams
+                .push(deployment.finish("a creation", client.create_stream(name, segments, settings)).await);
+        }
+        let play = Play::new(workload, History::new(world), deployment.host_addresses());
+        let performer = |number| {
+            let play = play.clone();
+            deployment.cluster.add(&format!("client-{number}"), move |env, _| play.perform(env, number))
+        };
+        let performers = (0..play.workload.clients).map(performer).collect();
+        Self { deployment, play, client, streams, performers }
+    }
+
+    fn trimmed(&self) -> &Stream {
+        self.streams.last().expect("there is one")
+    }
+
+    async fn end_retention(&self) -> Duration {
+        self.deployment.finish("configuring", self.trimmed().configure(StreamSettings::default())).await;
+        self.deployment.world().elapsed()
+    }
+
+    /// Gives a cut at which each stage has made at least as many events as it was given.
+    async fn await_stages(&self) -> TakenCut {
+        let (deployment, history) = (&self.deployment, &self.play.history);
+        let stages = self.play.workload.stages.len();
+        let mut read = Vec::new();
+        for stream in &self.streams[..=stages] {
+            read.push((deployment.finish("asking for a head", stream.head()).await, 0, 0));
+        }
+        let caught_up = async || {
+            let cut = deployment.finish("a cut", history.cut(&self.client, &self.streams)).await;
+            for ((from, all, made), (stream, to)) in
+                read.iter_mut().zip(self.streams.iter().zip(&cut.positions))
+            {
+                let reading = history.read(stream, std::mem::replace(from, to.clone()), to.clone());
+                let events = deployment.finish("reading", reading).await.events;
+                *all += events.len();
+                *made += events.iter().filter(|it| history.notes().events[it.0].input.is_some()).count();
+            }
+            match read.windows(2).position(|pair| pair[1].2 < pair[0].1) {
+                Some(at) => Err(format!("stage {at} has made {} events of {}", read[at + 1].2, read[at].1)),
+                None => Ok(cut),
+            }
+        };
+        deployment.require("the end of the pipeline", caught_up).await
+    }
+
+    /// Gives each new owner time to delete what it takes for garbage.
+    async fn restart_hosts(&self) {
+        for host in self.deployment.hosts() {
+            host.crash();
+            host.start();
+        }
+        self.deployment
+            .finish("a cut after a restart", self.play.history.cut(&self.client, &self.streams))
+            .await;
+        self.deployment.world().sleep(2 * self.deployment.tuning.host.collect_interval).await;
+    }
+
+    async fn judge(&self, cut: TakenCut, trimmed_until: Duration) {
+        let Play { history, workload, .. } = &*self.play;
+        let truth = self.deployment.finish("the last reading", history.truth_at(&self.streams, cut)).await;
+        let stages = self.streams.windows(2).take(workload.stages.len());
+        history.check(&Truth {
+            trimmed: Some((self.trimmed().id(), workload.retention, trimmed_until)),
+            stages: stages.map(|pair| (pair[0].id(), pair[1].id())).collect(),
+            ..truth
+        });
+    }
+
+    async fn empty_the_store(&self, rng: &mut Rng) {
+        let deployment = &self.deployment;
+        let keep_nothing = Retention { age: Some(Duration::ZERO), bytes: None };
+        for summary in deployment.finish("listing streams", self.client.streams()).await {
+            let empty = async {
+                let stream = self.client.stream(summary.name.as_str()).await?;
+                match rng.bool() {
+                    true => stream.delete().await,
+                    false => {
+                        stream.configure(StreamSettings { retention: keep_nothing, autoscale: None }).await
+                    }
+                }
+            };
+            deployment.finish("emptying a stream", empty).await;
+        }
+        let is_empty = async || {
+            let open = deployment.finish("listing transactions", self.client.transactions()).await;
+            let objects = Vec::from_iter(deployment.shelf.objects().into_keys());
+            (open.is_empty() && objects.is_empty())
+                .then_some(())
+                .ok_or(format!("{open:?} and {objects:?} remain"))
+        };
+        deployment.require("an empty store", is_empty).await;
+        let (auditor, Shape { budget_bytes, file_bytes, .. }) =
+            (Auditor::new(&deployment.cluster), &deployment.tuning.shape);
+        deployment.require("room", async || auditor.room_freed(budget_bytes / 2 + file_bytes).await).await;
+    }
+}

@@ -1,0 +1,103 @@
+//! The size and settings of a whole cluster. Drawn limits are tiny, so that what is rare in production happens
+//! in every run.
+
+use std::time::Duration;
+
+use anabranch_controller::Limits;
+use anabranch_ledger::LogSettings;
+use fastrand::Rng;
+
+use crate::{Chance, Shape};
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    pub shape: Shape,
+    pub hosts: usize,
+    pub file_stores: usize,
+    pub host: anabranch_host::Settings,
+    pub controller: anabranch_controller::Settings,
+}
+
+impl Default for Tuning {
+    /// Three of everything, with the settings of production.
+    fn default() -> Self {
+        let believe_after = LogSettings::default().believe_after;
+        Self {
+            shape: Shape {
+                copies: 3,
+                log_servers: 3,
+                file_bytes: 1 << 20,
+                budget_bytes: 1 << 30,
+                believe_after,
+            },
+            hosts: 3,
+            file_stores: 1,
+            host: Default::default(),
+            controller: Default::default(),
+        }
+    }
+}
+
+impl Tuning {
+    pub fn draw(rng: &mut Rng) -> Self {
+        let shape = Shape::draw(rng);
+        let log = crate::ledger::draw_settings(&shape, rng);
+        Self {
+            hosts: rng.pick(&[1, 2, 2, 3, 3, 4]),
+            file_stores: rng.pick(&[1, 1, 2]),
+            host: draw_host(&log, rng),
+            controller: draw_controller(&log, rng),
+            shape,
+        }
+    }
+}
+
+pub(super) fn millis(rng: &mut Rng, options: &[u64]) -> Duration {
+    Duration::from_millis(rng.pick(options))
+}
+
+fn draw_host(log: &LogSettings, rng: &mut Rng) -> anabranch_host::Settings {
+    anabranch_host::Settings {
+        containers: rng.pick(&[1, 1, 2]),
+        memory_bytes: rng.pick(&[32 << 10, 256 << 10, 64 << 20]),
+        log: log.clone(),
+        patience: millis(rng, &[500, 1000]),
+        gather: millis(rng, &[0, 4, 30]),
+        relay_gather: millis(rng, &[0, 1, 20]),
+        bulk_window_bytes: log.max_unacknowledged_bytes / rng.pick(&[1, 8]),
+        object_bytes: rng.pick(&[200, 2 << 10, 1 << 20]),
+        tier_after: millis(rng, &[2000, 10_000]),
+        uploads: rng.pick(&[1, 2, 4]),
+        page_extents: rng.pick(&[2, 3, 256]),
+        cache_for: millis(rng, &[0, 500, 15_000]),
+        collect_interval: millis(rng, &[200, 500]),
+        marks_for: millis(rng, &[300, 3000, 3_600_000]),
+        max_writers: rng.pick(&[4, 1000]),
+    }
+}
+
+fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Settings {
+    anabranch_controller::Settings {
+        patience: millis(rng, &[400, 800]),
+        report_interval: millis(rng, &[200, 500]),
+        takeover_patience: millis(rng, &[3000, 5000]),
+        settle_time: millis(rng, &[300, 5000]),
+        retire_time: millis(rng, &[500, 120_000]),
+        sweep_interval: millis(rng, &[100, 1000]),
+        outcome_memory: millis(rng, &[500, 600_000, 600_000]),
+        retention_interval: millis(rng, &[300, 1000]),
+        load_window: millis(rng, &[1000, 3000]),
+        map_wait: millis(rng, &[200, 2000]),
+        host_calls_per_s: rng.pick(&[100, 4000]),
+        log_writes_per_s: rng.pick(&[50, 500]),
+        limits: Limits {
+            retention_cuts: rng.pick(&[2, 2048]),
+            open_transactions: rng.pick(&[12, 100_000]),
+            queue_weight: rng.pick(&[16, 1_000_000, 1_000_000]),
+            batch_weight: rng.pick(&[1, 5, 20_000]),
+            ..Limits::default()
+        },
+        log: log.clone(),
+        ..Default::default()
+    }
+}

@@ -1,0 +1,8 @@
+//! The whole store in the simulator: the failures that it was built for, one by one.
+
+mod crash_points;
+mod frozen_owner;
+mod full_queues;
+mod refusals;
+mod rig;
+mod slow_storage;

@@ -1,0 +1,131 @@
+//! Requests that must be refused, with a clear error and no effect.
+
+use anabranch_client::{ScalePlan, Step, TxnStatus, WorkerOptions};
+use anabranch_model::{AbortReason, Error, KeyRange, Offset, Participant, Result, TxnId};
+use anabranch_sim::pipeline::{Draft, Tuning};
+use anabranch_wire::calls::control::{Commit, Receipt};
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_world::World;
+
+use crate::rig::{AGES, Rig, SECOND};
+
+const KEYS: u32 = 20;
+/// Of each event of `Rig::fill`.
+const EVENT_BYTES: u64 = 40;
+
+fn with_rig(segments: u32, test: impl AsyncFnOnce(Rig)) {
+    World::run(0, async |world| test(Rig::start(&world, Tuning::default(), segments).await).await);
+}
+
+fn aborted<T>(txn: TxnId, reason: AbortReason) -> Result<T> {
+    Err(Error::Aborted { txn, reason })
+}
+
+#[test]
+fn a_commit_after_an_abort_is_refused() {
+    with_rig(3, async |rig| {
+        let mut transaction = rig.begin_filled(AGES, KEYS).await;
+        rig.client.abort(transaction.id()).await.unwrap();
+        assert_eq!(rig.commit(&mut transaction).await, aborted(transaction.id(), AbortReason::Requested));
+        assert_eq!(rig.audit().await, 0);
+    });
+}
+
+#[test]
+fn a_commit_after_a_timeout_is_refused() {
+    with_rig(3, async |rig| {
+        let mut transaction = rig.begin_filled(SECOND, KEYS).await;
+        let has_ended = async || match rig.client.outcome(transaction.id()).await {
+            Ok(TxnStatus::Aborted(_)) => Ok(()),
+            status => Err(format!("{status:?}")),
+        };
+        rig.deployment.require("a timeout", has_ended).await;
+        assert_eq!(rig.commit(&mut transaction).await, aborted(transaction.id(), AbortReason::TimedOut));
+        assert_eq!(rig.audit().await, 0);
+    });
+}
+
+#[test]
+fn a_false_receipt_aborts_its_transaction_whether_or_not_the_segment_is_sealed() {
+    with_rig(1, async |rig| {
+        let host = rig.deployment.host_addresses().swap_remove(0);
+        let host = Peer::new(&rig.world.env(), host, PeerSettings { cluster: None, patience: SECOND });
+        let commit_as = async |events: u64, scales: bool| {
+            let transaction = rig.begin_filled(AGES, KEYS).await;
+            let (txn, segment) = (transaction.id(), transaction.segments()[0]);
+            if scales {
+                let plan = ScalePlan::Replace { seal: vec![segment], ranges: vec![KeyRange::ALL] };
+                rig.stream.scale(plan).await.unwrap();
+            }
+            let shadows = vec![(segment, Offset(events * EVENT_BYTES))];
+            let receipt = Some(Receipt { participant: Participant(0), shadows, advances: Vec::new() });
+            rig.history.ask_to_commit(txn);
+            let answer = host.call(&Commit { txn, receipt }).await;
+            rig.history.end(txn, &answer);
+            (txn, answer)
+        };
+        let written = u64::from(KEYS);
+        for scales in [false, true] {
+            for events in [written - 1, written + 1] {
+                let (txn, answer) = commit_as(events, scales).await;
+                assert_eq!(answer, aborted(txn, AbortReason::FalseReceipt));
+            }
+            commit_as(written, scales).await.1.expect("a true receipt is taken");
+        }
+        assert_eq!(rig.audit().await as u32, 2 * KEYS);
+    });
+}
+
+#[test]
+fn a_replaced_workers_commit_is_refused_and_moves_no_position() {
+    with_rig(1, async |rig| {
+        let source = rig.client.create_stream("source", 1, Default::default()).await.unwrap();
+        source.writer().write("key", "input").await.unwrap().await.unwrap();
+        let options = WorkerOptions { name: Some("only".into()), ..WorkerOptions::default() };
+        let mut worker = source.worker("stage", options.clone()).await.unwrap();
+        let before = rig.client.group("stage").await.unwrap().position;
+        assert!(matches!(worker.step().await, Ok(Step::Events(_))));
+        let Draft { key, payload, .. } =
+            rig.history.draft_hidden(rig.history.new_author(), &rig.stream, 0, 0);
+        worker.write(&rig.stream, key, payload).await.unwrap();
+        let mut late = worker.abandon().await.unwrap().unwrap();
+
+        let mut replacement = source.worker("stage", options).await.unwrap();
+        assert_eq!(rig.commit(&mut late).await, aborted(late.id(), AbortReason::MemberReplaced));
+        assert_eq!(rig.client.group("stage").await.unwrap().position, before);
+        assert_eq!(replacement.next_batch().await.unwrap()[0].payload(), b"input");
+        assert_eq!(rig.audit().await, 0);
+    });
+}
+
+#[test]
+fn a_scale_with_a_gap_or_an_overlap_is_refused() {
+    with_rig(2, async |rig| {
+        let before = rig.stream.map().await.unwrap();
+        let (sealed, end) = (before.segments[0], before.segments[0].range.end());
+        let (gap, overlap) = ([(0, 10), (11, end)], [(0, 11), (10, end)]);
+        let (too_short, too_long) = ([(0, 10), (10, end - 1)], [(0, 10), (10, end + 1)]);
+        for ranges in [gap, overlap, too_short, too_long] {
+            let ranges = ranges.map(|(start, end)| KeyRange::new(start, end).unwrap()).to_vec();
+            let refusal = rig.stream.scale(ScalePlan::Replace { seal: vec![sealed.id], ranges }).await;
+            assert!(matches!(refusal, Err(Error::Invalid(why)) if why.contains("no gap or overlap")));
+        }
+        assert_eq!(rig.stream.map().await.unwrap(), before);
+    });
+}
+
+#[test]
+fn a_repeated_commit_gets_the_first_answer_also_from_another_leader() {
+    with_rig(3, async |rig| {
+        let (mut transaction, mut later) =
+            (rig.begin_filled(AGES, KEYS).await, rig.begin_filled(AGES, 1).await);
+        let first = rig.commit(&mut transaction).await.unwrap();
+        assert!(rig.commit(&mut later).await.unwrap() > first);
+        assert_eq!(rig.commit(&mut transaction).await, Ok(first));
+        rig.leader().await.crash();
+        assert_eq!(rig.commit(&mut transaction).await, Ok(first));
+        assert_eq!(rig.client.commit(transaction.id()).await, Ok(first));
+        assert_eq!(rig.client.abort(transaction.id()).await, Err(Error::Closed(transaction.id())));
+        assert_eq!(rig.audit().await as u32, KEYS + 1);
+    });
+}

@@ -1,0 +1,106 @@
+//! A whole cluster with one stream, and a client whose every event is in a history.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_client::{Client, Stream, Transaction, Writer};
+use anabranch_model::{CommitNumber, Result};
+use anabranch_sim::Process;
+use anabranch_sim::pipeline::{Deployment, Draft, History, Tuning};
+use anabranch_wire::calls::orders::{ContainerReport, Phase};
+use anabranch_world::World;
+use futures::future::try_join_all;
+
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const AGES: Duration = Duration::from_secs(3600);
+
+pub struct Rig {
+    pub world: World,
+    pub deployment: Arc<Deployment>,
+    pub history: History,
+    pub client: Client,
+    pub stream: Stream,
+}
+
+impl Rig {
+    /// The stream is spread over all the hosts.
+    pub async fn start(world: &World, tuning: Tuning, segments: u32) -> Self {
+        let deployment = Deployment::start(world, tuning).await;
+        let client = deployment.client().await;
+        let all_serve = async || {
+            let hosts = client.status().await.map_err(|error| error.to_string())?.hosts;
+            let serving = hosts.iter().flat_map(|it| &it.containers).filter(|it| it.phase == Phase::Serving);
+            let wanted = deployment.tuning.hosts * deployment.tuning.host.containers as usize;
+            (serving.count() == wanted).then_some(()).ok_or(format!("{hosts:?}"))
+        };
+        deployment.require("containers", all_serve).await;
+        let stream = client.create_stream("payments", segments, Default::default());
+        let stream = deployment.finish("a creation", stream).await;
+        Self { world: world.clone(), deployment, history: History::new(world), client, stream }
+    }
+
+    pub async fn leader(&self) -> Arc<Process> {
+        let leader = self.deployment.finish("status", self.client.status()).await.leader;
+        self.deployment.controllers.iter().find(|it| it.name() == leader).unwrap().clone()
+    }
+
+    pub async fn containers(&self) -> Vec<ContainerReport> {
+        let hosts = self.deployment.finish("status", self.client.status()).await.hosts;
+        hosts.into_iter().flat_map(|host| host.containers).collect()
+    }
+
+    /// Hands the writer one event for each key, and gives something that waits until all are saved.
+    pub async fn send(
+        &self,
+        writer: &mut Writer,
+        keys: Range<u32>,
+        filler_bytes: usize,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let (author, mut acks) = (self.history.new_author(), Vec::new());
+        for key in keys {
+            let Draft { id, key, payload } = self.history.draft(author, &self.stream, key, filler_bytes);
+            let (ack, history) = (writer.write(key, payload).await.unwrap(), self.history.clone());
+            acks.push(async move {
+                let answer = ack.await;
+                history.settle(id, &answer);
+                answer
+            });
+        }
+        async { try_join_all(acks).await.map(drop) }
+    }
+
+    /// Writes one event for each of so many keys.
+    pub async fn write(&self, keys: u32, filler_bytes: usize) -> Result<()> {
+        self.send(&mut self.stream.writer(), 0..keys, filler_bytes).await.await
+    }
+
+    /// Adds one event for each of so many keys, and flushes.
+    pub async fn fill(&self, transaction: &mut Transaction, keys: u32) -> Result<()> {
+        let author = self.history.new_author();
+        for key in 0..keys {
+            let Draft { id, key, payload } = self.history.draft_hidden(author, &self.stream, key, 10);
+            transaction.write(&self.stream, key, payload).await?;
+            self.history.enlist(id, transaction.id(), None);
+        }
+        transaction.flush().await
+    }
+
+    pub async fn begin_filled(&self, timeout: Duration, keys: u32) -> Transaction {
+        let mut transaction = self.deployment.finish("beginning", self.client.begin(timeout)).await;
+        self.deployment.finish("a flush", self.fill(&mut transaction, keys)).await;
+        transaction
+    }
+
+    pub async fn commit(&self, transaction: &mut Transaction) -> Result<CommitNumber> {
+        self.history.ask_to_commit(transaction.id());
+        let answer = transaction.commit().await;
+        self.history.end(transaction.id(), &answer);
+        answer
+    }
+
+    /// Checks every promise, and gives the number of events in the stream.
+    pub async fn audit(&self) -> usize {
+        self.history.audit(&self.deployment, &self.client, std::slice::from_ref(&self.stream)).await
+    }
+}

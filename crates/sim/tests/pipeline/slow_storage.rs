@@ -1,0 +1,134 @@
+//! Long-term storage slows down, and then stops, while writers send as fast as they can.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anabranch_platform::Task;
+use anabranch_sim::pipeline::Tuning;
+use anabranch_storage::file_store::Conditions;
+use anabranch_wire::calls::orders::Phase;
+use anabranch_world::World;
+
+use crate::rig::{Rig, SECOND};
+
+const BUDGET_BYTES: u64 = 8 << 20;
+const KEYS: u32 = 25;
+const FILLER_BYTES: usize = 4000;
+const ROUND_EVERY: Duration = Duration::from_millis(100);
+/// What the writers offer.
+const FULL_BYTES_PER_S: u64 = KEYS as u64 * FILLER_BYTES as u64 * 10;
+const SLOW_BYTES_PER_S: u64 = FULL_BYTES_PER_S / 10;
+
+struct Load {
+    rig: Arc<Rig>,
+    rounds: Arc<AtomicU64>,
+    _writing: Task,
+}
+
+impl Load {
+    async fn start(world: &World) -> Self {
+        let mut tuning = Tuning::default();
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (BUDGET_BYTES, BUDGET_BYTES / 64);
+        (tuning.host.object_bytes, tuning.host.memory_bytes) = (256 << 10, 4 << 20);
+        (tuning.host.bulk_window_bytes, tuning.controller.log.max_unacknowledged_bytes) = (8 << 10, 16 << 10);
+        let (rig, rounds) = (Arc::new(Rig::start(world, tuning, 6).await), Arc::<AtomicU64>::default());
+        let (writer, counter) = (rig.clone(), rounds.clone());
+        let write = async move {
+            loop {
+                let next = writer.world.sleep(ROUND_EVERY);
+                writer.write(KEYS, FILLER_BYTES).await.unwrap();
+                counter.fetch_add(1, Relaxed);
+                next.await;
+            }
+        };
+        Self { rig, rounds, _writing: world.env().spawn(write) }
+    }
+
+    /// Acknowledged, on average over the coming seconds.
+    async fn bytes_per_s(&self, seconds: u64) -> u64 {
+        let before = self.rounds.load(Relaxed);
+        for _ in 0..seconds {
+            self.rig.world.sleep(SECOND).await;
+            self.rig.deployment.cluster.check_disk_budgets();
+        }
+        (self.rounds.load(Relaxed) - before) * u64::from(KEYS) * FILLER_BYTES as u64 / seconds
+    }
+
+    async fn require_speed(&self, what: &str, is_right: impl Fn(u64) -> bool) {
+        let check = async || {
+            let speed = self.bytes_per_s(10).await;
+            is_right(speed).then_some(()).ok_or(format!("{speed} bytes a second"))
+        };
+        self.rig.deployment.require(what, check).await;
+    }
+
+    async fn cap_storage(&self, write_bytes_per_s: Option<u64>) {
+        self.rig.deployment.set_storage(Conditions { write_bytes_per_s, ..Conditions::default() }).await;
+    }
+
+    async fn stop_storage(&self) {
+        self.cap_storage(Some(0)).await;
+        self.require_speed("a standstill", |speed| speed == 0).await;
+    }
+
+    async fn require_takeover_of_first_host(&self) {
+        self.rig.deployment.hosts()[0].crash();
+        let all_serve = async || {
+            let containers = self.rig.containers().await;
+            let serving = containers.iter().filter(|it| it.phase == Phase::Serving);
+            let is_taken_over = serving.clone().count() == 3 && serving.clone().any(|it| it.epoch.0 > 1);
+            is_taken_over.then_some(()).ok_or(format!("{containers:?}"))
+        };
+        self.rig.deployment.require("a takeover", all_serve).await;
+    }
+
+    async fn require_recovery(self) {
+        self.cap_storage(None).await;
+        self.require_speed("full speed", |speed| speed >= FULL_BYTES_PER_S * 9 / 10).await;
+        let Self { rig, rounds, .. } = { self };
+        let saved = rounds.load(Relaxed) * u64::from(KEYS);
+        assert!(rig.audit().await as u64 >= saved);
+    }
+}
+
+#[test]
+fn writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarted_and_drained() {
+    World::run(0, async |world| {
+        let load = Load::start(&world).await;
+        assert!(load.bytes_per_s(10).await >= FULL_BYTES_PER_S * 9 / 10);
+
+        load.cap_storage(Some(SLOW_BYTES_PER_S)).await;
+        load.require_speed("slower writers", |speed| speed < 2 * SLOW_BYTES_PER_S).await;
+        let speed = load.bytes_per_s(60).await;
+        assert!((SLOW_BYTES_PER_S * 8 / 10..SLOW_BYTES_PER_S * 12 / 10).contains(&speed), "{speed}");
+
+        load.stop_storage().await;
+        let backlog_bytes: u64 = load.rig.containers().await.iter().map(|it| it.backlog_bytes).sum();
+        assert!(backlog_bytes > BUDGET_BYTES / 2, "writers stopped at {backlog_bytes} bytes");
+        let began = world.elapsed();
+        load.require_takeover_of_first_host().await;
+        assert!(world.elapsed() - began < 3 * SECOND);
+
+        let processes = load.rig.deployment.cluster.processes();
+        processes.iter().for_each(|process| process.lose_power());
+        processes.iter().for_each(|process| process.start());
+        assert_eq!(load.bytes_per_s(10).await, 0);
+        load.require_recovery().await;
+    });
+}
+
+#[test]
+fn a_container_gets_an_owner_and_drains_when_cuts_have_used_up_the_reserve() {
+    World::run(0, async |world| {
+        let load = Load::start(&world).await;
+        load.stop_storage().await;
+        while world.env().timeout(10 * SECOND, load.rig.stream.tail()).await.is_some() {}
+        assert!(world.count("log_server_full") > 0);
+
+        let hosts = load.rig.deployment.hosts();
+        hosts.iter().for_each(|host| host.crash());
+        hosts.iter().for_each(|host| host.start());
+        load.require_recovery().await;
+    });
+}
