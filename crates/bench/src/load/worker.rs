@@ -210,7 +210,7 @@ impl Worker {
             Mode::Stage => {
                 let ticks =
                     self.clock.moment(due).time().div_duration_f64(workload.stage(self.stage).commit_every);
-                workload.chance("round", [self.stage.into(), (ticks - 0.01).ceil() as u64])
+                workload.chance("round", [self.stage.into(), ticks.round() as u64])
             }
             Mode::Worker | Mode::Aligned => {
                 workload.chance("attempt", [self.number.into(), self.attempts.len() as u64])
