@@ -16,7 +16,8 @@ const RETENTION_SLACK: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Delivered {
     ranks: Ranks,
-    doubled: FxHashSet<Item>,
+    /// These came twice, or once in a form that should not exist.
+    spoiled: FxHashSet<Item>,
 }
 
 /// Takes all the key ranges of one reader.
@@ -54,15 +55,17 @@ pub fn check(shards: &[&Reading], expected: &Expected, order: &Order, findings: 
 fn deliveries(shards: &[&Reading], expected: &Expected, findings: &Findings) -> Delivered {
     let Reading { reader, stream, .. } = *shards[0];
     let mut delivered =
-        Delivered { ranks: vec![ABSENT; expected.items(stream)], doubled: FxHashSet::default() };
-    let items =
-        shards.iter().flat_map(|shard| shard.events()).filter_map(|seen| admit(stream, seen, expected).ok());
-    for (item, rank) in items.zip(0..) {
-        if delivered.ranks[item] == ABSENT {
-            delivered.ranks[item] = rank;
-        } else {
-            delivered.doubled.insert(item);
-            findings.add(Breach::Doubled, || format!("{reader} got {} again", expected.name(stream, item)));
+        Delivered { ranks: vec![ABSENT; expected.items(stream)], spoiled: FxHashSet::default() };
+    for (seen, rank) in shards.iter().flat_map(|shard| shard.events()).zip(0..) {
+        match admit(stream, seen, expected) {
+            Ok(item) if delivered.ranks[item] == ABSENT => delivered.ranks[item] = rank,
+            Ok(item) => {
+                delivered.spoiled.insert(item);
+                findings
+                    .add(Breach::Doubled, || format!("{reader} got {} again", expected.name(stream, item)));
+            }
+            // The stream's layout has reported it.
+            Err(_) => delivered.spoiled.extend(expected.item(stream, seen)),
         }
     }
     delivered
@@ -109,7 +112,7 @@ pub fn check_final(
         if drained || arrived {
             *errors.entry(sent.account).or_default() -= i64::from(sent.amount);
         }
-        verified += u64::from(arrived && sent.answer == Answer::Ok && !delivered.doubled.contains(&item));
+        verified += u64::from(arrived && sent.answer == Answer::Ok && !delivered.spoiled.contains(&item));
     }
     for (account, error) in errors.into_iter().filter(|(_, error)| *error != 0) {
         findings.add(Breach::WrongBalance, || format!("account {account} is out by {error}"));

@@ -135,6 +135,14 @@ fn rejects_a_doubled_event() {
 }
 
 #[test]
+fn an_event_that_came_again_from_another_transaction_is_not_verified() {
+    let mut history = correct();
+    of(&mut history, Reader::Final).push(seen(0, 3, 2, 9));
+    let verdict = check(&Workload::from_toml(STAGE).unwrap(), &history);
+    assert_eq!((verdict.findings.breaches(), verdict.events_verified), (vec![Breach::Doubled], 6));
+}
+
+#[test]
 fn rejects_reordered_events() {
     assert_eq!(breaches(|history| of(history, Reader::Final).swap(0, 2)), [Breach::Reordered]);
     assert_eq!(breaches(|history| of(history, Reader::Final)[0].offset = 3), [Breach::Reordered]);
