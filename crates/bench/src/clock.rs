@@ -38,6 +38,11 @@ impl Clock {
         self.zero + time
     }
 
+    /// Blocks the thread.
+    pub fn sleep_until(&self, time: Duration) {
+        std::thread::sleep(self.instant(time).saturating_duration_since(Instant::now()));
+    }
+
     pub async fn until(&self, time: Duration) {
         tokio::time::sleep_until(self.instant(time).into()).await;
     }

@@ -1,5 +1,6 @@
 //! The subcommands. Each tells whether what it judged has passed.
 
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,11 +9,13 @@ use std::time::{Duration, SystemTime};
 use anabranch_processes::Process;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser, ValueEnum};
+use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::runtime::Builder;
 
 use crate::check::check;
 use crate::director::{self, Venue};
+use crate::floor;
 use crate::history::{History, Part};
 use crate::load::{self, Share};
 use crate::report::Report;
@@ -34,6 +37,10 @@ pub enum Command {
         #[arg(value_name = "HISTORY_DIR")]
         history: PathBuf,
     },
+    /// Measures what it costs only to move a workload's bytes through sockets and synced files
+    Floor(Floor),
+    #[command(hide = true)]
+    FloorServer { folder: PathBuf },
     /// For a run on many machines: runs one storage machine's servers, and their faults
     Servers(Servers),
     /// For a run on many machines: runs one client machine's share of the load. The first also directs the run
@@ -103,6 +110,20 @@ pub struct Run {
 }
 
 #[derive(Args)]
+pub struct Floor {
+    #[command(flatten)]
+    workload: WorkloadArgs,
+
+    /// Where to write the report, in place of stdout
+    #[arg(long, value_name = "FILE.json")]
+    report: Option<PathBuf>,
+
+    /// Where to write the bytes, in a folder that is deleted afterwards. By default, the temporary folder
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+#[derive(Args)]
 struct PartArgs {
     #[command(flatten)]
     workload: WorkloadArgs,
@@ -154,6 +175,8 @@ impl Command {
     pub fn run(self) -> Result<bool> {
         match self {
             Self::Run(run) => run.run(),
+            Self::Floor(floor) => floor.run().map(|()| true),
+            Self::FloorServer { folder } => floor::server::run(&folder).map(|()| true),
             Self::Servers(servers) => servers.run().map(|()| true),
             Self::Load(load) => load.run().map(|()| true),
             Self::Merge { histories, report } => {
@@ -256,6 +279,16 @@ impl Run {
         command.args([format!("--index={}", share.index), format!("--parts={}", share.parts)]);
         command.arg(format!("--hosts={}", servers::list(hosts)));
         Process::start(command)
+    }
+}
+
+impl Floor {
+    fn run(self) -> Result<()> {
+        let workload = self.workload.read()?;
+        ensure!(workload.client_machines == 0, "the floor is for one machine");
+        raise_file_limit()?;
+        let folder = scratch::create(&self.dir.unwrap_or_else(std::env::temp_dir))?;
+        publish(&floor::Floor::measure(&workload, &folder)?, self.report.as_deref())
     }
 }
 
@@ -363,11 +396,16 @@ fn keep_logs(folder: &Path, history: &Path) -> Result<()> {
 
 fn judge(workload: &Workload, history: &History, path: Option<&Path>) -> Result<bool> {
     let report = Report::new(workload, history, &check(workload, history));
-    eprintln!("{report}");
-    let json = serde_json::to_string(&report)? + "\n";
+    publish(&report, path).map(|()| report.pass)
+}
+
+/// The summary comes last, so that it is what the end of the output shows.
+fn publish(report: &(impl Serialize + Display), path: Option<&Path>) -> Result<()> {
+    let json = serde_json::to_string(report)? + "\n";
     match path {
         Some(path) => fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?,
         None => print!("{json}"),
     }
-    Ok(report.pass)
+    eprintln!("{report}");
+    Ok(())
 }

@@ -10,6 +10,7 @@ mod clock;
 mod commands;
 mod director;
 mod events;
+mod floor;
 mod history;
 mod link;
 mod load;

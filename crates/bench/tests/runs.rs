@@ -166,3 +166,15 @@ fn a_missed_limit_is_reported_and_a_workload_that_cannot_run_is_refused() {
         assert_eq!(exit_code(bench(&with_workload(toml), "run workload.toml")), 2);
     }
 }
+
+#[test]
+fn the_floor_moves_every_byte_both_in_bulk_and_as_messages() {
+    let folder = with_workload("duration_s = 1\nload = [[0, 4000]]\ntail_readers = 1\nstages = []");
+    assert_eq!(exit_code(bench(&folder, "floor workload.toml --dir data --report report.json")), 0);
+    let report = report(&folder);
+    assert_eq!(report["events"], 4000);
+    for cost in [&report, &report["with_messages"]] {
+        assert!(cost["score"].as_f64().unwrap() > 0.0 && cost["run_s"].as_f64().unwrap() > 0.99, "{cost}");
+    }
+    assert!(!remains(&folder.path().join("data")));
+}

@@ -188,9 +188,7 @@ fn peak_events_per_s(workload: &Workload) -> f64 {
 
 /// Every key range of every reader, with its stream. There are a power of two, so that they seldom divide a segment.
 fn readers(workload: &Workload, parts: u32) -> Vec<(Reader, u32, KeyRange)> {
-    let sizes = &workload.terminals.event_bytes;
-    let weighted = sizes.iter().map(|(weight, bytes)| weight * f64::from(bytes.start() + bytes.end()) / 2.0);
-    let event_bytes = weighted.sum::<f64>() / sizes.iter().map(|row| row.0).sum::<f64>();
+    let event_bytes = workload.terminals.mean_event_bytes();
     let wanted = peak_events_per_s(workload) * event_bytes.max(500.0) / BYTES_PER_S_PER_READER_SHARD;
     let shards = (wanted.ceil() as u32).max(parts).min(MOST_READER_SHARDS).next_power_of_two();
 

@@ -16,7 +16,8 @@ use anyhow::Result;
 use tokio::runtime::Builder;
 use tokio::sync::{mpsc, watch};
 
-use self::keeper::{Account, Keeper};
+pub use self::keeper::Account;
+use self::keeper::Keeper;
 pub use self::site::{Machines, Registry, Site, list};
 use crate::affliction::{Afflict, Afflictions};
 use crate::clock::Clock;

@@ -139,6 +139,15 @@ pub struct Limits {
     pub recover: Duration,
 }
 
+impl Terminals {
+    pub fn mean_event_bytes(&self) -> f64 {
+        let sizes = &self.event_bytes;
+        let weighted =
+            sizes.iter().map(|(weight, bytes)| weight * f64::from(bytes.start() + bytes.end()) / 2.0);
+        weighted.sum::<f64>() / sizes.iter().map(|row| row.0).sum::<f64>()
+    }
+}
+
 impl Workload {
     /// The stream that the final reader tails. It is also the number of stages.
     pub fn last_stream(&self) -> u32 {
