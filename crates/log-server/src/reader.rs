@@ -24,6 +24,7 @@ pub async fn read(shared: &Shared, read: &Read) -> (Vec<EntryInfo>, Vec<Bytes>) 
     let cuts = stream::iter(spans).map(|span| span.read(&shared.folder)).buffered(SPANS_AT_ONCE);
     let mut cuts = cuts.flat_map(stream::iter);
     let (mut infos, mut body) = (Vec::new(), Vec::new());
+    let mut is_unbroken = true;
     for Planned { info, place, cut_count } in entries {
         let mut pieces: Vec<_> = cuts.by_ref().take(cut_count).collect().await;
         let mut bytes = if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
@@ -32,10 +33,14 @@ pub async fn read(shared: &Shared, read: &Read) -> (Vec<EntryInfo>, Vec<Bytes>) 
                 shared.env.count("log_server_read_damaged_entry");
                 tracing::error!(log = %read.log, lsn = %info.lsn, "an entry is damaged on the disk");
             }
-            break;
+            // The rest is checked too, or a repair would learn of only one damaged entry in each round.
+            is_unbroken = false;
+            continue;
         };
-        infos.push(info);
-        body.extend([entry.head, entry.body]);
+        if is_unbroken {
+            infos.push(info);
+            body.extend([entry.head, entry.body]);
+        }
     }
     (infos, body)
 }

@@ -86,6 +86,17 @@ fn a_flipped_bit_is_never_served_and_a_repair_replaces_the_entry() {
 }
 
 #[test]
+fn one_read_finds_all_the_damage_in_its_range() {
+    with_server(4, async |rig| {
+        rig.store(PEN, 0..30).await;
+        rig.flip_near(PEN, 3, IN_BODY);
+        rig.flip_near(PEN, 20, IN_BODY);
+        assert_eq!(rig.read(PEN, 0..30).await, PEN.entries(0..3));
+        assert_eq!(account(rig).await, (false, vec![(0, 3), (4, 20), (21, 30)], 30));
+    });
+}
+
+#[test]
 fn a_missing_file_is_damage_whether_old_or_newest() {
     for lost in [0, 12, 29] {
         with_server(5, async |rig| {
