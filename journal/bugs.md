@@ -15,3 +15,7 @@ What it was, what found it, and why earlier tests had not.
 - Snapshots used up the last of the reserve without freeing anything, and the logs that could have freed room then found none. A cramped log took one at the highest urgency after every few entries, and each let in all that waited ahead of it. Also, a snapshot that waited for room kept back the one that a server had asked for. Now only a snapshot that is asked for may use the reserve. Found by the `pipeline` scenario, where up to nine logs share a server; the `ledger` scenario has three.
 - Retention never reached the last streams if the first ones' cuts filled a container's queue, because each round began with the same streams. Found by the `pipeline` scenario, as objects that were never deleted; shown by `retention_reaches_the_last_stream_though_the_first_ones_fill_the_queues`. It takes a small limit, which no test had combined with retention.
 - The benchmark counted an event as verified when a second copy of it came from another transaction. The run still failed, with the right violation, but `events_verified` was too high. Found by running it against a host whose duplicate detection had been broken on purpose; the checker's tests had looked at that count only in a correct history.
+- A log server called an empty disk damaged, so a takeover set never to believe waited for ever after one wipe and one restart, though every member lacked the entry. Found by the `ledger` simulation in its first 300 seeds; the server's own test expected the wrong answer, and the ledger had not yet run against it. `an_empty_disk_is_not_a_damaged_one`.
+- Each takeover of a full log carried a window of data into the reserve, until no takeover could finish and nothing could truncate. The ledger neither said that data must wait for room nor offered a way to ask. Found by the `ledger` simulation, 3 seeds in 3,000; it takes dozens of takeovers while nothing is truncated. `Log::has_room`, and `a_new_owner_of_a_full_log_has_no_room_for_data_that_would_sink_into_the_reserve`.
+- A takeover waited for ever for an unacknowledged entry whose only server had answered the fence and then died, because an answer was never withdrawn. Found by the `ledger` simulation, 1 seed in 20,000; it takes five copies, a power cut and two lost machines, the second in mid-takeover. `a_sole_copy_whose_server_answers_and_then_dies_is_not_waited_for_for_ever`.
+- A read stopped checking at the first damaged entry, so a disk with many flipped bits was repaired at one entry a round, and was still short after a minute. Found by the `ledger` simulation, 1 seed in 10,000; the test of flipped bits had flipped one. `one_read_finds_all_the_damage_in_its_range`.

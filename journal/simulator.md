@@ -1,0 +1,82 @@
+# The simulator
+
+The failures in the brief need several things to go wrong within milliseconds of each other. Real processes reach
+such a moment rarely, and never twice. So whole clusters run on one thread, where one seed decides everything.
+
+```
+make soak                                                              # 10,000 seeds
+make mutants                                                           # can the checks fail?
+WORLD_LOG=debug cargo run --profile sim -p anabranch-sim -- ledger --seed 7    # watch one
+```
+
+## Async code over an `Env`, on an executor of our own
+
+Only the last of these was built, so the comparison is by argument and has no numbers.
+
+| option | for | against |
+| --- | --- | --- |
+| Step sans-I/O nodes directly | fastest; no executor | The drivers would go untested: retries, timeouts, reconnection, the order of awaits. Or every protocol, a takeover included, becomes a hand-written state machine. |
+| turmoil | ready-made; plain tokio code | We need to freeze a node for 20 s while its sockets fill, to tell power loss from a crash, and to let the seed choose the order of tasks within a node. |
+| `Env`, with `crates/world` behind it | the drivers run too; any fault can be added | An executor and a network to own, and one dynamic call for each sleep, spawn or socket operation in production. |
+
+Two things would break repeatability. tokio's `watch` wakes its receivers in an order that it draws itself, so the
+executor sorts the tasks woken by each poll before the seed picks one. An unbiased `select!` draws too, so a test
+refuses any in the tree. One gap is left: two receivers of one `watch` inside one `FuturesUnordered`. The test that
+compares traces, within a process and between processes, is what would show it.
+
+## The `ledger` scenario
+
+Each seed draws 3 or 5 copies, 0 to 2 spare servers, 1 to 3 logs, journal files of 4 to 32 KiB, and about half of 21
+kinds of fault. Half of the faults strike just after some node has counted an event, the rarer the likelier. Hosts take
+logs from each other at any time, and no owner is told. Then the faults stop, and within 60 s each: the owners must work
+(unaided, if they survived), every ledger must be read back from a full set of servers, new owners must read all that
+they inherit, and the files must be freed.
+
+The judge, `history.rs`, has one rule: an owner begins within its predecessor's proposals, and not before the last that
+the predecessor is ever told is safe. That fixes the contents of every read.
+
+Faults that destroy data keep to the fault model, which `faults/loss.rs` states. A victim counts as failed until an
+auditor has read every entry back from a full set of servers. Not covered: two log servers on one machine, etcd, and
+flipped bits where `believe_after` is short or never.
+
+## Speed
+
+20,000 seeds took 803 CPU-seconds, on a machine whose 32 cores were all busy with builds: 40 ms a seed, for 14
+simulated seconds and 21,000 polls. That is 1.9 µs a poll, the real code's work included. On 16 threads it took 85 s,
+with a peak of 342 MB against 301 MB for 500 seeds, so worlds are freed. None of the 20,000 failed.
+
+## Mutants
+
+| planted bug | first seed that catches it | how |
+| --- | --- | --- |
+| no fence | 0 | an acknowledged entry is lost |
+| acknowledging at one copy | 1 | the same |
+| no write-back | 3 | an inherited entry is on one disk |
+| no boot binding, in a takeover | 10 | an acknowledged entry is lost |
+| acknowledging before fsync | 17 | an inherited entry is on one disk |
+| a roll acknowledges on the old ledger alone | 63 | an acknowledged entry is lost |
+| a roll acknowledges on the new ledger alone | 66 | the same |
+| no boot binding, in appends | 117 | the same |
+
+The numbers move with any change to the code. Two of these survived 3,000 seeds at first:
+
+- **No write-back** does harm only if the sole copy is wiped in the second before a repair. Waiting for that was
+  hopeless, so the scenario now looks at the disks themselves after a takeover.
+- **No boot binding in appends** needs an old owner that hears of neither the fence nor the restart. Independent faults
+  never arranged that. One fault now does: a process sleeps through a restart of all the others.
+
+## What it found
+
+No lost, changed or doubled entry. Four ways to stop making progress, each in `bugs.md`: an empty disk taken for a
+damaged one; the reserve leaking away through takeovers; a wait for a copy whose server had died; and a repair that went
+one entry at a time.
+
+Wrong turns:
+
+- The first injector let a second machine go for good once the first one's entries had been truncated, though no spare
+  had replaced it. That is a lost majority, and it accounted for the failures to find a quorum that were traced.
+- The first fix for the dead server's copy restarted the 30 s wait whenever the believed end moved down. The next run
+  showed a takeover waiting 30 s again for an entry that had proved rotten. Now only a holder's going away restarts it.
+
+A known limit: a journal that ends before its mark cannot be told from one whose last header is damaged. An owner set
+never to believe waits on such a server, if another member has restarted too, until that server is restarted once more.
