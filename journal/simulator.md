@@ -21,8 +21,8 @@ Only the last of these was built, so the comparison is by argument and has no nu
 
 Two things would break repeatability. tokio's `watch` wakes its receivers in an order that it draws itself, so the
 executor sorts the tasks woken by each poll before the seed picks one. An unbiased `select!` draws too, so a test
-refuses any in the tree. One gap is left: two receivers of one `watch` inside one `FuturesUnordered`. The test that
-compares traces, within a process and between processes, is what would show it.
+refuses any in the tree. One gap is left: two receivers of one `watch` inside one `FuturesUnordered`. A takeover did
+just that, and 2 seeds in 150 did not repeat. Comparing 24 seeds between processes had missed it, so now 400 are compared.
 
 ## The `ledger` scenario
 
@@ -43,7 +43,7 @@ flipped bits where `believe_after` is short or never.
 
 20,000 seeds took 803 CPU-seconds, on a machine whose 32 cores were all busy with builds: 40 ms a seed, for 14
 simulated seconds and 21,000 polls. That is 1.9 µs a poll, the real code's work included. On 16 threads it took 85 s,
-with a peak of 342 MB against 301 MB for 500 seeds, so worlds are freed. None of the 20,000 failed.
+with a peak of 342 MB against 301 MB for 500 seeds, so worlds are freed. None of these failed, nor of the next 40,000.
 
 ## Mutants
 

@@ -75,6 +75,7 @@ impl Takeover<'_> {
     /// Gives the ledger's end, once all before it is on a quorum, and the stand-ins that it took.
     async fn settle(&self, ledger: &Ledger) -> Result<(Lsn, Vec<NodeName>), Stopped> {
         let LogClient { env, settings, .. } = self.client;
+        self.client.roster_known().await;
         let mut evidence = Evidence::new(ledger, self.record.checkpoint);
         let fence =
             |server: NodeName, delay| async move { (self.fence(ledger, &server, delay).await, server) };
@@ -120,9 +121,8 @@ impl Takeover<'_> {
         server: &NodeName,
         delay: Option<Duration>,
     ) -> Result<Result<Tail, Superseded>> {
-        match delay {
-            Some(delay) => self.client.env.sleep(delay).await,
-            None => self.client.roster_known().await,
+        if let Some(delay) = delay {
+            self.client.env.sleep(delay).await;
         }
         let fence = Fence { log: self.log, owner: self.epoch, ledger: ledger.number };
         match self.client.prompt_peer(server)?.call(&fence).await? {

@@ -33,6 +33,12 @@ fn one_seed_twice_gives_the_same_trace_and_another_seed_does_not() {
     }
 }
 
+/// Chance that escapes the seed may show in only one seed in a hundred.
+#[test]
+fn hundreds_of_ledger_seeds_repeat_exactly() {
+    assert_eq!(simulate("ledger", 400, None), simulate("ledger", 400, None));
+}
+
 #[test]
 fn separate_processes_give_the_same_traces() {
     for scenario in SCENARIOS {
