@@ -20,3 +20,4 @@ What it was, what found it, and why earlier tests had not.
 - A takeover waited for ever for an unacknowledged entry whose only server had answered the fence and then died, because an answer was never withdrawn. Found by the `ledger` simulation, 1 seed in 20,000; it takes five copies, a power cut and two lost machines, the second in mid-takeover. `a_sole_copy_whose_server_answers_and_then_dies_is_not_waited_for_for_ever`.
 - A read stopped checking at the first damaged entry, so a disk with many flipped bits was repaired at one entry a round, and was still short after a minute. Found by the `ledger` simulation, 1 seed in 10,000; the test of flipped bits had flipped one. `one_read_finds_all_the_damage_in_its_range`.
 - About one `ledger` seed in 75 did not repeat: each of a takeover's fences waited on the same `watch` inside one `FuturesUnordered`, and tokio woke them in an order of its own. Found by comparing traces between processes; the 24 seeds first compared happened not to take that path. `hundreds_of_ledger_seeds_repeat_exactly`.
+- Autoscaling flapped under a stage's bursts: one that came a second early doubled the measured load. Found by `bursts_every_ten_seconds_give_or_take_do_not_make_it_flap`, its first test; see `autoscaling.md`.

@@ -1,0 +1,51 @@
+# Deciding that a host or a leader has failed
+
+Fencing makes a wrong verdict safe, but it still costs a takeover. Appends and commits may stall for 3 s at most, takeover included, and a run
+without faults must have none. The hard case is a fault of the controller's own: if it is paused or cut off, every host looks dead.
+
+Leases in the registry were passed over: they say who reaches the registry, not who reaches the controller, and they notice a killed
+process no sooner than a frozen one. Instead the leader holds a stream open to each host, and each standby holds one to the leader.
+
+| rule | why | without it |
+| --- | --- | --- |
+| A broken or silent stream (800 ms) gets one more try, of 200 ms | the network alone can reset a connection | a reset moves containers |
+| A host is condemned only if another, which was in touch all through that try, answers after it | the silence may be the controller's | |
+| A host that has just come back is no witness for 1.6 s | after a cut or a restart, hosts return one by one | the first one back condemns the rest |
+| A standby claims the log only if it reaches a quorum of log servers | it may be the one that is cut off | it deposes a sound leader |
+| A deposed leader that has never heard from its successor waits 1.6 s, doubling up to 102 s | two controllers may be cut off only from each other | they depose each other without end |
+| A container that cannot serve for 5 s is moved, unless the controller lacks log servers too | its host may answer, yet be cut off from them | an outage of the log servers moves containers |
+
+Each entry in the last column is a test in `crates/controller/tests/cluster` that failed when the rule was taken out.
+
+The slowest transaction, in simulation with default settings, over three or four seeds each:
+
+| fault | stall |
+| --- | --- |
+| a host or the leader is killed | 12 to 23 ms |
+| a host freezes, or loses power | 1.0 to 1.2 s |
+| the leader freezes, or loses power | 1.0 to 1.1 s |
+| a host, the leader and a log server lose power together | 2.1 to 2.2 s |
+
+The last is the sum of two, because a new leader gives a host that it has never heard from the full patience. Less would condemn
+a host that is merely slow to accept its first connection.
+
+## Timeouts
+
+Members and transactions have the same problem: after an outage of the store, all of them look expired. The wall clock would also
+let a jump abort every transaction, or make retention delete events early. So they run on a clock of the controller's own, which is kept in
+its log. It stops while the log is stalled or no host is in touch, and skips any gap in which the process did not run. The price is that
+everything expires later by the length of each outage.
+
+## What is left
+
+Two controllers that stay cut off from each other still change places about every 100 s. And if the leader then really dies, the
+other may wait that long.
+
+A takeover that is waiting to believe restarted log servers is moved once after 5 s, which starts that wait again.
+
+## A wrong guess
+
+The first tests of failover passed with orders sent before their record was durable, and with reads answered without a barrier. Crashing the
+leader at 80 moments of a commit never lost a record that had been proposed, or else the client's retry made the same decision again.
+And the deposed leader had been sent a commit, whose record held its answers back by accident. Each now has a test that arranges
+exactly that case, and a mutant in `make mutants`.
