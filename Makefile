@@ -1,4 +1,4 @@
-.PHONY: build demo test soak mutants lint tools bench-log bench-takeover
+.PHONY: build demo test audit soak mutants lint tools bench-log bench-takeover
 
 build:
 	cargo build --release --locked
@@ -9,12 +9,19 @@ demo: build
 
 test: tools lint
 	cargo test --workspace --locked
+	cargo build --workspace --locked
+	target/debug/anabranch-audit run --seed 2 --faults 6
 
-# Many more simulated clusters than `make test` runs. SIM_THREADS limits the cores that it takes.
+# Breaks real clusters under load, and judges what their clients saw. AUDIT may give flags, such as --seed 7.
+audit: build tools
+	target/release/anabranch-audit run --clusters 2 $(AUDIT)
+
+# Many more simulated clusters and real faults than `make test` runs. SIM_THREADS limits the simulator's cores.
 SEEDS = 100000
-soak:
+soak: build tools
 	cargo run --profile sim --locked -p anabranch-sim -- ledger --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- pipeline --seeds $(SEEDS)
+	target/release/anabranch-audit run --clusters 4 --faults 60
 
 # Plants protocol bugs one at a time, and requires that each is caught. MUTANTS names some to run only those.
 mutants:
@@ -36,3 +43,4 @@ bench-takeover:
 # Installs what the tests need beyond Rust, a C compiler and make, or says how to.
 tools:
 	@scripts/require rustfmt clippy etcd
+	@scripts/require ip nft faketime || echo "The audit will leave out the faults that need it."

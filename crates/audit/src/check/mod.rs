@@ -1,0 +1,149 @@
+//! Judges a record against each promise. What the store holds is what the record's final read saw.
+
+mod events;
+mod history;
+mod readers;
+mod stages;
+#[cfg(test)]
+mod tests;
+mod transactions;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use self::history::History;
+use crate::record::{Answer, Fact, Request};
+
+const EXAMPLES: usize = 3;
+
+/// The crate's README says what each means, and how it is judged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    Saved,
+    Intact,
+    ReadsStay,
+    ReadersSkipNothing,
+    CutsAreCurrent,
+    AtMostOnce,
+    NoGaps,
+    WriterOrder,
+    TimeOrder,
+    OneOrderForAll,
+    Whole,
+    SideBySide,
+    CommitOrder,
+    CutsSplitNothing,
+    AbortedNeverAppears,
+    OneOutcome,
+    OutcomeRemembered,
+    OnlyRightfulCommits,
+    StagesExactlyOnce,
+    ErrorsAreTrue,
+    WithinBudget,
+    Progress,
+}
+
+#[derive(Default)]
+pub struct Verdict {
+    /// How often each promise was broken, with the first few cases.
+    broken: BTreeMap<Promise, (u64, Vec<String>)>,
+    /// How much there was to judge.
+    tally: BTreeMap<&'static str, BTreeMap<String, u64>>,
+}
+
+impl Verdict {
+    pub fn passed(&self) -> bool {
+        self.broken.is_empty()
+    }
+
+    fn require(&mut self, holds: bool, promise: Promise, evidence: impl FnOnce() -> String) {
+        if !holds {
+            let (count, examples) = self.broken.entry(promise).or_default();
+            *count += 1;
+            examples.extend((examples.len() < EXAMPLES).then(evidence));
+        }
+    }
+
+    fn fail(&mut self, promise: Promise, evidence: impl FnOnce() -> String) {
+        self.require(false, promise, evidence);
+    }
+
+    fn count(&mut self, what: &'static str, how: &str, amount: usize) {
+        *self.tally.entry(what).or_default().entry(how.into()).or_default() += amount as u64;
+    }
+
+    /// Counts a fact, and judges it if it speaks for itself.
+    fn note(&mut self, fact: &Fact) {
+        match fact {
+            Fact::Unreadable { why } => self.fail(Promise::Intact, || why.clone()),
+            Fact::Stalled { what } => self.fail(Promise::Progress, || what.clone()),
+            Fact::Disk { server, used_bytes, budget_bytes } => {
+                self.require(used_bytes <= budget_bytes, Promise::WithinBudget, || {
+                    format!("{server} holds {used_bytes} bytes, with a budget of {budget_bytes}")
+                });
+            }
+            Fact::Called(call) => self.count(describe_request(call.request), describe_answer(call.answer), 1),
+            Fact::Looked { throttled } => {
+                self.count("looks", if *throttled { "throttled" } else { "free" }, 1)
+            }
+            Fact::Saw { events, .. } => self.count("reads", "events", events.len()),
+            Fact::Reached { .. } => self.count("reads", "cuts", 1),
+            Fact::Began { .. }
+            | Fact::Gave(_)
+            | Fact::Doomed { .. }
+            | Fact::Opened { .. }
+            | Fact::Note { .. } => {}
+        }
+    }
+}
+
+pub fn judge(facts: &[Fact]) -> Verdict {
+    let mut verdict = Verdict::default();
+    facts.iter().for_each(|fact| verdict.note(fact));
+    let Some(history) = History::gather(facts) else {
+        verdict.fail(Promise::Progress, || "the record has no final read, so nothing else was judged".into());
+        return verdict;
+    };
+    verdict.count("reads", "events in the final read", history.stored.len());
+    events::judge(&history, &mut verdict);
+    transactions::judge(&history, &mut verdict);
+    readers::judge(&history, facts, &mut verdict);
+    stages::judge(&history, &mut verdict);
+    verdict
+}
+
+fn describe_request(request: Request) -> &'static str {
+    match request {
+        Request::Write(_) => "writes",
+        Request::Commit(_) => "commits",
+        Request::Abort(_) => "aborts",
+        Request::Outcome(_) => "outcomes asked",
+        Request::Scale(_) => "scales",
+    }
+}
+
+fn describe_answer(answer: Answer) -> &'static str {
+    match answer {
+        Answer::Done => "done",
+        Answer::Committed(_) => "committed",
+        Answer::Aborted => "aborted",
+        Answer::Undecided => "undecided",
+        Answer::Forgotten => "forgotten",
+        Answer::NotApplied => "not applied",
+        Answer::Refused => "refused",
+        Answer::Unknown => "unknown",
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (what, counts) in &self.tally {
+            let counts: Vec<_> = counts.iter().map(|(how, count)| format!("{count} {how}")).collect();
+            writeln!(f, "{what}: {}", counts.join(", "))?;
+        }
+        for (promise, (count, examples)) in &self.broken {
+            writeln!(f, "BROKEN {count} times: {promise:?}\n  {}", examples.join("\n  "))?;
+        }
+        write!(f, "{}", if self.passed() { "Every promise was kept." } else { "Promises were broken." })
+    }
+}

@@ -1,0 +1,97 @@
+//! A network namespace for each node, routed through this process's own, where partitions drop packets.
+//!
+//! The process first moves into namespaces that have no name outside it. So however it ends, the kernel
+//! takes away every link, rule and mount that it made.
+
+use std::fmt;
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+/// One end of a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Clients,
+    Node(usize),
+}
+
+/// Whether this user may make namespaces, and has the tools for them.
+pub fn can_isolate() -> bool {
+    let works = |program, flag| super::succeed(isolated(program).arg(flag)).is_ok();
+    works("ip", "link") && works("nft", "list ruleset")
+}
+
+/// A command that has a network and mounts of its own.
+pub fn isolated(program: impl AsRef<Path>) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--net", "--mount"]).arg(program.as_ref());
+    command
+}
+
+pub struct Network(());
+
+impl Network {
+    pub fn build(nodes: usize) -> Result<Self> {
+        let links = fs::read_to_string("/proc/self/net/route")?.lines().count();
+        ensure!(links <= 1, "this process shares its network with others, so it will not change it");
+        fs::create_dir_all("/run/netns")?;
+        run("mount -t tmpfs names /run/netns")?;
+        run("ip link set lo up")?;
+        fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+        for node in 0..nodes {
+            let (name, router) = (format!("node{node}"), Ipv4Addr::new(10, 0, node as u8, 1));
+            run(format_args!("ip netns add {name}"))?;
+            run(format_args!("ip link add name {name} type veth peer name eth0 netns {name}"))?;
+            run(format_args!("ip address add {router}/24 dev {name}"))?;
+            run(format_args!("ip link set {name} up"))?;
+            run(format_args!("ip -n {name} address add {}/24 dev eth0", Self::ip(node)))?;
+            run(format_args!("ip -n {name} link set eth0 up"))?;
+            run(format_args!("ip -n {name} link set lo up"))?;
+            run(format_args!("ip -n {name} route add default via {router}"))?;
+        }
+        Ok(Self(()))
+    }
+
+    pub fn ip(node: usize) -> Ipv4Addr {
+        Ipv4Addr::new(10, 0, node as u8, 2)
+    }
+
+    /// A command that runs `program` in a node's namespace, under the same process id.
+    pub fn command(&self, node: usize, program: &Path) -> Command {
+        let mut command = Command::new("nsenter");
+        command.arg(format!("--net=/run/netns/node{node}")).arg(program);
+        command
+    }
+
+    /// Silently drops every packet that goes from the first end of a pair to the second.
+    pub fn cut(&self, id: usize, pairs: &[(End, End)]) -> Result<()> {
+        let mut script = format!("add table ip cut{id} ;");
+        for hook in ["input", "output", "forward"] {
+            script +=
+                &format!(" add chain ip cut{id} on_{hook} {{ type filter hook {hook} priority 0 ; }} ;");
+        }
+        for &pair in pairs {
+            let rule = match pair {
+                (End::Node(from), End::Node(to)) => format!("on_forward iifname node{from} oifname node{to}"),
+                (End::Node(from), End::Clients) => format!("on_input iifname node{from}"),
+                (End::Clients, End::Node(to)) => format!("on_output oifname node{to}"),
+                (End::Clients, End::Clients) => continue,
+            };
+            script += &format!(" add rule ip cut{id} {rule} drop ;");
+        }
+        run(format_args!("nft {script}"))
+    }
+
+    pub fn mend(&self, id: usize) -> Result<()> {
+        run(format_args!("nft delete table ip cut{id}"))
+    }
+}
+
+fn run(line: impl fmt::Display) -> Result<()> {
+    let line = line.to_string();
+    let mut words = line.split_whitespace();
+    super::succeed(Command::new(words.next().context("no program is named")?).args(words))
+}

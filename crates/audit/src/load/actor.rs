@@ -1,0 +1,214 @@
+//! An actor lives one life after another, each with a client and a runtime of its own.
+//!
+//! Dropping the runtime ends the client's tasks and connections at once, just as killing its process would.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anabranch_client::{Address, Client, Result, Settings, Stream, TxnId};
+use anabranch_platform::Env;
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+
+use crate::event::{Author, Topic};
+use crate::record::{Answer, Call, Fact, Recorder, Request, Time};
+
+const RECENT_TRANSACTIONS: usize = 500;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Temper {
+    /// Never gives up and is never killed, so nothing hides it if its client hangs.
+    Patient,
+    /// Has deadlines so short that most faults give it errors.
+    Hasty,
+    /// Is killed every few seconds.
+    Mortal,
+}
+
+impl Temper {
+    pub const ALL: [Self; 3] = [Self::Patient, Self::Hasty, Self::Mortal];
+}
+
+pub trait Actor: Send + 'static {
+    fn name(&self) -> String;
+
+    /// Runs until it fails, is done, or is killed. What it keeps in `self` survives, as if on a disk.
+    async fn live(&mut self, life: &mut Life) -> Result<()>;
+}
+
+/// What all of a load's actors have in common.
+pub struct Shared {
+    pub recorder: Recorder,
+    pub prefix: String,
+    /// For asking outcomes again.
+    pub transactions: Mutex<VecDeque<TxnId>>,
+    /// How many events of each stream the patient follower has seen.
+    pub followed: Mutex<[u64; Topic::ALL.len()]>,
+    hosts: Vec<Address>,
+    rng: Mutex<Rng>,
+    authors: AtomicU32,
+    pulses: Mutex<BTreeMap<String, Pulse>>,
+}
+
+#[derive(Default)]
+struct Pulse {
+    /// When the actor began the latest thing that it completed.
+    began: Time,
+    last_error: Option<String>,
+}
+
+impl Shared {
+    pub fn new(hosts: Vec<Address>, prefix: String, recorder: Recorder, seed: u64) -> Self {
+        let rng = Mutex::new(Rng::with_seed(seed));
+        let (transactions, followed, authors, pulses) = Default::default();
+        Self { recorder, prefix, transactions, followed, hosts, rng, authors, pulses }
+    }
+
+    pub fn new_author(&self) -> Author {
+        Author(self.authors.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn remember(&self, txn: TxnId) {
+        let mut transactions = self.transactions.lock();
+        transactions.truncate(RECENT_TRANSACTIONS - 1);
+        transactions.push_front(txn);
+    }
+
+    pub async fn connect(&self, temper: Temper) -> Result<Client> {
+        let deadline =
+            (temper == Temper::Hasty).then(|| Duration::from_millis(self.rng.lock().u64(50..1500)));
+        let settings = Settings { write_deadline: deadline, call_deadline: deadline, ..Settings::default() };
+        Client::connect_with(&Env::real(), &self.hosts, settings).await
+    }
+
+    /// In the order of [`Topic::ALL`].
+    pub async fn streams(&self, client: &Client) -> Result<Vec<Stream>> {
+        let names = Topic::ALL.map(|topic| topic.name(&self.prefix));
+        futures::future::try_join_all(names.iter().map(|name| client.stream(name))).await
+    }
+
+    pub fn idle_since(&self, since: Time) -> Vec<String> {
+        let pulses = self.pulses.lock();
+        let idle = pulses.iter().filter(|(_, pulse)| pulse.began < since);
+        idle.map(|(name, pulse)| format!("{name} (last error: {:?})", pulse.last_error)).collect()
+    }
+
+    /// Says so if the last stage has yet to put out all the payments, of which there are at least `payments`.
+    pub fn undrained(&self, payments: u64) -> Vec<String> {
+        let followed = self.followed.lock();
+        let (input, output) =
+            (followed[Topic::Payments as usize].max(payments), followed[Topic::Settled as usize]);
+        Vec::from_iter(
+            (output < input).then(|| format!("the stages, with {output} of {input} payments settled")),
+        )
+    }
+}
+
+#[derive(Clone)]
+pub struct Life {
+    pub shared: Arc<Shared>,
+    pub temper: Temper,
+    pub client: Client,
+    pub streams: Vec<Stream>,
+    pub rng: Rng,
+    name: Arc<str>,
+}
+
+impl Life {
+    pub fn stream(&self, topic: Topic) -> Stream {
+        self.streams[topic as usize].clone()
+    }
+
+    pub fn now(&self) -> Time {
+        self.shared.recorder.now()
+    }
+
+    pub fn record(&self, fact: Fact) {
+        self.shared.recorder.add(fact);
+    }
+
+    pub fn progressed(&self, began: Time) {
+        let mut pulses = self.shared.pulses.lock();
+        let pulse = pulses.get_mut(&*self.name).expect("every actor has a pulse");
+        pulse.began = pulse.began.max(began);
+    }
+
+    pub fn one_in(&mut self, times: u32) -> bool {
+        self.rng.u32(..times) == 0
+    }
+
+    pub async fn pause(&mut self, ms: Range<u64>) {
+        tokio::time::sleep(Duration::from_millis(self.rng.u64(ms))).await;
+    }
+
+    /// Call this before making the request.
+    pub fn ask(&self, request: Request) -> Asking {
+        let call = Call { request, asked: self.now(), answered: Time::NEVER, answer: Answer::Unknown };
+        Asking { shared: self.shared.clone(), call }
+    }
+}
+
+/// A call under way. It is recorded when dropped, so even one whose client is killed is.
+pub struct Asking {
+    shared: Arc<Shared>,
+    pub call: Call,
+}
+
+impl Asking {
+    pub fn answer<T>(mut self, result: Result<T>, meaning: impl FnOnce(&T) -> Answer) -> Result<T> {
+        self.call.answered = self.shared.recorder.now();
+        self.call.answer = result.as_ref().map_or_else(Answer::from, meaning);
+        result
+    }
+}
+
+impl Drop for Asking {
+    fn drop(&mut self) {
+        self.shared.recorder.add(Fact::Called(self.call));
+    }
+}
+
+pub fn runtime() -> Runtime {
+    Builder::new_current_thread().enable_all().build().expect("a runtime needs only a few descriptors")
+}
+
+pub fn start(
+    shared: Arc<Shared>,
+    temper: Temper,
+    mut actor: impl Actor,
+    mut stop: watch::Receiver<bool>,
+) -> JoinHandle<()> {
+    let name = format!("{temper:?} {}", actor.name());
+    shared.pulses.lock().insert(name.clone(), Pulse::default());
+    let mut rng = shared.rng.lock().fork();
+    thread::spawn(move || {
+        loop {
+            // Now and then a life is long, so that even a slow machine gets something done in one.
+            let lifespan = Duration::from_millis(rng.u64(200..4000) * if rng.u8(..8) == 0 { 4 } else { 1 });
+            let live = async {
+                let client = shared.connect(temper).await?;
+                let (streams, rng, name) = (shared.streams(&client).await?, rng.fork(), name.as_str().into());
+                actor.live(&mut Life { shared: shared.clone(), temper, client, streams, rng, name }).await
+            };
+            let ended = runtime().block_on(async {
+                tokio::select! {
+                    biased;
+                    _ = stop.wait_for(|&stop| stop) => None,
+                    () = tokio::time::sleep(lifespan), if temper == Temper::Mortal => Some(Ok(())),
+                    result = live => Some(result),
+                }
+            });
+            let Some(result) = ended else { return };
+            if let Err(error) = result {
+                shared.pulses.lock().entry(name.clone()).or_default().last_error = Some(error.to_string());
+                thread::sleep(Duration::from_millis(100));
+            }
+        }
+    })
+}

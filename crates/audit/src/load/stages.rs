@@ -1,0 +1,133 @@
+//! Workers that make one event from each that they read. They abort, are killed, and are replaced alive.
+//!
+//! The first stage's workers each have their own transactions. The second's share one for each tick.
+
+use std::time::Duration;
+
+use anabranch_client::{CommitMode, Error, Result, Step, StoredEvent, Transaction, Worker, WorkerOptions};
+
+use super::actor::{Actor, Life, Temper};
+use super::transactions::{abort, commit};
+use crate::event::{EventId, Topic};
+use crate::record::{Answer, Fact, Given, Request, Time};
+
+pub struct Stage {
+    pub input: Topic,
+    pub output: Topic,
+}
+
+impl Actor for Stage {
+    fn name(&self) -> String {
+        format!("worker on {:?}", self.input)
+    }
+
+    async fn live(&mut self, life: &mut Life) -> Result<()> {
+        let mut worker = self.join(life).await?;
+        let mut id = EventId::first_of(life.shared.new_author());
+        let (mut began, mut asked_before) = (life.now(), None);
+        loop {
+            match worker.step().await? {
+                Step::Events(events) => {
+                    for event in events {
+                        self.process(life, &mut worker, &event, id).await?;
+                        id = id.next();
+                    }
+                }
+                Step::Tick(_) => {
+                    let txn = worker.transaction().map(Transaction::id);
+                    let first_time = std::mem::replace(&mut asked_before, txn) != txn;
+                    if first_time
+                        && self.mode() == CommitMode::Worker
+                        && life.temper != Temper::Patient
+                        && life.one_in(10)
+                    {
+                        worker = self.replace(life, worker).await?;
+                    } else {
+                        end_round(life, &mut worker, began).await?;
+                    }
+                    began = life.now();
+                }
+            }
+        }
+    }
+}
+
+impl Stage {
+    fn mode(&self) -> CommitMode {
+        if self.input == Topic::Payments { CommitMode::Worker } else { CommitMode::Stage }
+    }
+
+    async fn join(&self, life: &Life) -> Result<Worker> {
+        let options = WorkerOptions {
+            name: Some(format!("{:?}", life.temper).to_lowercase()),
+            mode: self.mode(),
+            commit_every: Duration::from_millis(400),
+            member_timeout: Duration::from_secs(4),
+            transaction_timeout: Duration::from_secs(20),
+            ..WorkerOptions::default()
+        };
+        life.stream(self.input).worker(&self.output.name(&life.shared.prefix), options).await
+    }
+
+    async fn process(
+        &self,
+        life: &Life,
+        worker: &mut Worker,
+        event: &StoredEvent,
+        id: EventId,
+    ) -> Result<()> {
+        let Some((source, key)) = EventId::of(event) else {
+            life.record(Fact::Unreadable {
+                why: format!("a worker got bytes that nobody wrote, in {:?}", event.segment),
+            });
+            return Ok(());
+        };
+        let at = life.now();
+        worker.write(&life.stream(self.output), key.bytes(), id.payload()).await?;
+        // Without a transaction the event was dropped, and it is a violation if it appears.
+        if let Some(txn) = worker.transaction().map(Transaction::id) {
+            life.record(Fact::Gave(Given {
+                id,
+                topic: self.output,
+                key,
+                at,
+                txn: Some(txn),
+                source: Some(source),
+            }));
+        }
+        Ok(())
+    }
+
+    /// Has the old worker try to commit after a new one has taken its name.
+    async fn replace(&self, life: &Life, old: Worker) -> Result<Worker> {
+        let abandoned = old.abandon().await?;
+        let new = self.join(life).await?;
+        if let Some(mut transaction) = abandoned {
+            let txn = transaction.id();
+            life.record(Fact::Doomed { txn });
+            commit(life, txn, transaction.commit()).await.ok();
+        }
+        Ok(new)
+    }
+}
+
+async fn end_round(life: &mut Life, worker: &mut Worker, began: Time) -> Result<()> {
+    let txn = worker.transaction().map(Transaction::id);
+    txn.inspect(|&txn| life.shared.remember(txn));
+    let result = match txn {
+        Some(txn) if life.one_in(25) => abort(life, txn, worker.abort()).await,
+        Some(txn) => {
+            let asking = life.ask(Request::Commit(txn));
+            let result = asking
+                .answer(worker.commit().await, |number| number.map_or(Answer::Unknown, Answer::Committed));
+            result.map(|_| life.progressed(began))
+        }
+        None => worker.commit().await.map(drop),
+    };
+    match result {
+        Err(Error::Aborted { .. } | Error::Closed(_)) => Ok(()),
+        // The next step is a tick again.
+        Err(error) if !error.is_refusal() && life.rng.bool() => Ok(()),
+        other => other,
+    }
+}

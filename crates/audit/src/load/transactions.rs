@@ -1,0 +1,154 @@
+//! Transactions over two streams with up to three participants, ended in every way, and asked about afterwards.
+
+use std::time::Duration;
+
+use anabranch_client::{Client, CommitNumber, Result, Transaction, TxnId, TxnStatus};
+
+use super::actor::{Actor, Life, Temper};
+use crate::event::{EventId, Topic};
+use crate::record::{Answer, Fact, Given, Request};
+
+const AMPLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Transactor;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Ending {
+    Commit,
+    Abort,
+    /// A commit and an abort at once, from different clients.
+    Race,
+    /// A commit at about the time when it times out.
+    Late,
+    /// A commit while a participant has not handed in its part.
+    Withhold,
+    Walk,
+}
+
+impl Actor for Transactor {
+    fn name(&self) -> String {
+        "transactions".into()
+    }
+
+    async fn live(&mut self, life: &mut Life) -> Result<()> {
+        use Ending::*;
+        let partner = life.shared.connect(life.temper).await?;
+        loop {
+            let endings =
+                [Commit, Commit, Commit, Commit, Commit, Commit, Abort, Race, Race, Late, Withhold, Walk];
+            let ending = endings[life.rng.usize(..endings.len())];
+            match transact(life, &partner, ending).await {
+                // The same clients go on, to show that a failure leaves them sound.
+                Ok(()) | Err(anabranch_client::Error::Aborted { .. }) => {}
+                Err(_) if life.temper == Temper::Hasty && !life.one_in(4) => life.pause(50..100).await,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+async fn transact(life: &mut Life, partner: &Client, ending: Ending) -> Result<()> {
+    let began = life.now();
+    let times_out = matches!(ending, Ending::Late | Ending::Withhold | Ending::Walk);
+    let mut own =
+        life.client.begin(if times_out { Duration::from_millis(600) } else { AMPLE_TIMEOUT }).await?;
+    let txn = own.id();
+    life.shared.remember(txn);
+    let mut others = Vec::new();
+    for _ in 0..life.rng.u8(u8::from(ending == Ending::Withhold)..3) {
+        others.push(partner.join_transaction(txn).await?);
+    }
+    write_part(life, &life.client.clone(), &mut own).await?;
+    for other in &mut others {
+        write_part(life, partner, other).await?;
+        if ending == Ending::Withhold {
+            life.record(Fact::Doomed { txn });
+            other.flush().await?;
+        } else {
+            other.hand_in().await?;
+        }
+    }
+    match ending {
+        Ending::Commit | Ending::Late | Ending::Withhold => {
+            if ending == Ending::Late {
+                life.pause(0..600).await;
+            }
+            // Giving up after an error puts the error's kind to the test. Asking again tests the one outcome.
+            if commit(life, txn, own.commit()).await.is_ok() {
+                life.progressed(began);
+            }
+            if life.one_in(3) {
+                commit(life, txn, own.commit()).await?;
+            }
+        }
+        Ending::Abort => abort(life, txn, own.abort()).await?,
+        Ending::Race => {
+            let delay = tokio::time::sleep(Duration::from_millis(life.rng.u64(..60)));
+            let late_abort = async {
+                delay.await;
+                abort(life, txn, partner.abort(txn)).await
+            };
+            // Both answers are in the record, and one of them should be an error.
+            let _ = tokio::join!(commit(life, txn, own.commit()), late_abort);
+        }
+        Ending::Walk => own.flush().await?,
+    }
+    Ok(())
+}
+
+/// Pauses now and then, so that scales fall within transactions.
+async fn write_part(life: &mut Life, client: &Client, part: &mut Transaction) -> Result<()> {
+    let streams = life.shared.streams(client).await?;
+    let mut id = EventId::first_of(life.shared.new_author());
+    for _ in 0..life.rng.u8(1..60) {
+        let (topic, key) = (Topic::WRITTEN[life.rng.usize(..Topic::WRITTEN.len())], id.key());
+        life.record(Fact::Gave(Given { id, topic, key, at: life.now(), txn: Some(part.id()), source: None }));
+        part.write(&streams[topic as usize], key.bytes(), id.payload()).await?;
+        id = id.next();
+        if life.one_in(20) {
+            if life.rng.bool() {
+                part.flush().await?;
+            }
+            life.pause(1..150).await;
+        }
+    }
+    Ok(())
+}
+
+pub async fn commit(
+    life: &Life,
+    txn: TxnId,
+    call: impl Future<Output = Result<CommitNumber>>,
+) -> Result<CommitNumber> {
+    let asking = life.ask(Request::Commit(txn));
+    asking.answer(call.await, |&number| Answer::Committed(number))
+}
+
+pub async fn abort(life: &Life, txn: TxnId, call: impl Future<Output = Result<()>>) -> Result<()> {
+    let asking = life.ask(Request::Abort(txn));
+    asking.answer(call.await, |()| Answer::Aborted)
+}
+
+/// Asks again what became of other actors' transactions.
+pub struct Inquirer;
+
+impl Actor for Inquirer {
+    fn name(&self) -> String {
+        "inquirer".into()
+    }
+
+    async fn live(&mut self, life: &mut Life) -> Result<()> {
+        loop {
+            life.pause(5..30).await;
+            let Some(txn) = life.rng.choice(&*life.shared.transactions.lock()).copied() else { continue };
+            let (began, asking) = (life.now(), life.ask(Request::Outcome(txn)));
+            asking.answer(life.client.outcome(txn).await, |status| match *status {
+                TxnStatus::Open | TxnStatus::Committing => Answer::Undecided,
+                TxnStatus::Committed(number) => Answer::Committed(number),
+                TxnStatus::Aborted(_) => Answer::Aborted,
+                TxnStatus::Forgotten => Answer::Forgotten,
+            })?;
+            life.progressed(began);
+        }
+    }
+}

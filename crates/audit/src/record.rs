@@ -1,0 +1,204 @@
+//! The record: all that clients sent and got back, as one fact on each line. The checker sees nothing else.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, BufWriter, Write as _};
+use std::path::Path;
+use std::time::{Instant, SystemTime};
+
+use anabranch_client::{CommitNumber, Error, ErrorKind, KeyRange, Offset, SegmentId, TxnId};
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::event::{Author, EventId, Key, Topic};
+
+/// Microseconds since 1970, on a clock that never jumps within one process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time(pub u64);
+
+impl Time {
+    pub const NEVER: Self = Self(u64::MAX);
+}
+
+/// Unique even among the processes that add to one record. A reader that resumes from its position keeps its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReaderId(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Fact {
+    /// The names of the load's streams start with `prefix`.
+    Began {
+        prefix: String,
+    },
+    /// An event was accepted by a writer or a transaction. A named writer's may be given many times.
+    Gave(Given),
+    Called(Call),
+    /// From now on the transaction must not commit, since a part is withheld or its member has been replaced.
+    Doomed {
+        txn: TxnId,
+    },
+    /// The reader starts at the head, or else at a cut that was taken between the two times.
+    Opened {
+        reader: ReaderId,
+        keys: KeyRange,
+        from_cut: Option<(Time, Time)>,
+    },
+    Saw {
+        reader: ReaderId,
+        topic: Topic,
+        segment: SegmentId,
+        events: Vec<Sighting>,
+    },
+    /// The reader has read every stream up to one cut. The last that is `whole` shows what the store holds.
+    Reached {
+        reader: ReaderId,
+        asked: Time,
+        answered: Time,
+        whole: bool,
+    },
+    /// A reader was given bytes that nobody wrote, or was refused for good.
+    Unreadable {
+        why: String,
+    },
+    /// Something made no progress though the cluster was whole, or a node ended by itself.
+    Stalled {
+        what: String,
+    },
+    Disk {
+        server: String,
+        used_bytes: u64,
+        budget_bytes: u64,
+    },
+    /// One look at the cluster's status, which shows whether the faults ever filled the log.
+    Looked {
+        throttled: bool,
+    },
+    /// A fault or a healing, for whoever reads the record.
+    Note {
+        at: Time,
+        text: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Given {
+    pub id: EventId,
+    pub topic: Topic,
+    pub key: Key,
+    pub at: Time,
+    pub txn: Option<TxnId>,
+    /// The event that a stage made this one from.
+    pub source: Option<EventId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub request: Request,
+    pub asked: Time,
+    pub answered: Time,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Write(EventId),
+    Commit(TxnId),
+    Abort(TxnId),
+    Outcome(TxnId),
+    Scale(Topic),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Committed(CommitNumber),
+    Aborted,
+    Undecided,
+    Forgotten,
+    NotApplied,
+    Refused,
+    /// Also stands for no answer, when the client was killed first.
+    Unknown,
+}
+
+impl From<&Error> for Answer {
+    fn from(error: &Error) -> Self {
+        match (error, error.kind()) {
+            (Error::Aborted { .. }, _) => Self::Aborted,
+            (_, ErrorKind::NotApplied) => Self::NotApplied,
+            (_, ErrorKind::Refused) => Self::Refused,
+            (_, ErrorKind::Unknown) => Self::Unknown,
+        }
+    }
+}
+
+/// Written as an array, since these are most of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SightingFields", into = "SightingFields")]
+pub struct Sighting {
+    pub id: EventId,
+    pub key: Key,
+    pub offset: Offset,
+    pub commit: Option<CommitNumber>,
+}
+
+type SightingFields = (Author, u32, Key, Offset, Option<CommitNumber>);
+
+impl From<SightingFields> for Sighting {
+    fn from((author, number, key, offset, commit): SightingFields) -> Self {
+        Self { id: EventId { author, number }, key, offset, commit }
+    }
+}
+
+impl From<Sighting> for SightingFields {
+    fn from(Sighting { id, key, offset, commit }: Sighting) -> Self {
+        (id.author, id.number, key, offset, commit)
+    }
+}
+
+/// Adds one file to a record's folder.
+pub struct Recorder {
+    file: Mutex<BufWriter<File>>,
+    origin: (Time, Instant),
+}
+
+impl Recorder {
+    pub fn create(folder: &Path) -> Result<Self> {
+        let start = Time(SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
+        fs::create_dir_all(folder)?;
+        let file = File::create_new(folder.join(format!("{}.jsonl", start.0)))?;
+        Ok(Self { file: Mutex::new(BufWriter::new(file)), origin: (start, Instant::now()) })
+    }
+
+    pub fn now(&self) -> Time {
+        Time(self.origin.0.0 + self.origin.1.elapsed().as_micros() as u64)
+    }
+
+    pub fn add(&self, fact: Fact) {
+        let mut line = serde_json::to_vec(&fact).expect("a fact is plain data");
+        line.push(b'\n');
+        if let Err(error) = self.file.lock().write_all(&line) {
+            eprintln!("cannot write the record ({error}), and one with a hole would be misjudged");
+            std::process::exit(1);
+        }
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        Ok(self.file.lock().flush()?)
+    }
+}
+
+/// The facts of every file in `folder`, oldest first.
+pub fn read(folder: &Path) -> Result<Vec<Fact>> {
+    let entries = fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))?;
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
+    paths.sort();
+    let mut facts = Vec::new();
+    for path in paths {
+        for line in BufReader::new(File::open(&path)?).lines() {
+            facts.push(serde_json::from_str(&line?).with_context(|| format!("in {}", path.display()))?);
+        }
+    }
+    Ok(facts)
+}

@@ -1,0 +1,110 @@
+//! Whole runs: a cluster, the load, a storm of faults, and the verdict. Each is a process of its own.
+
+use std::env;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anabranch_processes::Process;
+use anyhow::{Context, Result};
+
+use crate::cluster::{self, Clock, Cluster};
+use crate::load::Load;
+use crate::schedule::{Kind, Schedule};
+use crate::storm::Storm;
+use crate::{check, record};
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// Decides the cluster's shape and the faults. By default, a new one
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How many faults each cluster gets. Twenty make one of every kind
+    #[arg(long, default_value_t = Kind::ALL.len())]
+    faults: usize,
+    /// How many clusters to run side by side, on consecutive seeds
+    #[arg(long, default_value_t = 1)]
+    clusters: u64,
+    /// The `anabranch` program. By default, the one beside this one
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// Set on the process that runs one cluster: whether it has namespaces of its own.
+    #[arg(long, hide = true)]
+    isolated: Option<bool>,
+}
+
+impl Run {
+    pub fn passes(self) -> Result<bool> {
+        let seed = self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
+        let binary = self.binary.clone().unwrap_or(env::current_exe()?.with_file_name("anabranch"));
+        let binary = binary.canonicalize().with_context(|| format!("build {} first", binary.display()))?;
+        match self.isolated {
+            Some(is_isolated) => self.run_one(seed, binary, is_isolated),
+            None => self.run_all(seed, binary),
+        }
+    }
+
+    fn run_all(&self, first_seed: u64, binary: PathBuf) -> Result<bool> {
+        let (program, is_isolated) = (env::current_exe()?, cluster::can_isolate());
+        if !is_isolated {
+            println!("NOT TESTED: partitions and full disks. They need root, iproute2 and nftables.");
+        }
+        if Clock::library().is_none() {
+            println!("NOT TESTED: clock jumps. They need libfaketime.");
+        }
+        let start = |seed: u64| {
+            let mut command = if is_isolated { cluster::isolated(&program) } else { Command::new(&program) };
+            let flags =
+                format!("run --seed {seed} --faults {} --isolated {is_isolated} --binary", self.faults);
+            command.args(flags.split(' ')).arg(&binary);
+            Ok((seed, Process::start(command)?))
+        };
+        let mut failed = Vec::new();
+        for (seed, mut process) in
+            (first_seed..first_seed + self.clusters).map(start).collect::<Result<Vec<_>>>()?
+        {
+            failed.extend((!process.wait()?.success()).then_some(seed));
+        }
+        for seed in &failed {
+            println!(
+                "FAILED. To repeat its faults: {} run --seed {seed} --faults {}",
+                program.display(),
+                self.faults
+            );
+        }
+        if failed.is_empty() {
+            println!(
+                "Passed: {} faults, with progress after every healing.",
+                self.faults as u64 * self.clusters
+            );
+        }
+        Ok(failed.is_empty())
+    }
+
+    fn run_one(&self, seed: u64, binary: PathBuf, is_isolated: bool) -> Result<bool> {
+        let possible = |&kind: &Kind| {
+            (is_isolated || !kind.needs_root()) && (kind != Kind::ClockJump || Clock::library().is_some())
+        };
+        let schedule =
+            Schedule::draw(seed, self.faults, &Kind::ALL.into_iter().filter(possible).collect::<Vec<_>>());
+        let data = tempfile::tempdir()?;
+        let evidence = tempfile::Builder::new().prefix(&format!("anabranch-audit-{seed}-")).tempdir()?.keep();
+        println!(
+            "seed {seed}: {:?}. The record and the logs stay in {} unless it passes.",
+            schedule.shape,
+            evidence.display()
+        );
+
+        let mut cluster = Cluster::start(&binary, schedule.shape, data.path(), &evidence, is_isolated)?;
+        let load = Load::start(cluster.hosts()?, &evidence, seed)?;
+        let counts = Storm { seed, cluster: &mut cluster, load: &load }.run(&schedule)?;
+        load.finish()?;
+        drop(cluster);
+
+        let verdict = check::judge(&record::read(&evidence)?);
+        println!("seed {seed}\nfaults: {counts:?}\n{verdict}");
+        if verdict.passed() {
+            std::fs::remove_dir_all(evidence)?;
+        }
+        Ok(verdict.passed())
+    }
+}

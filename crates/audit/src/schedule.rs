@@ -1,0 +1,259 @@
+//! Draws a run's faults from its seed: rounds of one to three that overlap, with the cluster whole between rounds.
+//!
+//! Nothing public tells when repair has restored an entry's copies. So to stay inside the fault model, all of a run's
+//! lost data is lost from the same minority of log servers.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use crate::cluster::{End, Role, Shape};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    KillHost,
+    KillControllers,
+    KillLogServer,
+    KillMachine,
+    KillEverything,
+    FreezeHost,
+    FreezeControllers,
+    FreezeLogServer,
+    Partition,
+    OneWayPartition,
+    LoseQuorum,
+    LoseEtcdMember,
+    LoseEtcd,
+    WipedDisk,
+    OldDisk,
+    DamagedDisk,
+    FullDisk,
+    ClockJump,
+    SlowStorage,
+    FailingStorage,
+}
+
+use Kind::*;
+
+impl Kind {
+    pub const ALL: [Self; 20] = [
+        KillHost,
+        KillControllers,
+        KillLogServer,
+        KillMachine,
+        KillEverything,
+        FreezeHost,
+        FreezeControllers,
+        FreezeLogServer,
+        Partition,
+        OneWayPartition,
+        LoseQuorum,
+        LoseEtcdMember,
+        LoseEtcd,
+        WipedDisk,
+        OldDisk,
+        DamagedDisk,
+        FullDisk,
+        ClockJump,
+        SlowStorage,
+        FailingStorage,
+    ];
+
+    pub fn needs_root(self) -> bool {
+        matches!(self, Partition | OneWayPartition | FullDisk)
+    }
+}
+
+/// Nodes are named by their places in [`Shape::places`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum Harm {
+    Kill(Vec<usize>),
+    Freeze(Vec<usize>),
+    /// Nothing gets from the first side to the second, nor back if `both_ways`.
+    Cut {
+        from: Vec<End>,
+        to: Vec<End>,
+        both_ways: bool,
+    },
+    Wipe(usize),
+    /// Puts back the copy that was last kept.
+    Restore(usize),
+    Damage {
+        node: usize,
+        seed: u64,
+        while_running: bool,
+    },
+    /// Long-term storage fails meanwhile, so that the journals have to grow.
+    Fill(Vec<usize>),
+    Shift {
+        nodes: Vec<usize>,
+        seconds: i64,
+    },
+    /// Flags for `anabranch file-store set`.
+    Storage(Vec<String>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    pub kind: Kind,
+    pub harm: Harm,
+    /// From the start of its round.
+    pub starts: Duration,
+    pub lasts: Duration,
+}
+
+pub struct Schedule {
+    pub shape: Shape,
+    /// The log servers that may lose data.
+    pub frail: Vec<usize>,
+    pub rounds: Vec<Vec<Fault>>,
+}
+
+impl Schedule {
+    /// Every kind comes up once before any comes up again.
+    pub fn draw(seed: u64, faults: usize, kinds: &[Kind]) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let shape = Shape::draw(&mut rng);
+        let mut draw = Draw { rng, shape, frail: Vec::new() };
+        draw.frail = draw.some(Role::LogServer, shape.copies / 2);
+        let (mut deck, mut rounds) = (Vec::new(), Vec::<Vec<Fault>>::new());
+        for _ in 0..faults {
+            if deck.is_empty() {
+                deck = kinds.to_vec();
+                draw.rng.shuffle(&mut deck);
+            }
+            let fault = draw.fault(deck.pop().expect("there are kinds to draw from"));
+            match rounds.last_mut().filter(|round| round.len() < 3 && draw.rng.u8(..3) > 0) {
+                Some(round) => round.push(fault),
+                None => rounds.push(vec![fault]),
+            }
+        }
+        Self { shape, frail: draw.frail, rounds }
+    }
+}
+
+struct Draw {
+    rng: Rng,
+    shape: Shape,
+    frail: Vec<usize>,
+}
+
+impl Draw {
+    /// The longest is the brief's pause of 20 s, which leaves a margin below the 30 s of `--believe-after`.
+    fn fault(&mut self, kind: Kind) -> Fault {
+        let lasts_ms = match (kind, self.rng.u8(..10)) {
+            (FailingStorage | SlowStorage | FullDisk, 0..5) | (_, 0) => self.rng.u64(8000..=20_000),
+            (_, 1..3) => self.rng.u64(0..1000),
+            _ => self.rng.u64(1000..5000),
+        };
+        let starts = Duration::from_millis(self.rng.u64(..2500));
+        Fault { kind, harm: self.harm(kind), starts, lasts: Duration::from_millis(lasts_ms) }
+    }
+
+    fn harm(&mut self, kind: Kind) -> Harm {
+        let Shape { log_servers, copies, hosts } = self.shape;
+        let (frail, few) = (self.frail[self.rng.usize(..self.frail.len())], self.rng.usize(1..=3));
+        match kind {
+            KillHost => Harm::Kill(self.some(Role::Host, few.min(hosts - 1))),
+            KillControllers => Harm::Kill(self.some(Role::Controller, few)),
+            KillLogServer => Harm::Kill(self.some(Role::LogServer, 1)),
+            KillMachine => Harm::Kill(self.machine()),
+            KillEverything => Harm::Kill(self.nodes(|_, _| true)),
+            FreezeHost => Harm::Freeze(self.some(Role::Host, 1)),
+            FreezeControllers => Harm::Freeze(self.some(Role::Controller, few.min(2))),
+            FreezeLogServer => Harm::Freeze(self.some(Role::LogServer, 1)),
+            Partition | OneWayPartition => self.cut(kind == Partition),
+            LoseQuorum => self.stop(Role::LogServer, log_servers - copies / 2),
+            LoseEtcdMember => self.stop(Role::Etcd, 1),
+            LoseEtcd => self.stop(Role::Etcd, 3),
+            WipedDisk => Harm::Wipe(frail),
+            OldDisk => Harm::Restore(frail),
+            DamagedDisk => {
+                Harm::Damage { node: frail, seed: self.rng.u64(..), while_running: self.rng.bool() }
+            }
+            FullDisk => Harm::Fill(self.some(Role::LogServer, few)),
+            ClockJump => {
+                let seconds =
+                    [5, 90, 7200, 40 * 86_400][self.rng.usize(..4)] * if self.rng.bool() { 1 } else { -1 };
+                let mut nodes = self.nodes(|role, _| role != Role::Etcd);
+                nodes.retain(|_| self.rng.bool());
+                Harm::Shift { nodes, seconds }
+            }
+            SlowStorage => Harm::Storage(vec![
+                format!("--write-cap={}", self.rng.u32(..300_000)),
+                format!("--latency={}ms", self.rng.u32(..3000)),
+            ]),
+            FailingStorage if few == 1 => self.stop(Role::FileStore, 1),
+            FailingStorage => Harm::Storage(vec!["--outage".into()]),
+        }
+    }
+
+    fn stop(&mut self, role: Role, count: usize) -> Harm {
+        let nodes = self.some(role, count);
+        if self.rng.bool() { Harm::Kill(nodes) } else { Harm::Freeze(nodes) }
+    }
+
+    /// Parts a host, a machine or a random half from the rest. The clients are on either side, or reach both.
+    fn cut(&mut self, both_ways: bool) -> Harm {
+        let mut rest = self.nodes(|_, _| true);
+        let parted = match self.rng.u8(..3) {
+            0 => self.some(Role::Host, 1),
+            1 => self.machine(),
+            _ => rest.iter().copied().filter(|_| self.rng.bool()).collect(),
+        };
+        rest.retain(|node| !parted.contains(node));
+        let mut sides = [parted, rest].map(|side| side.into_iter().map(End::Node).collect::<Vec<_>>());
+        if let Some(side) = sides.get_mut(self.rng.usize(..4)) {
+            side.push(End::Clients);
+        }
+        self.rng.shuffle(&mut sides);
+        let [from, to] = sides;
+        Harm::Cut { from, to, both_ways }
+    }
+
+    fn machine(&mut self) -> Vec<usize> {
+        let machine = self.rng.usize(..3);
+        self.nodes(|role, index| index == machine && role != Role::FileStore)
+    }
+
+    fn some(&mut self, wanted: Role, count: usize) -> Vec<usize> {
+        let mut nodes = self.nodes(|role, _| role == wanted);
+        self.rng.shuffle(&mut nodes);
+        nodes.truncate(count);
+        nodes
+    }
+
+    fn nodes(&self, wanted: impl Fn(Role, usize) -> bool) -> Vec<usize> {
+        let places = self.shape.places().into_iter().enumerate();
+        places.filter(|&(_, (role, index))| wanted(role, index)).map(|(node, _)| node).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_seed_decides_the_faults_and_a_deck_has_every_kind() {
+        let draw = |seed| Schedule::draw(seed, Kind::ALL.len(), &Kind::ALL).rounds;
+        assert_eq!(draw(1), draw(1));
+        assert_ne!(draw(1), draw(2));
+        assert_eq!(
+            draw(1).concat().iter().map(|fault| fault.kind).collect::<BTreeSet<_>>(),
+            Kind::ALL.into()
+        );
+    }
+
+    #[test]
+    fn only_a_minority_of_copies_ever_loses_data() {
+        for schedule in (0..100).map(|seed| Schedule::draw(seed, 200, &Kind::ALL)) {
+            let losers = schedule.rounds.concat().into_iter().filter_map(|fault| match fault.harm {
+                Harm::Wipe(node) | Harm::Restore(node) | Harm::Damage { node, .. } => Some(node),
+                _ => None,
+            });
+            assert!((1..=schedule.shape.copies / 2).contains(&losers.collect::<BTreeSet<_>>().len()));
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Carries out a schedule on a cluster under load, and requires progress after every round.
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anabranch_processes::wait_for;
+use anyhow::{Context, Result};
+
+use crate::cluster::{Cluster, Disk, End, Network, Node};
+use crate::load::Load;
+use crate::record::Fact;
+use crate::schedule::{Fault, Harm, Kind, Schedule};
+
+const WATCH_EVERY: Duration = Duration::from_millis(200);
+/// So an old copy is from the round before, or from up to this many rounds ago.
+const COPY_EVERY_ROUNDS: usize = 3;
+
+pub struct Storm<'a> {
+    pub seed: u64,
+    pub cluster: &'a mut Cluster,
+    pub load: &'a Load,
+}
+
+impl Storm<'_> {
+    /// Stops early if progress does. Tells how many faults of each kind ran.
+    pub fn run(&mut self, schedule: &Schedule) -> Result<BTreeMap<Kind, usize>> {
+        let mut counts = BTreeMap::new();
+        let mut rounds = schedule.rounds.iter().enumerate();
+        while self.progresses()?
+            && let Some((number, round)) = rounds.next()
+        {
+            if number % COPY_EVERY_ROUNDS == 0 {
+                schedule.frail.iter().try_for_each(|&node| keep_copy(&mut self.cluster.nodes[node]))?;
+            }
+            self.run_round(round)?;
+            round.iter().for_each(|fault| *counts.entry(fault.kind).or_default() += 1);
+        }
+        Ok(counts)
+    }
+
+    fn progresses(&mut self) -> Result<bool> {
+        let start = Instant::now();
+        let progressed = self.load.require_progress(|| self.cluster.watch(self.load.recorder()))?;
+        let how = if progressed { "every client has made progress" } else { "STALLED" };
+        self.say(format!("{how} after {:.1?}", start.elapsed()));
+        self.cluster.nodes.iter_mut().for_each(|node| node.may_stop = false);
+        Ok(progressed)
+    }
+
+    fn run_round(&mut self, round: &[Fault]) -> Result<()> {
+        let ends = round
+            .iter()
+            .enumerate()
+            .flat_map(|(id, fault)| [(fault.starts, false, id), (fault.starts + fault.lasts, true, id)]);
+        let mut steps: Vec<_> = ends.collect();
+        steps.sort();
+        let start = Instant::now();
+        for (at, heals, id) in steps {
+            while let Some(left) = at.checked_sub(start.elapsed()) {
+                self.cluster.watch(self.load.recorder())?;
+                thread::sleep(left.min(WATCH_EVERY));
+            }
+            let Fault { kind, harm, lasts, .. } = &round[id];
+            if heals {
+                self.heal(id, harm)?;
+            } else {
+                self.say(format!("{kind:?} for {lasts:.1?}: {}", self.describe(harm)));
+                self.inflict(id, harm)?;
+            }
+        }
+        // Another fault may have kept a healing from reaching the store.
+        wait_for("long-term storage to take its settings", || Ok(self.cluster.set_storage(&[]).ok()))
+    }
+
+    fn inflict(&mut self, id: usize, harm: &Harm) -> Result<()> {
+        let all = &mut self.cluster.nodes;
+        match *harm {
+            Harm::Kill(ref nodes) => {
+                // Killing waits for each to go, so they are first stopped together.
+                nodes.iter().try_for_each(|&node| all[node].freeze())?;
+                nodes.iter().try_for_each(|&node| all[node].kill())
+            }
+            Harm::Freeze(ref nodes) => nodes.iter().try_for_each(|&node| all[node].freeze()),
+            Harm::Cut { ref from, ref to, both_ways } => {
+                let mut pairs: Vec<_> =
+                    from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect();
+                if both_ways {
+                    pairs.extend(pairs.clone().into_iter().map(|(from, to)| (to, from)));
+                }
+                self.network()?.cut(id, &pairs)
+            }
+            Harm::Wipe(node) => all[node].kill().and_then(|()| disk(&all[node]).wipe()),
+            Harm::Restore(node) => all[node].kill().and_then(|()| {
+                disk(&all[node]).unfill()?;
+                disk(&all[node]).restore_copy()
+            }),
+            Harm::Damage { node, seed, while_running } => {
+                if while_running { all[node].freeze() } else { all[node].kill() }?;
+                disk(&all[node]).damage(&mut fastrand::Rng::with_seed(seed))?;
+                if while_running { all[node].revive() } else { Ok(()) }
+            }
+            Harm::Fill(ref nodes) => {
+                for &node in nodes {
+                    all[node].may_stop = true;
+                    disk(&all[node]).fill()?;
+                }
+                self.inflict(id, &Harm::Storage(vec!["--outage".into()]))
+            }
+            Harm::Shift { ref nodes, seconds } => nodes
+                .iter()
+                .filter_map(|&node| all[node].clock.as_ref())
+                .try_for_each(|clock| clock.shift(seconds)),
+            Harm::Storage(ref flags) => {
+                if self.cluster.set_storage(flags).is_err() {
+                    self.say("long-term storage is out of reach already".into());
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn heal(&mut self, id: usize, harm: &Harm) -> Result<()> {
+        let all = &mut self.cluster.nodes;
+        match *harm {
+            Harm::Kill(ref nodes) | Harm::Freeze(ref nodes) => {
+                nodes.iter().try_for_each(|&node| all[node].revive())
+            }
+            Harm::Cut { .. } => self.network()?.mend(id),
+            Harm::Wipe(node) | Harm::Restore(node) | Harm::Damage { node, .. } => all[node].revive(),
+            Harm::Fill(ref nodes) => {
+                nodes.iter().try_for_each(|&node| disk(&all[node]).unfill())?;
+                self.inflict(id, &Harm::Storage(Vec::new()))
+            }
+            Harm::Shift { ref nodes, .. } => {
+                self.inflict(id, &Harm::Shift { nodes: nodes.clone(), seconds: 0 })
+            }
+            Harm::Storage(_) => self.inflict(id, &Harm::Storage(Vec::new())),
+        }
+    }
+
+    fn network(&self) -> Result<&Network> {
+        self.cluster.network.as_ref().context("partitions need network namespaces")
+    }
+
+    fn describe(&self, harm: &Harm) -> String {
+        let name = |&node: &usize| self.cluster.nodes[node].name.as_str();
+        let list = |nodes: &[usize]| nodes.iter().map(name).collect::<Vec<_>>().join(" ");
+        let side = |ends: &[End]| {
+            let names = ends.iter().map(|end| if let End::Node(node) = end { name(node) } else { "clients" });
+            names.collect::<Vec<_>>().join(" ")
+        };
+        match harm {
+            Harm::Kill(nodes) => format!("kill {}", list(nodes)),
+            Harm::Freeze(nodes) => format!("freeze {}", list(nodes)),
+            Harm::Fill(nodes) => list(nodes),
+            Harm::Cut { from, to, .. } => format!("from {} to {}", side(from), side(to)),
+            Harm::Damage { node, while_running: true, .. } => format!("{}, running", name(node)),
+            Harm::Wipe(node) | Harm::Restore(node) | Harm::Damage { node, .. } => name(node).into(),
+            Harm::Shift { nodes, seconds } => format!("{seconds:+} s on {}", list(nodes)),
+            Harm::Storage(flags) => flags.join(" "),
+        }
+    }
+
+    fn say(&self, text: String) {
+        let at = self.load.recorder().now();
+        let second = at.0 / 1_000_000;
+        println!(
+            "seed {} {:02}:{:02}:{:02} {text}",
+            self.seed,
+            second / 3600 % 24,
+            second / 60 % 60,
+            second % 60
+        );
+        self.load.recorder().add(Fact::Note { at, text });
+    }
+}
+
+fn disk(node: &Node) -> &Disk {
+    node.disk.as_ref().expect("only log servers' disks are harmed")
+}
+
+fn keep_copy(node: &mut Node) -> Result<()> {
+    node.freeze()?;
+    disk(node).keep_copy()?;
+    node.revive()
+}
