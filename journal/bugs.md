@@ -21,3 +21,4 @@ What it was, what found it, and why earlier tests had not.
 - A read stopped checking at the first damaged entry, so a disk with many flipped bits was repaired at one entry a round, and was still short after a minute. Found by the `ledger` simulation, 1 seed in 10,000; the test of flipped bits had flipped one. `one_read_finds_all_the_damage_in_its_range`.
 - About one `ledger` seed in 75 did not repeat: each of a takeover's fences waited on the same `watch` inside one `FuturesUnordered`, and tokio woke them in an order of its own. Found by comparing traces between processes; the 24 seeds first compared happened not to take that path. `hundreds_of_ledger_seeds_repeat_exactly`.
 - Autoscaling flapped under a stage's bursts: one that came a second early doubled the measured load. Found by `bursts_every_ten_seconds_give_or_take_do_not_make_it_flap`, its first test; see `autoscaling.md`.
+- A takeover that had to wait 30 s to believe restarted log servers never finished if the controller lost its own quorum for a moment now and then. Each loss made the controller forget that the takeover had been moved once already, so it moved it again after 5 s, and the 30 s began again. Found by the `pipeline` scenario (1 seed in 9,000); shown by `takeover_that_was_stuck_keeps_its_long_wait_when_the_controller_briefly_loses_its_quorum`. The two rules had been tested only apart.

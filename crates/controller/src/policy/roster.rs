@@ -113,8 +113,9 @@ impl Roster {
     }
 
     /// While the controller itself lacks log servers, a container that waits for them is no better off elsewhere.
-    pub fn excuse_waits(&mut self) {
-        self.unserved.clear();
+    /// Its wait starts again, and is no shorter than before.
+    pub fn excuse_waits(&mut self, now: Instant) {
+        self.unserved.values_mut().for_each(|takeover| takeover.since = now);
     }
 
     /// Who could condemn a host that has not answered since `asked`, by answering now.

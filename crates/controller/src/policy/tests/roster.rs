@@ -109,6 +109,17 @@ fn stuck_takeover_is_tried_elsewhere_once_and_then_left_to_wait() {
 }
 
 #[test]
+fn takeover_that_was_stuck_keeps_its_long_wait_when_the_controller_briefly_loses_its_quorum() {
+    let mut hosts = Hosts::new();
+    let waiting = || Phase::TakingOver(Some("log servers".into()));
+    hosts.report("a", &[(0, 1, waiting())]);
+    assert_eq!((hosts.after(0), hosts.after(5)), (vec![], vec![(0, name("b"), 2)]));
+    hosts.report("b", &[(0, 2, waiting()), (1, 1, Phase::Serving)]);
+    hosts.roster.excuse_waits(hosts.now);
+    assert_eq!((hosts.after(0), hosts.after(40)), (vec![], vec![]));
+}
+
+#[test]
 fn host_that_is_back_first_after_a_cut_is_no_witness_against_the_rest() {
     let mut hosts = Hosts::new();
     let witnesses = |hosts: &Hosts| hosts.roster.witnesses(&name("a"), hosts.now, hosts.now).len();
