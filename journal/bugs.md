@@ -22,3 +22,4 @@ What it was, what found it, and why earlier tests had not.
 - About one `ledger` seed in 75 did not repeat: each of a takeover's fences waited on the same `watch` inside one `FuturesUnordered`, and tokio woke them in an order of its own. Found by comparing traces between processes; the 24 seeds first compared happened not to take that path. `hundreds_of_ledger_seeds_repeat_exactly`.
 - Autoscaling flapped under a stage's bursts: one that came a second early doubled the measured load. Found by `bursts_every_ten_seconds_give_or_take_do_not_make_it_flap`, its first test; see `autoscaling.md`.
 - A takeover that had to wait 30 s to believe restarted log servers never finished if the controller lost its own quorum for a moment now and then. Each loss made the controller forget that the takeover had been moved once already, so it moved it again after 5 s, and the 30 s began again. Found by the `pipeline` scenario (1 seed in 9,000); shown by `takeover_that_was_stuck_keeps_its_long_wait_when_the_controller_briefly_loses_its_quorum`. The two rules had been tested only apart.
+- With the reserve used up, a new leader told no host its containers, because it sent nothing until its own first record was durable, and that found no room. Found by the `pipeline` scenario (1 seed in 9,000), after the fix for placement above; shown by `a_new_leader_gives_hosts_their_containers_though_its_first_record_finds_no_room`. That fix's test had kept the same leader.

@@ -33,6 +33,8 @@ pub struct Journal {
     vital: Lsn,
     /// Something waits for the open batch.
     urgent: bool,
+    /// A placement has been proposed since the last flush. Hosts hear of it once all up to that flush is durable.
+    placed: bool,
     held: VecDeque<(Lsn, Answer)>,
     /// When the log last moved on, or had nothing to do, and how far it had got.
     moved: (Instant, Lsn),
@@ -48,6 +50,7 @@ impl Journal {
             proposed: durable,
             vital: durable,
             urgent: false,
+            placed: false,
             held,
             moved: (now, durable),
         }
@@ -71,9 +74,8 @@ impl Journal {
     pub fn propose(&mut self, record: Record) {
         let is_note = matches!(record, Record::Clock(_) | Record::Progress(_));
         self.urgent |= !is_note && !matches!(record, Record::HandIn(..) | Record::Close(_));
-        // Only a container that has an owner can free room on the log servers.
-        let urgency = if matches!(record, Record::Placement(_)) { Urgency::Relief } else { Urgency::Control };
-        self.proposed = self.replicated.propose(record, urgency).next();
+        self.placed |= matches!(record, Record::Placement(_));
+        self.proposed = self.replicated.propose(record, Urgency::Control).next();
         if !is_note || self.state().changes.iter().any(|change| matches!(change, Change::Stream(_))) {
             self.vital = self.proposed;
         }
@@ -116,6 +118,10 @@ impl Journal {
         if self.urgent && wait.is_none() {
             self.urgent = false;
             self.pace.spend(1, now);
+            if std::mem::take(&mut self.placed) {
+                // Only a container that has an owner can free room on the log servers.
+                self.replicated.barrier_at(Urgency::Relief);
+            }
             self.replicated.flush();
         }
         wait

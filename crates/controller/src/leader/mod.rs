@@ -149,6 +149,8 @@ impl Leader {
             journal: Journal::new(replicated, around.settings.log_writes_per_s, now),
             events,
         };
+        // What is durable already must not wait behind this leader's first records, which may find no room.
+        leader.couriers.follow(&leader.journal);
         leader.resume_groups();
         leader.resume_commits();
         leader
@@ -168,7 +170,7 @@ impl Leader {
         self.has_quorum = has_quorum;
         if !has_quorum {
             self.drop_callers();
-            self.hosts.roster.excuse_waits();
+            self.hosts.roster.excuse_waits(self.now);
         }
         let (before, Settings { tick, patience, .. }) = (self.now, &self.around.settings);
         self.now = self.around.env.now();

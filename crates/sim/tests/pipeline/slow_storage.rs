@@ -72,6 +72,14 @@ impl Load {
         self.require_speed("a standstill", |speed| speed == 0).await;
     }
 
+    /// Until even the controller's smallest record finds no room.
+    async fn use_up_the_reserve(&self) {
+        let (env, Rig { client, stream, .. }) = (self.rig.world.env(), &*self.rig);
+        while env.timeout(10 * SECOND, stream.tail()).await.is_some() {}
+        while env.timeout(10 * SECOND, client.begin(SECOND)).await.is_some() {}
+        assert!(self.rig.world.count("log_server_full") > 0);
+    }
+
     async fn require_takeover_of_first_host(&self) {
         self.rig.deployment.hosts()[0].crash();
         let all_serve = async || {
@@ -110,10 +118,15 @@ fn writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarte
         load.require_takeover_of_first_host().await;
         assert!(world.elapsed() - began < 3 * SECOND);
 
+        // The throttle never quite closes while any room is left, so that much may still be taken, and no more.
+        let servers = load.rig.client.status().await.unwrap().log_servers;
+        let room_bytes = servers.iter().map(|server| server.room.unwrap().free_bytes).min().unwrap();
+        assert!(room_bytes < BUDGET_BYTES / 20, "{room_bytes} bytes are left");
         let processes = load.rig.deployment.cluster.processes();
         processes.iter().for_each(|process| process.lose_power());
         processes.iter().for_each(|process| process.start());
-        assert_eq!(load.bytes_per_s(10).await, 0);
+        let whole_rounds_bytes = room_bytes.next_multiple_of(u64::from(KEYS) * FILLER_BYTES as u64);
+        assert!(10 * load.bytes_per_s(10).await <= whole_rounds_bytes);
         load.require_recovery().await;
     });
 }
@@ -123,11 +136,29 @@ fn a_container_gets_an_owner_and_drains_when_cuts_have_used_up_the_reserve() {
     World::run(0, async |world| {
         let load = Load::start(&world).await;
         load.stop_storage().await;
-        while world.env().timeout(10 * SECOND, load.rig.stream.tail()).await.is_some() {}
-        assert!(world.count("log_server_full") > 0);
+        load.use_up_the_reserve().await;
 
         let hosts = load.rig.deployment.hosts();
         hosts.iter().for_each(|host| host.crash());
+        hosts.iter().for_each(|host| host.start());
+        load.require_recovery().await;
+    });
+}
+
+#[test]
+fn a_new_leader_gives_hosts_their_containers_though_its_first_record_finds_no_room() {
+    World::run(0, async |world| {
+        let load = Load::start(&world).await;
+        load.stop_storage().await;
+        load.use_up_the_reserve().await;
+
+        let (hosts, leader) = (load.rig.deployment.hosts(), load.rig.leader().await);
+        hosts.iter().for_each(|host| host.crash());
+        leader.crash();
+        let leaders = world.count("controller_took_over");
+        let has_successor =
+            async || (world.count("controller_took_over") > leaders).then_some(()).ok_or("none".into());
+        load.rig.deployment.require("a new leader", has_successor).await;
         hosts.iter().for_each(|host| host.start());
         load.require_recovery().await;
     });
