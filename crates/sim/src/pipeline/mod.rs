@@ -95,7 +95,8 @@ async fn add_host(deployment: &Deployment, within: Duration, mut rng: Rng) {
 
 impl Trial {
     async fn start(world: &World, rng: &mut Rng) -> Self {
-        let (deployment, workload) = (Deployment::start(world, Tuning::draw(rng)).await, Workload::draw(rng));
+        let deployment = Deployment::start(world, Tuning::draw(rng)).await;
+        let workload = Workload::draw(&deployment.tuning.shape, rng);
         tracing::info!(?workload);
         let (client, mut streams) = (deployment.client().await, Vec::new());
         for name in workload.streams() {

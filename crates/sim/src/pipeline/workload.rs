@@ -7,7 +7,7 @@ use anabranch_model::{Autoscale, Retention, StreamSettings};
 use fastrand::Rng;
 
 use super::tuning::millis;
-use crate::Chance;
+use crate::{Chance, Shape};
 
 /// Terminals write to the first, and each stage turns one into the next.
 const CHAIN: [&str; 4] = ["payments", "enriched", "scored", "balances"];
@@ -43,7 +43,7 @@ pub struct Stage {
 }
 
 impl Workload {
-    pub fn draw(rng: &mut Rng) -> Self {
+    pub fn draw(shape: &Shape, rng: &mut Rng) -> Self {
         let stages = rng.pick(&[0, 1, 1, 2, 3]);
         let stage = |at: usize| Stage {
             source: CHAIN[at],
@@ -55,7 +55,7 @@ impl Workload {
             stages: (0..stages).map(stage).collect(),
             clients: rng.pick(&[1, 2, 2, 3]),
             keys: rng.pick(&[2, 8, 40]),
-            most_filler_bytes: rng.pick(&[16, 16, 256, 3000]),
+            most_filler_bytes: rng.pick(&[16, 16, 256, shape.budget_bytes / 170]),
             longest_gap: millis(rng, &[100, 500]),
             longest_rest: millis(rng, &[1000, 4000]),
             most_segments: rng.pick(&[2, 4, 8]),

@@ -1,9 +1,9 @@
 //! Requests that must be refused, with a clear error and no effect.
 
 use anabranch_client::{ScalePlan, Step, TxnStatus, WorkerOptions};
-use anabranch_model::{AbortReason, Error, KeyRange, Offset, Participant, Result, TxnId};
+use anabranch_model::{AbortReason, Error, KeyRange, Offset, Participant, Position, Result, TxnId};
 use anabranch_sim::pipeline::{Draft, Tuning};
-use anabranch_wire::calls::control::{Commit, Receipt};
+use anabranch_wire::calls::control::{Advance, Attempt, Commit, JoinGroup, Poll, Receipt};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 
@@ -15,6 +15,12 @@ const EVENT_BYTES: u64 = 40;
 
 fn with_rig(segments: u32, test: impl AsyncFnOnce(Rig)) {
     World::run(0, async |world| test(Rig::start(&world, Tuning::default(), segments).await).await);
+}
+
+/// For requests that the client would never make.
+fn any_host(rig: &Rig) -> Peer {
+    let address = rig.deployment.host_addresses().swap_remove(0);
+    Peer::new(&rig.world.env(), address, PeerSettings { cluster: None, patience: SECOND })
 }
 
 fn aborted<T>(txn: TxnId, reason: AbortReason) -> Result<T> {
@@ -48,8 +54,7 @@ fn a_commit_after_a_timeout_is_refused() {
 #[test]
 fn a_false_receipt_aborts_its_transaction_whether_or_not_the_segment_is_sealed() {
     with_rig(1, async |rig| {
-        let host = rig.deployment.host_addresses().swap_remove(0);
-        let host = Peer::new(&rig.world.env(), host, PeerSettings { cluster: None, patience: SECOND });
+        let host = any_host(&rig);
         let commit_as = async |events: u64, scales: bool| {
             let transaction = rig.begin_filled(AGES, KEYS).await;
             let (txn, segment) = (transaction.id(), transaction.segments()[0]);
@@ -95,6 +100,43 @@ fn a_replaced_workers_commit_is_refused_and_moves_no_position() {
         assert_eq!(rig.client.group("stage").await.unwrap().position, before);
         assert_eq!(replacement.next_batch().await.unwrap()[0].payload(), b"input");
         assert_eq!(rig.audit().await, 0);
+    });
+}
+
+#[test]
+fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
+    with_rig(1, async |rig| {
+        let start = rig.stream.tail().await.unwrap();
+        rig.write(1, 0).await.unwrap();
+        let middle = rig.stream.tail().await.unwrap();
+        rig.write(1, 0).await.unwrap();
+        let end = rig.stream.tail().await.unwrap();
+        let (host, group, member) = (any_host(&rig), "stage".parse().unwrap(), "only".parse().unwrap());
+        let join = JoinGroup {
+            attempt: Attempt(0),
+            group,
+            stream: start.stream,
+            member,
+            start: None,
+            timeout: AGES,
+        };
+        let member = host.call(&join).await.unwrap();
+        let mut share = host.call(&Poll { member: member.clone(), seen: None }).await.unwrap();
+        while share.position != start {
+            share = host.call(&Poll { member: member.clone(), seen: Some(share.version) }).await.unwrap();
+        }
+        let advance = async |from: &Position, to: &Position| {
+            let txn = rig.client.begin(AGES).await.unwrap().id();
+            let advances = vec![Advance { member: member.clone(), from: from.clone(), to: to.clone() }];
+            let receipt = Some(Receipt { participant: Participant(0), shadows: Vec::new(), advances });
+            (txn, host.call(&Commit { txn, receipt }).await)
+        };
+        let (txn, skipping) = advance(&middle, &end).await;
+        assert_eq!(skipping, aborted(txn, AbortReason::PositionConflict));
+        advance(&start, &middle).await.1.unwrap();
+        let (txn, repeating) = advance(&start, &end).await;
+        assert_eq!(repeating, aborted(txn, AbortReason::PositionConflict));
+        assert_eq!(rig.client.group("stage").await.unwrap().position, middle);
     });
 }
 

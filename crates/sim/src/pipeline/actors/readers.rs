@@ -18,6 +18,7 @@ impl Actor {
             from: self.rng.pick(&[Start::Head, Start::Tail, Start::Tail]),
             keys: self.rng.pick(&shares),
             linger: millis(&mut self.rng, &[0, 100]),
+            buffer_bytes: self.rng.pick(&[1, 16 << 20]),
             ..ReadOptions::default()
         };
         for _ in 0..2 {
