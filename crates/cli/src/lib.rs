@@ -7,5 +7,4 @@ mod logs;
 pub mod node;
 pub mod output;
 pub mod settings;
-mod token;
 pub mod units;

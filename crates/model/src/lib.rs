@@ -9,6 +9,7 @@ mod keys;
 mod names;
 mod stream;
 mod time;
+mod token;
 
 pub use checksum::Checksum;
 pub use error::{AbortReason, Error, ErrorKind, Result};
@@ -18,3 +19,4 @@ pub use keys::{KeyHash, KeyRange};
 pub use names::{Address, GroupName, Machine, MemberName, NodeName, StreamName};
 pub use stream::{Autoscale, Cut, Place, Position, Retention, Segment, StreamMap, StreamSettings};
 pub use time::Timestamp;
+pub use token::Token;

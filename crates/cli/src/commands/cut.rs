@@ -1,13 +1,12 @@
 //! `anabranch cut`.
 
-use anabranch_model::StreamName;
+use anabranch_model::{StreamName, Token};
 use anyhow::Result;
 use clap::Args;
 use futures::future::try_join_all;
 use serde_json::json;
 
 use crate::connection::ClientArgs;
-use crate::token::Token;
 
 #[derive(Args)]
 #[command(

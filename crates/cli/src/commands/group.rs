@@ -1,14 +1,13 @@
 //! `anabranch group`.
 
 use anabranch_client::GroupDescription;
-use anabranch_model::{Cut, GroupName, KeyRange};
+use anabranch_model::{Cut, GroupName, KeyRange, Token};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::connection::ClientArgs;
 use crate::output::{joined, size, table};
-use crate::token::Token;
 
 const HEADING: &str = "GROUP\tSTREAM\tMEMBERS\tLAG";
 

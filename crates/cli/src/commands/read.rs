@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream};
-use anabranch_model::{Cut, StreamName};
+use anabranch_model::{Cut, StreamName, Token};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures::FutureExt;
@@ -13,7 +13,6 @@ use futures::FutureExt;
 use crate::connection::ClientArgs;
 use crate::event_format::FormatArgs;
 use crate::output::print;
-use crate::token::Token;
 
 const MAX_COUNTED_BATCH: u64 = 1024;
 
@@ -110,10 +109,10 @@ impl Settings {
         let from = match self.noted_position()?.map_or_else(|| self.from.clone(), Place::At) {
             Place::Head => Start::Head,
             Place::Tail => Start::At(stream.tail().await?),
-            Place::At(token) => Start::At(token.position_in(stream)?),
+            Place::At(token) => Start::At(token.position_in(stream.id(), stream.name())?),
         };
         let until = match &self.until {
-            Some(token) => Some(token.position_in(stream)?),
+            Some(token) => Some(token.position_in(stream.id(), stream.name())?),
             None if self.follow => None,
             None => Some(stream.tail().await?),
         };
@@ -122,7 +121,7 @@ impl Settings {
 
     fn noted_position(&self) -> Result<Option<Token>> {
         let Some(path) = self.position_file.as_ref().filter(|path| path.exists()) else { return Ok(None) };
-        let token = fs::read_to_string(path).map_err(Into::into).and_then(|text| text.parse());
+        let token = fs::read_to_string(path).map_err(anyhow::Error::from).and_then(|text| Ok(text.parse()?));
         token.map(Some).with_context(|| format!("cannot go on from {}", path.display()))
     }
 

@@ -5,10 +5,9 @@
 use std::fmt;
 use std::str::FromStr;
 
-use anabranch_client::Stream;
-use anabranch_model::{Checksum, Cut, Position, codec};
-use anyhow::{Context, Error, Result};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+
+use crate::{Checksum, Cut, Error, Position, Result, StreamId, StreamName, codec};
 
 const VERSION: u8 = 1;
 
@@ -16,11 +15,11 @@ const VERSION: u8 = 1;
 pub struct Token(pub Cut);
 
 impl Token {
-    pub fn position_in(&self, stream: &Stream) -> Result<Position> {
-        let position = self.0.positions.iter().find(|position| position.stream == stream.id());
+    pub fn position_in(&self, stream: StreamId, name: &StreamName) -> Result<Position> {
+        let position = self.0.positions.iter().find(|position| position.stream == stream);
         position
             .cloned()
-            .with_context(|| format!("that cut or position is of another stream than {}", stream.name()))
+            .ok_or_else(|| Error::Invalid(format!("that cut or position is of another stream than {name}")))
     }
 }
 
@@ -38,16 +37,14 @@ impl FromStr for Token {
     fn from_str(text: &str) -> Result<Self> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim()).unwrap_or_default();
         let intact = bytes.split_last_chunk().filter(|(cut, sum)| Checksum::of(cut).0.to_le_bytes() == **sum);
-        let (cut, _) =
-            intact.context("this is not a whole cut or position, such as `anabranch cut` prints")?;
+        let broken = "this is not a whole cut or position, such as `anabranch cut` prints";
+        let (cut, _) = intact.ok_or_else(|| Error::Invalid(broken.into()))?;
         Ok(Self(codec::decode_versioned(VERSION, cut)?))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use anabranch_model::StreamId;
-
     use super::*;
 
     #[test]
