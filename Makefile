@@ -1,4 +1,6 @@
-.PHONY: build demo test audit soak mutants lint tools bench-log bench-takeover
+.PHONY: build demo test test-python audit soak mutants lint tools bench-log bench-takeover
+
+VENV = $(CURDIR)/target/python/venv/bin
 
 build:
 	cargo build --release --locked
@@ -9,8 +11,17 @@ demo: build
 
 test: tools lint
 	cargo test --workspace --locked
-	cargo build --workspace --locked
+	cargo build --locked
 	target/debug/anabranch-audit run --seed 2 --faults 6
+	$(MAKE) test-python
+
+# The Python package, installed as a user would, against a real cluster. PYTEST takes pytest's arguments.
+test-python:
+	cargo build --locked -p anabranch-cli
+	@python/tools/install dev
+	cd python && $(VENV)/ruff format --check && $(VENV)/ruff check && $(VENV)/mypy
+	cd target && $(VENV)/stubtest anabranch._native
+	cd python && $(VENV)/pytest $(PYTEST)
 
 # Breaks real clusters under load, and judges what their clients saw. AUDIT may give flags, such as --seed 7.
 audit: build tools

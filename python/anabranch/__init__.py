@@ -1,0 +1,59 @@
+"""The client of Anabranch, a stream store for events that must never be lost, repeated or reordered.
+
+    client = anabranch.connect("localhost:7400")
+    for batch in client.stage("scoring", source="payments", commit_every=10):
+        for event in batch:
+            batch.write("scored", key=event.key, data=score(event.data))
+
+These calls block. `anabranch.aio` has the same ones for asyncio. All spans of time are in seconds.
+"""
+
+import os
+
+from . import _native
+from ._native import Event
+from .blocking import Ack, Batch, Client, NamedWriter, Reader, Stage, Transaction, Writer, connect
+from .errors import (
+    AbortedError,
+    AnabranchError,
+    ForkedError,
+    NotAppliedError,
+    OutcomeUnknownError,
+    RefusedError,
+    ReplacedError,
+    StreamExistsError,
+    TruncatedError,
+    UnfinishedBatchError,
+    UnknownStreamError,
+)
+from .values import Autoscale, GroupInfo, Outcome, StreamInfo
+
+__all__ = [
+    "AbortedError",
+    "Ack",
+    "AnabranchError",
+    "Autoscale",
+    "Batch",
+    "Client",
+    "Event",
+    "ForkedError",
+    "GroupInfo",
+    "NamedWriter",
+    "NotAppliedError",
+    "Outcome",
+    "OutcomeUnknownError",
+    "Reader",
+    "RefusedError",
+    "ReplacedError",
+    "Stage",
+    "StreamExistsError",
+    "StreamInfo",
+    "Transaction",
+    "TruncatedError",
+    "UnfinishedBatchError",
+    "UnknownStreamError",
+    "Writer",
+    "connect",
+]
+
+os.register_at_fork(after_in_child=_native.forked)

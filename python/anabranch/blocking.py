@@ -1,0 +1,402 @@
+"""The client, blocking. Do not edit: `tools/blocking.py` makes this file from `aio.py`."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any, Literal
+
+from . import _native
+from ._native import Call, Event
+from .errors import AnabranchError, RefusedError, UnfinishedBatchError
+from .values import Autoscale, GroupInfo, Outcome, StreamInfo, _group_info, _stream_info
+
+# An exception is held up this long at most, to tell the store. Failing that, its timeouts do the same.
+_GIVE_UP_WITHIN = 5.0
+
+
+def connect(
+    addresses: str,
+    *,
+    linger: float = 0.002,
+    write_buffer_bytes: int = 32 << 20,
+    write_deadline: float | None = None,
+    call_deadline: float | None = 15,
+) -> Client:
+    """Connects through any of some hosts, given as `host:port,host:port`.
+
+    Args:
+        linger: How long a writer's event may wait for others to travel with.
+        write_buffer_bytes: The most that all writers hold unacknowledged. Beyond it, writes wait.
+        write_deadline: How long writers, transactions and stages go on trying. None is for ever.
+        call_deadline: How long connecting and administration go on trying. None is for ever.
+    """
+    options = dict(
+        linger=linger,
+        write_buffer_bytes=write_buffer_bytes,
+        write_deadline=write_deadline,
+        call_deadline=call_deadline,
+    )
+    return Client(Call.wait(_native.connect(addresses, options)))
+
+
+class Client:
+    """A cluster's client. It rides out failovers and follows scales. Threads and tasks may share it."""
+
+    def __init__(self, native: _native.Client) -> None:
+        self._native = native
+
+    def create_stream(
+        self,
+        name: str,
+        *,
+        segments: int = 4,
+        retain_seconds: float | None = None,
+        retain_bytes: int | None = None,
+        autoscale: Autoscale | None = None,
+    ) -> None:
+        """Creates a stream. Events may go once either limit is passed. With neither, they stay for ever."""
+        options = dict(retain_seconds=retain_seconds, retain_bytes=retain_bytes, autoscale=autoscale)
+        Call.wait(self._native.create_stream(name, segments, options))
+
+    def configure_stream(
+        self,
+        name: str,
+        *,
+        retain_seconds: float | None,
+        retain_bytes: int | None,
+        autoscale: Autoscale | None,
+    ) -> None:
+        """Replaces all of a stream's settings."""
+        options = dict(retain_seconds=retain_seconds, retain_bytes=retain_bytes, autoscale=autoscale)
+        Call.wait(self._open(name).configure(options))
+
+    def scale_stream(self, name: str, segments: int) -> None:
+        """Splits or merges segments. Writers, readers and open transactions follow by themselves."""
+        Call.wait(self._open(name).scale(segments))
+
+    def delete_stream(self, name: str) -> None:
+        """Deletes a stream, its events and its groups."""
+        Call.wait(self._open(name).delete())
+
+    def describe_stream(self, name: str) -> StreamInfo:
+        """Describes one stream."""
+        return _stream_info(json.loads(Call.wait(self._open(name).describe())))
+
+    def streams(self) -> list[StreamInfo]:
+        """Describes every stream."""
+        return [_stream_info(summary) for summary in json.loads(Call.wait(self._native.streams()))]
+
+    def groups(self) -> list[GroupInfo]:
+        """Describes every stage's reader group."""
+        return [_group_info(group) for group in json.loads(Call.wait(self._native.groups()))]
+
+    def delete_group(self, name: str) -> None:
+        """Forgets how far a stage has read. Refused while it has workers."""
+        Call.wait(self._native.delete_group(name))
+
+    def writer(self, stream: str) -> Writer:
+        """Makes a writer with an identity of its own."""
+        return Writer(self._open(stream).writer())
+
+    def named_writer(self, stream: str, name: str) -> NamedWriter:
+        """Opens a writer whose events the caller numbers, and so can replay after a restart."""
+        return NamedWriter(Call.wait(self._open(stream).named_writer(name)))
+
+    def forget_writer(self, stream: str, name: str) -> None:
+        """Frees what the store remembers of a named writer. Anything that it then replays is stored again."""
+        Call.wait(self._open(stream).forget_writer(name))
+
+    def reader(
+        self, stream: str, *, start: str = "head", until: str | None = None, share: tuple[int, int] = (0, 1)
+    ) -> Reader:
+        """Opens a reader.
+
+        Args:
+            start: "head" for the oldest events, "tail" for new ones only, or a position or a cut.
+            until: "tail" for all that has been acknowledged by now, or a position or a cut. None is for ever.
+            share: `(i, n)` reads only the `i`th of `n` equal shares of the keys, counting from 0.
+        """
+        return Reader(Call.wait(self._open(stream).reader(start, until, share)))
+
+    def cut(self, *streams: str) -> str:
+        """A position in each stream, after all that has been acknowledged, which splits no transaction."""
+        return Call.wait(self._native.cut([self._open(stream) for stream in streams]))
+
+    def transaction(self, *, timeout: float = 60) -> Transaction:
+        """Begins a transaction, which the store aborts if it is still open after `timeout`."""
+        return Transaction(self, Call.wait(self._native.begin(timeout)), joined=False)
+
+    def join_transaction(self, txn: int) -> Transaction:
+        """Takes part in a transaction begun elsewhere. It then cannot commit until this part is handed in."""
+        return Transaction(self, Call.wait(self._native.join(txn)), joined=True)
+
+    def commit(self, txn: int) -> int:
+        """Commits a transaction once all its parts are handed in. Gives its place in the order of commits."""
+        return Call.wait(self._native.commit(txn))
+
+    def abort(self, txn: int) -> None:
+        """Aborts a transaction. Refused if it is too late."""
+        Call.wait(self._native.abort(txn))
+
+    def outcome(self, txn: int) -> Outcome:
+        """Tells what has become of a transaction."""
+        return Call.wait(self._native.outcome(txn))
+
+    def stage(
+        self,
+        group: str,
+        *,
+        source: str,
+        commit_every: float = 10,
+        name: str | None = None,
+        mode: Literal["worker", "aligned", "stage"] = "worker",
+        start: str = "head",
+        transaction_timeout: float = 60,
+        member_timeout: float = 10,
+    ) -> Stage:
+        """One worker of a stage. Loop over it for batches. Workers of one `group` share out `source`'s keys.
+
+        Args:
+            name: A worker of the same name is replaced at once. None draws a name.
+            mode: Workers commit each at its own time, all at the same time, or all in one transaction.
+            start: Where the group starts, if it is new: "head", "tail", or a position or a cut.
+            transaction_timeout: Work that is uncommitted for this long is done again.
+            member_timeout: A worker whose process is silent for this long loses its keys.
+        """
+        options = dict(
+            name=name,
+            commit_every=commit_every,
+            mode=mode,
+            start=start,
+            transaction_timeout=transaction_timeout,
+            member_timeout=member_timeout,
+        )
+        return Stage(self, group, source, options)
+
+    def _open(self, stream: str) -> _native.Stream:
+        return Call.wait(self._native.stream(stream))
+
+
+class Ack:
+    """Tells when one event is saved. It may be dropped in favour of a later `flush`."""
+
+    __slots__ = ("_native",)
+
+    def __init__(self, native: _native.Ack) -> None:
+        self._native = native
+
+    def wait(self, timeout: float | None = None) -> None:
+        """Waits until the event is saved. After a `TimeoutError` it is still on its way, so wait again."""
+        Call.wait(self._native.saved(), timeout)
+
+
+class Writer:
+    """Writes to one stream. Each event is stored once, and those with one key in the order written.
+
+    A `with` block flushes at its end, unless by an exception. If an event fails for good, the writer stops.
+    """
+
+    def __init__(self, native: _native.Writer) -> None:
+        self._native = native
+
+    def write(self, key: bytes | str, data: bytes | str) -> Ack:
+        """Accepts an event, which is not yet saved. Waits only for room in the client's buffer."""
+        return Ack(Call.wait(self._native.write(key, data)))
+
+    def flush(self, timeout: float | None = None) -> None:
+        """Waits until all that has been accepted is saved. After a `TimeoutError` it is still on its way."""
+        Call.wait(self._native.flush(), timeout)
+
+    def __enter__(self) -> Writer:
+        return self
+
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        if failure is None:
+            self.flush()
+
+
+class NamedWriter:
+    """A `Writer` whose events are numbered by the caller, from 1 upwards, perhaps with gaps.
+
+    After a restart, write again, in order, at least every event not known to be saved. Those that are stored
+    already are not stored again. A number must always mean the same event.
+    """
+
+    def __init__(self, native: _native.NamedWriter) -> None:
+        self._native = native
+
+    def write(self, sequence: int, key: bytes | str, data: bytes | str) -> Ack:
+        """See `Writer.write`."""
+        return Ack(Call.wait(self._native.write(sequence, key, data)))
+
+    def flush(self, timeout: float | None = None) -> None:
+        """See `Writer.flush`."""
+        Call.wait(self._native.flush(), timeout)
+
+    def __enter__(self) -> NamedWriter:
+        return self
+
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        if failure is None:
+            self.flush()
+
+
+class Reader:
+    """Reads a stream, each key's events in the order written. Loop over it, or `read` many at once."""
+
+    def __init__(self, native: _native.Reader) -> None:
+        self._native = native
+
+    def read(self, timeout: float | None = None) -> list[Event]:
+        """The next events: at least one, or none once `until` is reached. A `TimeoutError` loses nothing."""
+        return Call.wait(self._native.next_batch(), timeout)
+
+    def position(self) -> str:
+        """Just after all that has been returned. A reader started there gets exactly the rest."""
+        return self._native.position()
+
+    def __iter__(self) -> Reader:
+        return self
+
+    def __next__(self) -> Event:
+        event = Call.wait(self._native.next_event())
+        if event is None:
+            raise StopIteration
+        return event
+
+
+class _Outputs(dict[str, _native.Stream]):
+    """The streams that have been written to, so that each is opened once."""
+
+    def __init__(self, client: Client) -> None:
+        self.client = client
+
+    def open(self, stream: str) -> _native.Stream:
+        return self.setdefault(stream, self.client._open(stream))
+
+
+class Transaction:
+    """One participant's part in a transaction: events for any streams, which appear together or not at all.
+
+    At the end of a `with` block it is committed, or handed in if it was joined. An exception aborts it.
+    """
+
+    def __init__(self, client: Client, native: _native.Transaction, *, joined: bool) -> None:
+        self._native = native
+        self._outputs = _Outputs(client)
+        self._joined = joined
+        self._ended = False
+
+    @property
+    def id(self) -> int:
+        """The handle by which any process can join it, commit it, or ask for its outcome."""
+        return self._native.id
+
+    def write(self, stream: str, key: bytes | str, data: bytes | str) -> None:
+        """Adds an event. Waits only if the store is behind."""
+        output = self._outputs.get(stream) or self._outputs.open(stream)
+        Call.wait(self._native.write(output, key, data))
+
+    def renew(self, timeout: float) -> None:
+        """Makes the transaction time out `timeout` from now."""
+        Call.wait(self._native.renew(timeout))
+
+    def hand_in(self) -> None:
+        """Finishes this part, and leaves the commit to another process."""
+        Call.wait(self._native.hand_in())
+        self._ended = True
+
+    def commit(self) -> int:
+        """Waits for all who have joined to hand in, and commits. Gives its place in the order of commits.
+
+        If this is interrupted, or its outcome is unknown, call it again: a transaction has one outcome.
+        """
+        number = Call.wait(self._native.commit())
+        self._ended = True
+        return number
+
+    def abort(self) -> None:
+        """Aborts the whole transaction. Refused if it is too late."""
+        Call.wait(self._native.abort())
+        self._ended = True
+
+    def __enter__(self) -> Transaction:
+        return self
+
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        if self._ended:
+            return
+        if failure is not None:
+            with suppress(AnabranchError, TimeoutError):
+                Call.wait(self._native.abort(), _GIVE_UP_WITHIN)
+        elif self._joined:
+            self.hand_in()
+        else:
+            self.commit()
+
+
+class Batch:
+    """Some of a stage's input. What is written through it is committed together with its having been read."""
+
+    def __init__(self, worker: _native.Worker, outputs: _Outputs, events: list[Event]) -> None:
+        self._worker = worker
+        self._outputs = outputs
+        self._events = events
+        self._finished = False
+        self._current = True
+
+    def __len__(self) -> int:
+        return len(self._events)
+
+    def __iter__(self) -> Iterator[Event]:
+        yield from self._events
+        self._finished = True
+
+    def write(self, stream: str, key: bytes | str, data: bytes | str) -> None:
+        """Adds an event to the stage's output. Refused once the loop has moved on from this batch."""
+        output = self._outputs.get(stream) or self._outputs.open(stream)
+        if not self._current:
+            raise RefusedError("the stage has moved on from this batch; write before taking the next")
+        Call.wait(self._worker.write(output, key, data))
+
+
+class Stage:
+    """A worker of a stage. Whatever fails, each input event has its output committed exactly once.
+
+    It commits only between batches. Leaving the loop by an exception, `break` or `return` gives up all since
+    the last commit, and that input comes again, so a stage should have no effect but what it writes.
+    """
+
+    def __init__(self, client: Client, group: str, source: str, options: dict[str, Any]) -> None:
+        self._client = client
+        self._group = group
+        self._source = source
+        self._options = options
+        self._worker: _native.Worker | None = None
+        self._stopping = False
+
+    def stop(self) -> None:
+        """Ends the loop after the present batch, with a commit. Any thread or signal handler may call it."""
+        self._stopping = True
+        if self._worker is not None:
+            self._worker.stop()
+
+    def __iter__(self) -> Iterator[Batch]:
+        source, outputs = self._client._open(self._source), _Outputs(self._client)
+        self._worker = worker = Call.wait(source.worker(self._group, self._options))
+        if self._stopping:
+            worker.stop()
+        try:
+            while events := Call.wait(worker.next_batch()):
+                batch = Batch(worker, outputs, events)
+                yield batch
+                batch._current = False
+                if not batch._finished:
+                    raise UnfinishedBatchError("the last batch was not read to its end, and will come again")
+        finally:
+            if self._worker is worker:
+                self._worker = None
+            with suppress(AnabranchError, TimeoutError):
+                Call.wait(worker.give_up(), _GIVE_UP_WITHIN)

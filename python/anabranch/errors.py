@@ -1,0 +1,45 @@
+"""How a request can fail. Every error is of one of three kinds, which tells what to do next."""
+
+
+class AnabranchError(Exception):
+    """The base of the three kinds."""
+
+
+class NotAppliedError(AnabranchError):
+    """Nothing happened, and the same request may succeed later."""
+
+
+class RefusedError(AnabranchError):
+    """Nothing happened, and the same request will never succeed."""
+
+
+class OutcomeUnknownError(AnabranchError):
+    """The request may or may not have taken effect."""
+
+
+class AbortedError(RefusedError):
+    """The transaction was aborted, and nothing of it will appear."""
+
+
+class ForkedError(RefusedError):
+    """The object belongs to the process that this one was forked from."""
+
+
+class ReplacedError(RefusedError):
+    """The worker was silent for too long, or another has taken its name."""
+
+
+class StreamExistsError(RefusedError):
+    """A stream has that name already."""
+
+
+class TruncatedError(RefusedError):
+    """Retention has removed the events at that position."""
+
+
+class UnfinishedBatchError(RefusedError):
+    """A stage went on to its next batch without having been through all of the last."""
+
+
+class UnknownStreamError(RefusedError):
+    """No stream has that name."""

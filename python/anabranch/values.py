@@ -1,0 +1,55 @@
+"""Plain descriptions of what is in the store."""
+
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple
+
+Outcome = Literal["open", "committing", "committed", "aborted", "forgotten"]
+"""A transaction's state. One that is forgotten ended too long ago for the store to say how."""
+
+
+class Autoscale(NamedTuple):
+    """Splits and merges a stream's segments, so that each takes about `events_per_s`."""
+
+    min_segments: int
+    max_segments: int
+    events_per_s: float
+
+
+@dataclass(frozen=True)
+class StreamInfo:
+    """A stream's shape and settings, and its size and traffic as last reported."""
+
+    name: str
+    segments: int
+    epoch: int
+    bytes: int
+    events_per_s: float
+    retain_seconds: float | None
+    retain_bytes: int | None
+    autoscale: Autoscale | None
+
+
+@dataclass(frozen=True)
+class GroupInfo:
+    """A stage's reader group. `lag_bytes` estimates what lies past its committed position."""
+
+    name: str
+    stream: str
+    lag_bytes: int
+    members: tuple[str, ...]
+
+
+def _stream_info(summary: dict[str, Any]) -> StreamInfo:
+    retention, autoscale = summary["settings"]["retention"], summary["settings"]["autoscale"]
+    age = retention["age"]
+    return StreamInfo(
+        **{field: summary[field] for field in ("name", "segments", "epoch", "bytes", "events_per_s")},
+        retain_seconds=age and age["secs"] + age["nanos"] / 1e9,
+        retain_bytes=retention["bytes"],
+        autoscale=autoscale and Autoscale(**autoscale),
+    )
+
+
+def _group_info(group: dict[str, Any]) -> GroupInfo:
+    members = tuple(member["name"] for member in group["members"])
+    return GroupInfo(group["name"], group["stream"], group["lag_bytes"], members)

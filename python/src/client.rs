@@ -1,0 +1,118 @@
+//! Connecting, and all that concerns the cluster rather than one stream.
+
+use anabranch_client::{Address, Result, Settings, TxnId, TxnStatus};
+use anabranch_model::Token;
+use pyo3::prelude::*;
+use serde::Serialize;
+
+use crate::call::{Call, seconds};
+use crate::error::exception;
+use crate::process::{Local, Process};
+use crate::stream::{Stream, StreamOptions};
+use crate::transaction::Transaction;
+
+/// The keyword arguments of `anabranch.connect`. A new setting of the client goes there, here and in `settings`.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub struct ConnectOptions {
+    linger: f64,
+    write_buffer_bytes: u32,
+    write_deadline: Option<f64>,
+    call_deadline: Option<f64>,
+}
+
+impl ConnectOptions {
+    fn settings(self) -> PyResult<Settings> {
+        Ok(Settings {
+            linger: seconds(self.linger)?,
+            write_buffer_bytes: self.write_buffer_bytes,
+            write_deadline: self.write_deadline.map(seconds).transpose()?,
+            call_deadline: self.call_deadline.map(seconds).transpose()?,
+            ..Settings::default()
+        })
+    }
+}
+
+#[pyfunction]
+pub fn connect(py: Python<'_>, addresses: &str, options: ConnectOptions) -> PyResult<Call> {
+    let addresses: Vec<Address> =
+        addresses.split(',').map(|text| text.trim().parse()).collect::<Result<_>>().map_err(exception)?;
+    let (env, settings) = (&Process::current(py)?.env, options.settings()?);
+    Ok(Call::new(async move {
+        Ok(Client(Local::new(anabranch_client::Client::connect_with(env, &addresses, settings).await?)))
+    }))
+}
+
+#[pyclass(frozen, module = "anabranch._native")]
+pub struct Client(Local<anabranch_client::Client>);
+
+#[pymethods]
+impl Client {
+    fn create_stream(&self, name: String, segments: u32, options: StreamOptions) -> PyResult<Call> {
+        let (client, settings) = (self.0.get()?.clone(), options.settings()?);
+        Ok(Call::new(async move { client.create_stream(&name, segments, settings).await.map(Stream::new) }))
+    }
+
+    fn stream(&self, name: String) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { client.stream(&name).await.map(Stream::new) }))
+    }
+
+    fn streams(&self) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { client.streams().await.map(json) }))
+    }
+
+    fn cut(&self, streams: Vec<PyRef<'_, Stream>>) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        let streams: Vec<_> = streams.iter().map(|stream| stream.get()).collect::<PyResult<_>>()?;
+        Ok(Call::new(async move { Ok(Token(client.cut(&Vec::from_iter(&streams)).await?).to_string()) }))
+    }
+
+    fn groups(&self) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { client.groups().await.map(json) }))
+    }
+
+    fn delete_group(&self, name: String) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { client.delete_group(&name).await }))
+    }
+
+    fn begin(&self, timeout: f64) -> PyResult<Call> {
+        let (client, timeout) = (self.0.get()?.clone(), seconds(timeout)?);
+        Ok(Call::new(async move { client.begin(timeout).await.map(Transaction::new) }))
+    }
+
+    fn join(&self, txn: u64) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { client.join_transaction(TxnId(txn)).await.map(Transaction::new) }))
+    }
+
+    fn commit(&self, txn: u64) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { Ok(client.commit(TxnId(txn)).await?.0) }))
+    }
+
+    fn abort(&self, txn: u64) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { client.abort(TxnId(txn)).await }))
+    }
+
+    fn outcome(&self, txn: u64) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move {
+            Ok(match client.outcome(TxnId(txn)).await? {
+                TxnStatus::Open => "open",
+                TxnStatus::Committing => "committing",
+                TxnStatus::Committed(_) => "committed",
+                TxnStatus::Aborted(_) => "aborted",
+                TxnStatus::Forgotten => "forgotten",
+            })
+        }))
+    }
+}
+
+pub fn json(description: impl Serialize) -> String {
+    serde_json::to_string(&description).expect("a description is valid JSON")
+}

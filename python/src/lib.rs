@@ -1,0 +1,31 @@
+//! The Rust client, for Python. Whatever may wait returns a [`call::Call`], and the package in `../anabranch` gives
+//! those their blocking and asyncio forms. The types are declared in `../anabranch/_native.pyi`.
+
+mod bell;
+mod call;
+mod client;
+mod error;
+mod event;
+mod process;
+mod reader;
+mod stream;
+mod transaction;
+mod worker;
+mod writer;
+
+#[pyo3::pymodule(gil_used = true)]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        bell::Bell,
+        call::Call,
+        client::{Client, connect},
+        event::Event,
+        process::forked,
+        reader::Reader,
+        stream::Stream,
+        transaction::Transaction,
+        worker::Worker,
+        writer::{Ack, NamedWriter, Writer},
+    };
+}

@@ -1,0 +1,38 @@
+//! Readers. Nothing is read ahead on Python's side, so a position is exactly what Python has been given.
+
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+
+use crate::call::Call;
+use crate::event::Event;
+use crate::process::{Exclusive, Local};
+use crate::stream::token;
+
+#[pyclass(frozen, module = "anabranch._native")]
+pub struct Reader(Exclusive<anabranch_client::Reader>);
+
+impl Reader {
+    pub fn new(reader: anabranch_client::Reader) -> Self {
+        Self(Local::exclusive(reader))
+    }
+}
+
+#[pymethods]
+impl Reader {
+    fn next_event(&self) -> PyResult<Call> {
+        let reader = self.0.get()?.clone();
+        Ok(Call::new(async move { Ok(reader.lock().await.next_event().await?.map(Event::new)) }))
+    }
+
+    fn next_batch(&self) -> PyResult<Call> {
+        let reader = self.0.get()?.clone();
+        Ok(Call::new(
+            async move { Ok(Event::all(reader.lock().await.next_batch().await?.unwrap_or_default())) },
+        ))
+    }
+
+    fn position(&self) -> PyResult<String> {
+        let in_use = |_| PyRuntimeError::new_err("another thread or task is reading; ask between reads");
+        Ok(token(self.0.get()?.try_lock().map_err(in_use)?.position()))
+    }
+}

@@ -1,0 +1,161 @@
+//! A handle on one stream. Positions and cuts cross to Python as the tokens that the command line uses.
+
+use anabranch_client::{
+    Autoscale, CommitMode, Cut, Error, KeyRange, Position, ReadOptions, Result, Retention, ScalePlan, Start,
+    StreamSettings, WorkerOptions,
+};
+use anabranch_model::Token;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::call::{Call, seconds};
+use crate::client::json;
+use crate::error::exception;
+use crate::process::Local;
+use crate::reader::Reader;
+use crate::worker::Worker;
+use crate::writer::{NamedWriter, Writer};
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub struct StreamOptions {
+    retain_seconds: Option<f64>,
+    retain_bytes: Option<u64>,
+    autoscale: Option<(u32, u32, f64)>,
+}
+
+impl StreamOptions {
+    pub fn settings(self) -> PyResult<StreamSettings> {
+        let age = self.retain_seconds.map(seconds).transpose()?;
+        let autoscale = self.autoscale.map(|(min_segments, max_segments, events_per_s)| Autoscale {
+            min_segments,
+            max_segments,
+            events_per_s,
+        });
+        Ok(StreamSettings { retention: Retention { age, bytes: self.retain_bytes }, autoscale })
+    }
+}
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub struct StageOptions {
+    name: Option<String>,
+    commit_every: f64,
+    mode: String,
+    start: String,
+    transaction_timeout: f64,
+    member_timeout: f64,
+}
+
+#[pyclass(frozen, module = "anabranch._native")]
+pub struct Stream(Local<anabranch_client::Stream>);
+
+impl Stream {
+    pub fn new(stream: anabranch_client::Stream) -> Self {
+        Self(Local::new(stream))
+    }
+
+    pub fn get(&self) -> PyResult<anabranch_client::Stream> {
+        self.0.get().cloned()
+    }
+
+    fn position(&self, token: &str) -> PyResult<Position> {
+        let stream = self.0.get()?;
+        token
+            .parse()
+            .and_then(|token: Token| token.position_in(stream.id(), stream.name()))
+            .map_err(exception)
+    }
+
+    fn start(&self, start: &str) -> PyResult<Start> {
+        match start {
+            "head" => Ok(Start::Head),
+            "tail" => Ok(Start::Tail),
+            token => self.position(token).map(Start::At),
+        }
+    }
+}
+
+#[pymethods]
+impl Stream {
+    fn describe(&self) -> PyResult<Call> {
+        let stream = self.get()?;
+        Ok(Call::new(async move { Ok(json(stream.describe().await?.summary)) }))
+    }
+
+    fn configure(&self, options: StreamOptions) -> PyResult<Call> {
+        let (stream, settings) = (self.get()?, options.settings()?);
+        Ok(Call::new(async move { stream.configure(settings).await }))
+    }
+
+    fn scale(&self, segments: u32) -> PyResult<Call> {
+        let stream = self.get()?;
+        Ok(Call::new(async move { stream.scale(ScalePlan::To(segments)).await.map(drop) }))
+    }
+
+    fn delete(&self) -> PyResult<Call> {
+        let stream = self.get()?;
+        Ok(Call::new(async move { stream.delete().await }))
+    }
+
+    fn writer(&self) -> PyResult<Writer> {
+        Ok(Writer::new(self.get()?.writer()))
+    }
+
+    fn named_writer(&self, name: String) -> PyResult<Call> {
+        let stream = self.get()?;
+        Ok(Call::new(async move { stream.named_writer(&name).await.map(NamedWriter::new) }))
+    }
+
+    fn forget_writer(&self, name: String) -> PyResult<Call> {
+        let stream = self.get()?;
+        Ok(Call::new(async move { stream.forget_writer(&name).await }))
+    }
+
+    fn reader(&self, start: &str, until: Option<&str>, share: (u32, u32)) -> PyResult<Call> {
+        let (stream, to_tail) = (self.get()?, until == Some("tail"));
+        let mut options = ReadOptions {
+            from: self.start(start)?,
+            until: until.filter(|_| !to_tail).map(|token| self.position(token)).transpose()?,
+            keys: keys(share).map_err(exception)?,
+            ..ReadOptions::default()
+        };
+        Ok(Call::new(async move {
+            if to_tail {
+                options.until = Some(stream.tail().await?);
+            }
+            stream.reader(options).await.map(Reader::new)
+        }))
+    }
+
+    fn worker(&self, group: String, options: StageOptions) -> PyResult<Call> {
+        let mode = match options.mode.as_str() {
+            "worker" => CommitMode::Worker,
+            "aligned" => CommitMode::Aligned,
+            "stage" => CommitMode::Stage,
+            other => {
+                return Err(PyValueError::new_err(format!("mode is worker, aligned or stage, not {other}")));
+            }
+        };
+        let options = WorkerOptions {
+            name: options.name,
+            commit_every: seconds(options.commit_every)?,
+            mode,
+            start: self.start(&options.start)?,
+            transaction_timeout: seconds(options.transaction_timeout)?,
+            member_timeout: seconds(options.member_timeout)?,
+            ..WorkerOptions::default()
+        };
+        let stream = self.get()?;
+        Ok(Call::new(async move { stream.worker(&group, options).await.map(Worker::new) }))
+    }
+}
+
+pub fn token(position: Position) -> String {
+    Token(Cut { positions: vec![position] }).to_string()
+}
+
+fn keys((index, count): (u32, u32)) -> Result<KeyRange> {
+    let keys = (index < count).then(|| KeyRange::ALL.divide(count).nth(index as usize)).flatten();
+    keys.ok_or_else(|| Error::Invalid(format!("there is no share {index} of {count}; they count from 0")))
+}

@@ -1,0 +1,49 @@
+//! One participant's part in a transaction.
+
+use pyo3::prelude::*;
+
+use crate::call::{Call, seconds};
+use crate::event::encode;
+use crate::process::{Exclusive, Local};
+use crate::stream::Stream;
+
+#[pyclass(frozen, module = "anabranch._native")]
+pub struct Transaction {
+    #[pyo3(get)]
+    id: u64,
+    part: Exclusive<anabranch_client::Transaction>,
+}
+
+impl Transaction {
+    pub fn new(part: anabranch_client::Transaction) -> Self {
+        Self { id: part.id().0, part: Local::exclusive(part) }
+    }
+}
+
+#[pymethods]
+impl Transaction {
+    fn write(&self, stream: &Stream, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let (part, stream, event) = (self.part.get()?.clone(), stream.get()?, encode(key, data)?);
+        Ok(Call::new(async move { part.lock().await.write_event(&stream, &event).await }))
+    }
+
+    fn renew(&self, timeout: f64) -> PyResult<Call> {
+        let (part, timeout) = (self.part.get()?.clone(), seconds(timeout)?);
+        Ok(Call::new(async move { part.lock().await.renew(timeout).await }))
+    }
+
+    fn hand_in(&self) -> PyResult<Call> {
+        let part = self.part.get()?.clone();
+        Ok(Call::new(async move { part.lock().await.hand_in().await }))
+    }
+
+    fn commit(&self) -> PyResult<Call> {
+        let part = self.part.get()?.clone();
+        Ok(Call::new(async move { Ok(part.lock().await.commit().await?.0) }))
+    }
+
+    fn abort(&self) -> PyResult<Call> {
+        let part = self.part.get()?.clone();
+        Ok(Call::new(async move { part.lock().await.abort().await }))
+    }
+}

@@ -1,0 +1,16 @@
+"""The examples in docs/python.md, run in order as one program. They check their own results."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+from cluster import ROOT, Cluster
+
+
+def test_the_examples_run(own_cluster: Cluster, tmp_path: Path) -> None:
+    examples = re.findall(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL)
+    assert examples
+    program = tmp_path / "examples.py"
+    program.write_text("\n".join(examples).replace("localhost:7400", own_cluster.address))
+    subprocess.run([sys.executable, program], cwd=tmp_path, check=True)

@@ -1,0 +1,142 @@
+"""However a stage's loop ends, each input has its output committed exactly once."""
+
+import threading
+from collections.abc import Iterable
+from contextlib import suppress
+
+import pytest
+from conftest import Python, fill, line, numbers, wait_until
+
+import anabranch
+from anabranch import Batch, Client, Stage
+
+INPUT = range(50)
+# So short that a commit is due whenever the loop moves on.
+ALWAYS = 0.000_001
+
+
+@pytest.fixture
+def stage(client: Client, stream: str) -> Stage:
+    fill(client, stream, INPUT)
+    return client.stage(stream, source=stream, commit_every=ALWAYS, name="only")
+
+
+def copy(batch: Batch, output: str, fail_at: int | None = None) -> None:
+    for event in batch:
+        batch.write(output, event.key, event.data)
+        if int(event.data) == fail_at:
+            raise ZeroDivisionError
+
+
+def assert_finishes_exactly(client: Client, stage: Stage, output: str) -> None:
+    fill(client, stage._source, range(len(INPUT), len(INPUT) + 1))
+    for batch in stage:
+        copy(batch, output)
+        if int(list(batch)[-1].data) == len(INPUT):
+            stage.stop()
+    assert numbers(client, output) == [*INPUT, len(INPUT)]
+
+
+def test_an_exception_commits_nothing_of_its_batch(client: Client, stage: Stage, output: str) -> None:
+    with pytest.raises(ZeroDivisionError):
+        for batch in stage:
+            copy(batch, output, fail_at=20)
+    assert 20 not in numbers(client, output)
+    assert_finishes_exactly(client, stage, output)
+
+
+def test_an_exception_after_the_last_event_commits_nothing(client: Client, stage: Stage, output: str) -> None:
+    with pytest.raises(KeyboardInterrupt):
+        for batch in stage:
+            events = list(batch)
+            batch.write(output, events[0].key, events[0].data)
+            raise KeyboardInterrupt
+    assert numbers(client, output) == []
+    assert_finishes_exactly(client, stage, output)
+
+
+def test_a_break_commits_nothing_and_leaves_the_group(
+    client: Client, stream: str, stage: Stage, output: str
+) -> None:
+    for batch in stage:
+        copy(batch, output)
+        break
+    assert numbers(client, output) == []
+    assert [group.members for group in client.groups() if group.name == stream] == [()]
+    client.delete_group(stream)
+    assert_finishes_exactly(client, stage, output)
+
+
+def test_a_swallowed_exception_cannot_skip_the_rest_of_a_batch(
+    client: Client, stage: Stage, output: str
+) -> None:
+    with pytest.raises(anabranch.UnfinishedBatchError):
+        for batch in stage:
+            with suppress(ZeroDivisionError):
+                copy(batch, output, fail_at=20)
+    assert_finishes_exactly(client, stage, output)
+
+
+def test_a_kept_iterator_cannot_resume_past_an_exception(client: Client, stage: Stage, output: str) -> None:
+    kept: Iterable[tuple[int, Batch]] = enumerate(stage)
+    with pytest.raises(ZeroDivisionError):
+        for _, batch in kept:
+            copy(batch, output, fail_at=20)
+    with pytest.raises(anabranch.UnfinishedBatchError):
+        list(kept)
+    assert_finishes_exactly(client, stage, output)
+
+
+def test_an_earlier_batch_refuses_writes(stage: Stage, output: str) -> None:
+    for batch in stage:
+        copy(batch, output)
+        stage.stop()
+    with pytest.raises(anabranch.RefusedError, match="moved on"):
+        batch.write(output, "key", "late")
+
+
+def test_a_worker_killed_in_a_batch_leaves_no_trace(
+    client: Client, stream: str, stage: Stage, output: str, python: Python
+) -> None:
+    worker = python(f"""
+        import signal
+        for batch in client.stage('{stream}', source='{stream}', commit_every={ALWAYS}, name='only'):
+            for event in batch:
+                batch.write('{output}', event.key, event.data)
+                if event.data == b'20':
+                    print('half way')
+                    signal.pause()
+    """)
+    assert line(worker) == "half way"
+    worker.kill()
+    assert_finishes_exactly(client, stage, output)
+
+
+def test_another_thread_stops_a_waiting_stage_with_a_commit(client: Client, stream: str, output: str) -> None:
+    fill(client, stream, range(1))
+    stage = client.stage(stream, source=stream, commit_every=1e6, transaction_timeout=600)
+    copied = threading.Event()
+
+    def work() -> None:
+        for batch in stage:
+            copy(batch, output)
+            copied.set()
+
+    worker = threading.Thread(target=work)
+    worker.start()
+    copied.wait()
+    stage.stop()
+    worker.join()
+    assert numbers(client, output) == [0]
+
+
+def test_a_worker_whose_name_is_taken_is_told(client: Client, stream: str, python: Python) -> None:
+    first = python(f"""
+        try:
+            list(client.stage('{stream}', source='{stream}', name='only'))
+        except anabranch.ReplacedError:
+            print('replaced')
+    """)
+    wait_until(lambda: any(group.name == stream and group.members for group in client.groups()))
+    python(f"list(client.stage('{stream}', source='{stream}', name='only'))")
+    assert line(first) == "replaced"

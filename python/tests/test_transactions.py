@@ -1,0 +1,51 @@
+"""Transactions, in one process and in several."""
+
+import pytest
+from conftest import Python, numbers, wait_until
+
+import anabranch
+from anabranch import Client
+
+
+def test_a_transaction_appears_in_all_its_streams_at_its_end(
+    client: Client, stream: str, output: str
+) -> None:
+    with client.transaction() as txn:
+        txn.write(stream, "key", "1")
+        client.scale_stream(stream, 1)
+        txn.write(output, "key", "2")
+        assert (numbers(client, stream), client.outcome(txn.id)) == ([], "open")
+    [one], [two] = client.reader(stream, until="tail"), client.reader(output, until="tail")
+    assert (one.data, two.data, client.outcome(txn.id)) == (b"1", b"2", "committed")
+    assert one.commit == two.commit == txn.commit()
+
+
+def test_an_exception_aborts_the_transaction(client: Client, stream: str) -> None:
+    with pytest.raises(KeyboardInterrupt), client.transaction() as txn:
+        txn.write(stream, "key", "1")
+        raise KeyboardInterrupt
+    assert (numbers(client, stream), client.outcome(txn.id)) == ([], "aborted")
+
+
+def test_a_block_whose_transaction_was_aborted_elsewhere_says_so(client: Client, stream: str) -> None:
+    with pytest.raises(anabranch.AbortedError), client.transaction() as txn:
+        txn.write(stream, "key", "1")
+        client.abort(txn.id)
+
+
+def test_a_transaction_times_out_as_last_renewed(client: Client) -> None:
+    txn = client.transaction(timeout=600)
+    txn.renew(1)
+    wait_until(lambda: client.outcome(txn.id) == "aborted")
+    with pytest.raises(anabranch.AbortedError, match="timed out"):
+        txn.commit()
+
+
+def test_other_processes_join_and_commit_by_the_handle(client: Client, stream: str, python: Python) -> None:
+    txn = client.transaction()
+    txn.write(stream, "key", "1")
+    txn.hand_in()
+    joiner = python(f"with client.join_transaction({txn.id}) as part: part.write('{stream}', 'key', '2')")
+    assert (joiner.wait(), numbers(client, stream)) == (0, [])
+    assert python(f"client.commit({txn.id})").wait() == 0
+    assert sorted(numbers(client, stream)) == [1, 2]

@@ -1,0 +1,46 @@
+"""A real cluster, from `anabranch up`, for the tests and the benchmark."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).parent.parent.parent
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target"))
+
+
+@dataclass
+class Cluster:
+    """A running cluster. It restarts any node that ends."""
+
+    binary: Path
+    address: str
+    pid: int
+
+    def hosts(self) -> dict[str, int]:
+        """The process id of each host, by its address."""
+        found = {}
+        for children in Path(f"/proc/{self.pid}/task").glob("*/children"):
+            for pid in children.read_text().split():
+                words = Path(f"/proc/{pid}/cmdline").read_text().replace("=", "\0").split("\0")
+                if words[1:2] == ["host"]:
+                    found[words[words.index("--listen") + 1]] = int(pid)
+        return found
+
+
+@contextmanager
+def up(profile: str, folder: Path) -> Iterator[Cluster]:
+    """Runs a cluster of the `debug` or `release` build, with its data in `folder`."""
+    binary = TARGET / profile / "anabranch"
+    command = [str(binary), "up", "--listen=127.0.0.1:0", f"--data-dir={folder}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout is not None
+            greeting = process.stdout.readline()
+            if "is ready at" not in greeting:
+                raise RuntimeError(f"the cluster did not start; see {folder}")
+            yield Cluster(binary, greeting.split()[-1], process.pid)
+        finally:
+            process.terminate()
