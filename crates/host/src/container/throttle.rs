@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use anabranch_ledger::Room;
 
 const LIMITED_BELOW: f64 = 0.5;
+/// The curve alone would let a trickle through for ever.
+const STOPPED_BELOW: f64 = 1.0 / 64.0;
 /// The rate at which limiting starts would use up what is left in this long.
 const HORIZON_S: f64 = 2.0;
 /// The most that may be saved up.
@@ -32,7 +34,8 @@ impl Throttle {
     /// `index_use` is the share of the index's room that is taken. Gives whether limiting has just begun.
     pub fn update(&mut self, now: Instant, room: Room, index_use: f64) -> bool {
         let total_bytes = room.total_bytes as f64;
-        let free = (room.free_bytes as f64 / total_bytes.max(1.0)).min(1.0 - index_use).max(0.0);
+        let free = (room.free_bytes as f64 / total_bytes.max(1.0)).min(1.0 - index_use);
+        let free = if free < STOPPED_BELOW { 0.0 } else { free };
         let rate = (free < LIMITED_BELOW).then(|| total_bytes * free / HORIZON_S * free / LIMITED_BELOW);
         let earned = |rate: f64| rate * now.duration_since(self.updated).as_secs_f64();
         self.credit_bytes = rate.map_or(0.0, |rate| (self.credit_bytes + earned(rate)).min(rate * BURST_S));
