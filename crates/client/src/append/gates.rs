@@ -1,9 +1,11 @@
 //! Decides when lanes may send.
 //!
 //! While a container fails, its lanes are held, and only *probes* go out: copies of one small append. A probe does
-//! not wait for the last, which may be stuck at a frozen host. So a backlog is sent once, as soon as it can be taken.
+//! not wait for the last, which may be stuck at a frozen host. Once one is taken, the lanes take turns within a window
+//! that doubles with each round trip. So a host that is throttling is not sent the whole backlog for each little
+//! that it can take. The lane that has waited longest goes first, so none starves.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anabranch_model::ContainerId;
@@ -17,42 +19,88 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// Unanswered probes are bounded in bytes, and none counts as less than a 32nd of the bound.
 const MAX_PROBING_BYTES: u32 = 8 << 20;
 const PROBE_WORTH_BYTES: u32 = MAX_PROBING_BYTES / 32;
+const FIRST_WINDOW_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Dose {
     All,
+    /// The next append.
+    One,
     Probe,
 }
 
 pub struct Gates<L> {
-    ready: Vec<(ContainerId, L)>,
+    ready: Vec<(ContainerId, L, Instant)>,
     due: Option<Instant>,
-    shut: BTreeMap<ContainerId, Shut<L>>,
+    /// A container that is not here has its gate wide open.
+    held: BTreeMap<ContainerId, Held<L>>,
 }
 
-struct Shut<L> {
-    lanes: VecDeque<L>,
-    trouble: Trouble,
-    probing_bytes: u32,
+struct Held<L> {
+    /// Each lane, and since when it has waited, in both orders.
+    lanes: BTreeMap<L, Instant>,
+    turns: BTreeSet<(Instant, L)>,
+    gate: Gate,
 }
 
-impl<L> Shut<L> {
+impl<L: Copy + Ord> Held<L> {
+    fn add(&mut self, lane: L, since: Instant) {
+        let since = self.remove(lane).map_or(since, |earlier| earlier.min(since));
+        self.lanes.insert(lane, since);
+        self.turns.insert((since, lane));
+    }
+
+    fn remove(&mut self, lane: L) -> Option<Instant> {
+        self.lanes.remove(&lane).inspect(|since| _ = self.turns.remove(&(*since, lane)))
+    }
+}
+
+enum Gate {
+    Shut { trouble: Trouble, probing_bytes: u32 },
+    Ajar { since: Instant, window_bytes: u64, flying_bytes: u64 },
+}
+
+impl Gate {
     fn due(&self) -> Option<Instant> {
-        (self.probing_bytes < MAX_PROBING_BYTES).then(|| self.trouble.next_try())
+        match self {
+            Self::Shut { trouble, probing_bytes } => {
+                (*probing_bytes < MAX_PROBING_BYTES).then(|| trouble.next_try())
+            }
+            Self::Ajar { since, window_bytes, flying_bytes } => {
+                (flying_bytes < window_bytes).then_some(*since)
+            }
+        }
+    }
+
+    fn dose(&self) -> Dose {
+        match self {
+            Self::Shut { .. } => Dose::Probe,
+            Self::Ajar { .. } => Dose::One,
+        }
+    }
+
+    fn note_sent(&mut self, bytes: u32, now: Instant) {
+        match self {
+            Self::Shut { trouble, probing_bytes } => {
+                trouble.tried(now, SHORTEST_PAUSE, LONGEST_PAUSE);
+                *probing_bytes += bytes.max(PROBE_WORTH_BYTES);
+            }
+            Self::Ajar { flying_bytes, .. } => *flying_bytes += u64::from(bytes),
+        }
     }
 }
 
-impl<L: Copy> Gates<L> {
+impl<L: Copy + Ord> Gates<L> {
     pub fn new() -> Self {
-        Self { ready: Vec::new(), due: None, shut: BTreeMap::new() }
+        Self { ready: Vec::new(), due: None, held: BTreeMap::new() }
     }
 
-    /// Notes that a lane has something to send.
+    /// Notes that a lane has something to send. If that is an old event again, `due` is when it was first.
     pub fn enqueue(&mut self, container: ContainerId, lane: L, due: Instant) {
-        match self.shut.get_mut(&container) {
-            Some(shut) => shut.lanes.push_back(lane),
+        match self.held.get_mut(&container) {
+            Some(held) => held.add(lane, due),
             None => {
-                self.ready.push((container, lane));
+                self.ready.push((container, lane, due));
                 self.hurry(due);
             }
         }
@@ -65,52 +113,113 @@ impl<L: Copy> Gates<L> {
     }
 
     pub fn shut(&mut self, container: ContainerId, now: Instant) {
-        self.shut.entry(container).or_insert_with(|| Shut {
-            lanes: self
-                .ready
-                .extract_if(.., |(other, _)| *other == container)
-                .map(|(_, lane)| lane)
-                .collect(),
-            trouble: Trouble::new(now, now + FIRST_PROBE_AFTER),
-            probing_bytes: 0,
+        let shut = || Gate::Shut { trouble: Trouble::new(now, now + FIRST_PROBE_AFTER), probing_bytes: 0 };
+        let held = self.held.entry(container).or_insert_with(|| {
+            let mut held = Held { lanes: BTreeMap::new(), turns: BTreeSet::new(), gate: shut() };
+            let ready = self.ready.extract_if(.., |(other, ..)| *other == container);
+            ready.for_each(|(_, lane, due)| held.add(lane, due));
+            held
         });
+        if matches!(held.gate, Gate::Ajar { .. }) {
+            held.gate = shut();
+        }
     }
 
     /// Notes an answer. `served` says that it came from a container that is taking appends.
     pub fn answered(&mut self, ticket: Ticket, served: bool, now: Instant) {
-        let container = ticket.append.container;
-        if served && let Some(shut) = self.shut.remove(&container) {
-            shut.lanes.into_iter().for_each(|lane| self.enqueue(container, lane, now));
-        } else if let (None, Some(shut)) = (ticket.pass, self.shut.get_mut(&container)) {
-            shut.probing_bytes =
-                shut.probing_bytes.saturating_sub(ticket.append.bytes.max(PROBE_WORTH_BYTES));
+        let Some(Held { gate, .. }) = self.held.get_mut(&ticket.append.container) else { return };
+        let (bytes, is_probe) = (ticket.append.bytes, ticket.pass.is_none());
+        match gate {
+            Gate::Shut { .. } if served => {
+                *gate = Gate::Ajar { since: now, window_bytes: FIRST_WINDOW_BYTES, flying_bytes: 0 };
+            }
+            Gate::Shut { probing_bytes, .. } if is_probe => {
+                *probing_bytes = probing_bytes.saturating_sub(bytes.max(PROBE_WORTH_BYTES));
+            }
+            Gate::Ajar { window_bytes, flying_bytes, .. } if !is_probe => {
+                *flying_bytes = flying_bytes.saturating_sub(bytes.into());
+                *window_bytes += if served { bytes.into() } else { 0 };
+            }
+            Gate::Shut { .. } | Gate::Ajar { .. } => {}
         }
     }
 
     pub fn due(&self) -> Option<Instant> {
-        self.shut.values().filter_map(Shut::due).chain(self.due).min()
+        self.held.values().filter_map(|held| held.gate.due()).chain(self.due).min()
     }
 
-    /// Has each lane that is due `send`, which gives the bytes sent. A lane that probes stays enqueued.
+    /// Has each lane that is due `send`, which gives the bytes sent. A held lane stays until it has nothing to send.
     pub fn release(&mut self, now: Instant, mut send: impl FnMut(L, Dose) -> u32) {
         if self.due.take_if(|due| *due <= now).is_some() {
-            for (_, lane) in self.ready.drain(..) {
+            for (_, lane, _) in self.ready.drain(..) {
                 send(lane, Dose::All);
             }
         }
-        self.shut.retain(|_, shut| {
-            if shut.due().is_none_or(|due| now < due) {
-                return true;
-            }
-            shut.trouble.tried(now, SHORTEST_PAUSE, LONGEST_PAUSE);
-            while let Some(lane) = shut.lanes.pop_front() {
-                if let bytes @ 1.. = send(lane, Dose::Probe) {
-                    shut.probing_bytes += bytes.max(PROBE_WORTH_BYTES);
-                    shut.lanes.push_back(lane);
-                    return true;
+        self.held.retain(|_, held| {
+            while held.gate.due().is_some_and(|due| due <= now) {
+                let Some(&(since, lane)) = held.turns.first() else { return false };
+                let dose = held.gate.dose();
+                held.remove(lane);
+                if let bytes @ 1.. = send(lane, dose) {
+                    held.gate.note_sent(bytes, now);
+                    held.add(lane, if dose == Dose::Probe { since } else { now });
                 }
             }
-            false
+            true
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::{Offset, SegmentId};
+    use anabranch_wire::calls::events::{Append, Source};
+
+    use super::*;
+    use crate::append::Pass;
+    use crate::testing::{SECOND, some_instant};
+
+    const CONTAINER: ContainerId = ContainerId(0);
+    const APPEND_BYTES: u32 = FIRST_WINDOW_BYTES as u32 / 2;
+
+    fn ticket(pass: Option<Pass>) -> Ticket {
+        let source =
+            Source::Shadow { txn: Default::default(), participant: Default::default(), offset: Offset(0) };
+        Ticket {
+            append: Append { container: CONTAINER, segment: SegmentId(0), bytes: APPEND_BYTES, source },
+            pass,
+        }
+    }
+
+    /// The lanes that send, each of which has no end of appends.
+    fn turns(gates: &mut Gates<char>, now: Instant) -> String {
+        let mut turns = String::new();
+        gates.release(now, |lane, dose| {
+            assert!(dose != Dose::All, "the whole backlog was sent");
+            turns.push(lane);
+            APPEND_BYTES
+        });
+        turns
+    }
+
+    #[test]
+    fn after_a_failure_the_lanes_that_have_waited_longest_send_in_a_window_that_doubles() {
+        let (mut gates, start) = (Gates::new(), some_instant());
+        let since = |lane: char| start + SECOND * ('z' as u32 - lane as u32);
+        ('a'..='p').for_each(|lane| gates.enqueue(CONTAINER, lane, since(lane)));
+        gates.shut(CONTAINER, start);
+        let now = start + SECOND * 100;
+        assert_eq!(turns(&mut gates, now), "p");
+        gates.answered(ticket(None), true, now);
+        for expected in ["po", "nmlk", "jihgfedc"] {
+            assert_eq!(turns(&mut gates, now), expected);
+            assert_eq!(gates.due(), None);
+            expected.chars().for_each(|_| gates.answered(ticket(Some(Pass::default())), true, now));
+        }
+
+        gates.shut(CONTAINER, now);
+        gates.enqueue(CONTAINER, 'd', since('d'));
+        gates.answered(ticket(None), true, now);
+        assert_eq!(turns(&mut gates, now), "db");
     }
 }

@@ -271,6 +271,10 @@ impl Lane {
         let (wanted, pass) = match dose {
             _ if self.sent == self.appends.len() => return,
             Dose::All => (std::mem::replace(&mut self.sent, self.appends.len())..self.sent, Some(self.pass)),
+            Dose::One => {
+                self.sent += 1;
+                (self.sent - 1..self.sent, Some(self.pass))
+            }
             Dose::Probe => (0..1, None),
         };
         let mut offset = self.acknowledged;

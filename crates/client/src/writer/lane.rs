@@ -86,7 +86,7 @@ impl Lane {
         dose: Dose,
         stamp: Timestamp,
     ) -> Option<Parcel> {
-        let (from, most_bytes) = if dose == Dose::All { (self.sent, MAX_APPEND_BYTES) } else { (0, 0) };
+        let (from, most_bytes) = if dose == Dose::Probe { (0, 0) } else { (self.sent, MAX_APPEND_BYTES) };
         self.events.get(self.sent)?;
         let first = self.events[from].sequence;
         let previous = from.checked_sub(1).map_or(Sequence(0), |before| self.events[before].sequence);
@@ -109,7 +109,7 @@ impl Lane {
             sequenced.oldest_stamp = sequenced.oldest_stamp.min(pending.stamp);
             sequenced.newest_stamp = sequenced.newest_stamp.max(pending.stamp);
         }
-        let pass = (dose == Dose::All).then(|| {
+        let pass = (dose != Dose::Probe).then(|| {
             self.sent += body.len();
             self.pass
         });

@@ -83,7 +83,8 @@ impl Writers {
                     gates.shut(segment.container, now);
                 }
                 lane.start_again(terrain.passes.advance());
-                gates.enqueue(segment.container, (writer, segment.id), now);
+                let since = lane.events.front().map_or(now, |oldest| oldest.accepted_at);
+                gates.enqueue(segment.container, (writer, segment.id), since);
             }
             Verdict::Fail(cause) => queue.fail(&cause),
         }
@@ -107,7 +108,7 @@ impl Appender for Writers {
             let Some(lane) = queue.lane(segment) else { return 0 };
             let appends = std::iter::from_fn(|| lane.send(writer, acknowledged, dose, stamp));
             let before = parcels.len();
-            parcels.extend(appends.take(if dose == Dose::Probe { 1 } else { usize::MAX }));
+            parcels.extend(appends.take(if dose == Dose::All { usize::MAX } else { 1 }));
             parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()
         });
         if !parcels.is_empty() {
