@@ -23,3 +23,6 @@ What it was, what found it, and why earlier tests had not.
 - Autoscaling flapped under a stage's bursts: one that came a second early doubled the measured load. Found by `bursts_every_ten_seconds_give_or_take_do_not_make_it_flap`, its first test; see `autoscaling.md`.
 - A takeover that had to wait 30 s to believe restarted log servers never finished if the controller lost its own quorum for a moment now and then. Each loss made the controller forget that the takeover had been moved once already, so it moved it again after 5 s, and the 30 s began again. Found by the `pipeline` scenario (1 seed in 9,000); shown by `takeover_that_was_stuck_keeps_its_long_wait_when_the_controller_briefly_loses_its_quorum`. The two rules had been tested only apart.
 - With the reserve used up, a new leader told no host its containers, because it sent nothing until its own first record was durable, and that found no room. Found by the `pipeline` scenario (1 seed in 9,000), after the fix for placement above; shown by `a_new_leader_gives_hosts_their_containers_though_its_first_record_finds_no_room`. That fix's test had kept the same leader.
+- With storage slow and 30 eager clients, hosts given 200 MB took 475 MB, and one that then took over the others' containers took 720 MB. A client answered each append that a host accepted by sending its whole backlog again; the host queued a sliver of each 1 MB request, turned the rest away, and the sliver kept the whole buffer alive. Now a client comes back from a failure through a window that doubles, oldest lane first; a crowded queue copies what it keeps; and uploads and the log's window come out of the cache's share. Found by watching real processes' memory, and shown by `many_eager_clients_all_get_on_while_storage_is_slow_and_memory_stays_within_budget`. The simulator does not see memory, and earlier tests had one client.
+- A container remembered 400,000 writers whatever `--memory` was: a host given 200 MB took 513 MB with three containers of short-lived writers. The default now shrinks with the memory. Found the same way; `a_million_short_lived_writers_stay_within_the_memory_budget` guards it.
+- The throttle's rate only approached zero, so with storage stopped a trickle went on eating the log's last room. It now stops at a 64th. The simulator's test of stopped storage had passed because no round of writes happened to end in the ten seconds that it watched, and failed when an unrelated change moved the timing.

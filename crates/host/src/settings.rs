@@ -59,9 +59,11 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// For all containers together.
-    pub(crate) fn cache_bytes(&self) -> u64 {
-        self.memory_bytes / 5 * 2
+    /// For each of so many containers. Their uploads and their logs' windows come out of it, as far as they can.
+    pub(crate) fn cache_bytes(&self, containers: u64) -> u64 {
+        let working_bytes = self.uploads as u64 * self.object_bytes + self.log.max_lag_bytes;
+        let share_bytes = self.memory_bytes / 5 / containers.max(1);
+        (2 * share_bytes).saturating_sub(working_bytes).max(share_bytes)
     }
 
     /// For one container's appends that wait for room, and again for all that are being relayed.

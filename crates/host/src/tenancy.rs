@@ -79,7 +79,7 @@ impl Host {
         let (own, others): (Vec<_>, Vec<_>) = assign.hosts.iter().partition(|host| host.host == self.name);
         let own: BTreeMap<_, _> = own.iter().flat_map(|host| host.containers.iter().copied()).collect();
         tenancies.own.retain(|id, tenancy| own.get(id) == Some(&tenancy.epoch));
-        self.surroundings.cache_bytes.store(self.settings.cache_bytes() / (own.len() as u64).max(1), Relaxed);
+        self.surroundings.cache_bytes.store(self.settings.cache_bytes(own.len() as u64), Relaxed);
         for (id, epoch) in own {
             tenancies.own.entry(id).or_insert_with(|| Tenancy {
                 epoch,

@@ -11,6 +11,8 @@ use crate::node::{NodeArgs, RegistryArgs, announce};
 use crate::units;
 
 const MIN_MEMORY_BYTES: u64 = 200_000_000;
+/// A writer costs a few hundred bytes, with its place in a snapshot, and a host may be given several containers.
+const MEMORY_BYTES_PER_WRITER: u64 = 2000;
 
 #[derive(Args)]
 pub struct Settings {
@@ -38,7 +40,8 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     marks_for: Option<Duration>,
 
-    /// The most anonymous writers that a container remembers, and named ones that it accepts. By default, 400000
+    /// The most anonymous writers that a container remembers, and named ones that it accepts. By default, 400000, or
+    /// one for every 2KB of --memory if that is fewer
     #[arg(long, value_name = "COUNT")]
     max_writers: Option<usize>,
 
@@ -54,13 +57,15 @@ pub struct Settings {
 
 pub fn run(settings: &Settings) -> Result<()> {
     let defaults = anabranch_host::Settings::default();
+    let memory_bytes = settings.memory.unwrap_or(defaults.memory_bytes);
+    let writers_that_fit = (memory_bytes / MEMORY_BYTES_PER_WRITER) as usize;
     let chosen = anabranch_host::Settings {
         containers: settings.containers,
-        memory_bytes: settings.memory.unwrap_or(defaults.memory_bytes),
+        memory_bytes,
         gather: settings.gather.unwrap_or(defaults.gather),
         tier_after: settings.tier_after.unwrap_or(defaults.tier_after),
         marks_for: settings.marks_for.unwrap_or(defaults.marks_for),
-        max_writers: settings.max_writers.unwrap_or(defaults.max_writers),
+        max_writers: settings.max_writers.unwrap_or(defaults.max_writers.min(writers_that_fit)),
         log: settings.logs.settings(),
         ..defaults
     };

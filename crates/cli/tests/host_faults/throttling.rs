@@ -1,8 +1,8 @@
 //! Long-term storage falls behind, and writers are slowed rather than anything overflowing.
 
-use anabranch_client::{Status, StreamSettings};
+use anabranch_client::{Client, Status, StreamSettings};
 use anabranch_drills::{Load, Shape, Site};
-use anabranch_processes::Role;
+use anabranch_processes::{Role, wait_for};
 use anabranch_storage::file_store::Conditions;
 use anyhow::{Result, ensure};
 
@@ -11,6 +11,13 @@ use crate::BINARY;
 const LOG_BYTES: u64 = 256_000_000;
 const MEMORY_BYTES: u64 = 200_000_000;
 const PAYLOAD_BYTES: u64 = 4000;
+
+fn start() -> Result<Site> {
+    Site::start(BINARY, |plan| {
+        plan.flag(Role::LogServer, format!("--budget={LOG_BYTES}"))
+            .flag(Role::Host, format!("--memory={MEMORY_BYTES}"))
+    })
+}
 
 fn require_within_budgets(site: &Site) -> Result<()> {
     for server in site.nodes(Role::LogServer) {
@@ -30,10 +37,7 @@ fn is_nearly_full(status: &Status) -> bool {
 
 #[test]
 fn storage_slows_then_stops_then_everything_restarts_and_the_backlog_drains_unaided() -> Result<()> {
-    let mut site = Site::start(BINARY, |plan| {
-        plan.flag(Role::LogServer, format!("--budget={LOG_BYTES}"))
-            .flag(Role::Host, format!("--memory={MEMORY_BYTES}"))
-    })?;
+    let mut site = start()?;
     let shape =
         Shape { writers: 50, payload_bytes: PAYLOAD_BYTES as usize, events_per_s: None, events: u64::MAX };
     site.set_storage(Conditions { write_bytes_per_s: Some(10_000_000), ..Conditions::default() })?;
@@ -62,5 +66,44 @@ fn storage_slows_then_stops_then_everything_restarts_and_the_backlog_drains_unai
     let written = load.stop(&site)?;
     site.wait_until_tiered(written.events * PAYLOAD_BYTES)?;
     written.check(&site)?;
+    require_within_budgets(&site)
+}
+
+/// Each client has far more to send than the hosts will queue for it, so most of what it sends could be turned away.
+#[test]
+fn many_eager_clients_all_get_on_while_storage_is_slow_and_memory_stays_within_budget() -> Result<()> {
+    const CLIENTS: u64 = 24;
+    let site = start()?;
+    site.set_storage(Conditions { write_bytes_per_s: Some(20_000_000), ..Conditions::default() })?;
+    let shape =
+        Shape { writers: 100, payload_bytes: PAYLOAD_BYTES as usize, events_per_s: None, events: u64::MAX };
+    let connect = |index| {
+        let client = site.run(Client::connect(&site.cluster.hosts()))?;
+        site.create_stream(&format!("events-{index}"), StreamSettings::default())?;
+        site.run(client.stream(&format!("events-{index}")))
+    };
+    let streams = (0..CLIENTS).map(connect).collect::<Result<Vec<_>>>()?;
+    let _loads: Vec<_> = streams.iter().map(|stream| Load::start(&site, stream, shape)).collect();
+    site.wait_for_containers("throttling", |all| all.iter().all(|it| it.throttled))?;
+
+    let stored = || anyhow::Ok(Vec::from_iter(site.run(site.client.streams())?.iter().map(|it| it.bytes)));
+    let before = stored()?;
+    let gains = wait_for("a log's worth more", || {
+        let gains =
+            Vec::from_iter(stored()?.iter().zip(&before).map(|(now, before)| now.saturating_sub(*before)));
+        Ok((gains.iter().sum::<u64>() > LOG_BYTES).then_some(gains))
+    })?;
+    ensure!(gains.iter().all(|gain| *gain > LOG_BYTES / CLIENTS / 4), "some starve: {gains:?}");
+    require_within_budgets(&site)
+}
+
+#[test]
+fn a_million_short_lived_writers_stay_within_the_memory_budget() -> Result<()> {
+    const WRITERS: u64 = 1_500_000;
+    let site = start()?;
+    let shape = Shape { writers: WRITERS, payload_bytes: 8, events_per_s: None, events: WRITERS };
+    let load = Load::start(&site, &site.create_stream("events", StreamSettings::default())?, shape);
+    load.reach(WRITERS)?;
+    load.stop(&site)?.check(&site)?;
     require_within_budgets(&site)
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use anabranch_model::{Error, StreamId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Source};
+use bytes::Bytes;
 
 use crate::write::Pending;
 
@@ -52,7 +53,7 @@ impl Admission {
     }
 
     /// Queues an append, or fails it if memory is short and its lane has its share. Gives whether the lane is new.
-    pub fn push(&mut self, lane: Lane, pending: Pending, env: &Env) -> bool {
+    pub fn push(&mut self, lane: Lane, mut pending: Pending, env: &Env) -> bool {
         let share_bytes = self.limit_bytes / (self.lanes.len() as u64).max(1);
         let new_queue = || Queue { appends: VecDeque::new(), given_bytes: self.given_bytes, held_bytes: 0 };
         let queue = self.lanes.entry(lane).or_insert_with(new_queue);
@@ -60,6 +61,10 @@ impl Admission {
             env.count("append_turned_away");
             pending.slot.fail(Error::Unavailable("the stream is being throttled".into()));
             return false;
+        }
+        // The rest of its request may be turned away, and it would then keep all of that buffer for itself.
+        if self.held_bytes > self.limit_bytes / 2 {
+            pending.events = Bytes::copy_from_slice(&pending.events);
         }
         queue.held_bytes += pending.held_bytes();
         self.held_bytes += pending.held_bytes();
