@@ -94,6 +94,7 @@ fn stalls() -> Result<()> {
 
 /// The cache is small enough for the first gigabyte to fill it, so that any growth after that is the index's.
 fn history() -> Result<()> {
+    const CRASHES: usize = 5;
     let mut site = start(3 * GB / 2, GB / 2)?;
     let steady = start_load(&site, "steady", STEADY)?;
     let mut histories = Vec::new();
@@ -103,13 +104,16 @@ fn history() -> Result<()> {
         let objects = site.objects()?;
         let average_mb =
             objects.iter().map(|(_, bytes)| bytes).sum::<u64>() as f64 / objects.len() as f64 / 1e6;
-        let (crash, handback) = stall(&mut site, &steady, Fault::Crash)?;
+        let stalls = (0..CRASHES).map(|_| Ok(stall(&mut site, &steady, Fault::Crash)?.0));
+        let mut stalls = stalls.collect::<Result<Vec<_>>>()?;
+        stalls.sort();
         let fresh_mb = site.host(0).memory_bytes()? / 1_000_000;
         println!(
             "after {gb} GB: objects average {average_mb:.1} MB (target: 8 MB), host's peak memory {peak_mb} MB"
         );
         println!(
-            "  stall {crash:.2?} at a crash, {handback:.2?} on return; {fresh_mb} MB after the takeover"
+            "  stall at a crash: median {:.0?} of {stalls:.0?}; {fresh_mb} MB after a takeover",
+            stalls[CRASHES / 2]
         );
     }
     steady.stop(&site)?.check(&site)?;
