@@ -1,18 +1,16 @@
 //! Appends need a quorum of log servers, and nothing else.
 
-use std::time::Duration;
-
 use anabranch_processes::Etcd;
 use anyhow::{Result, ensure};
 
-use crate::rig::{Fault, Rig, SOME};
+use crate::rig::{Fault, NEVER, Rig, SOME};
 
 /// The writer's patience never runs out, so appends that go on cannot have waited for the server.
 async fn appends_go_on_in_bounded_memory_with_a_server(fault: Fault) -> Result<()> {
     const ENTRY_BYTES: usize = 256 << 10;
     const MAX_MEMORY_BYTES: u64 = 128 << 20;
     let mut rig = Rig::start(3).await?;
-    rig.orders.patience = Duration::from_secs(24 * 3600);
+    rig.orders.patience = NEVER;
     rig.orders.body_bytes = ENTRY_BYTES..ENTRY_BYTES + 1;
     rig.take_over()?;
     rig.wait_until_whole()?;

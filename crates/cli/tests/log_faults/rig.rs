@@ -16,10 +16,12 @@ use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 
-use crate::writer::{LOG, Orders, Writer, become_writer_if_ordered};
+use crate::writer::{LOG, Note, Orders, Writer, become_writer_if_ordered};
 
 /// Enough entries to show that appends are going on.
 pub const SOME: u64 = 100;
+/// Longer than any test.
+pub const NEVER: Duration = Duration::from_secs(24 * 3600);
 const PATIENCE: Duration = Duration::from_secs(1);
 const HUNG_AFTER: Duration = Duration::from_secs(120);
 
@@ -69,6 +71,7 @@ impl Rig {
             epoch: OwnerEpoch(0),
             copies,
             patience: PATIENCE,
+            upkeep_interval: Duration::from_millis(200),
             body_bytes: 0..4096,
             notes: folder.path().into(),
         };
@@ -90,9 +93,12 @@ impl Rig {
 
     /// Wakes the writer before the present one, and lets it do its worst until it finds that it must stop.
     pub fn wake_deposed(&mut self) -> Result<()> {
-        let [.., deposed, _] = &mut self.writers[..] else { panic!("no writer has been deposed") };
+        let [.., deposed, successor] = &mut self.writers[..] else { panic!("no writer has been deposed") };
         deposed.process.resume()?;
-        deposed.wait_until("it to stop", |note| note.is_stopped)?;
+        let successors_first = successor.fresh_note()?.acknowledged.start;
+        let overreaches = |note: &Note| note.acknowledged.end > successors_first;
+        let note = deposed.wait_until("it to stop", |note| note.is_stopped || overreaches(note))?;
+        ensure!(!overreaches(&note), "{note:?} reaches past {successors_first}");
         deposed.fresh_note()?;
         deposed.process.kill()?;
         self.writer().advance(SOME)

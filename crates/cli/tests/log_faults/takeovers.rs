@@ -3,11 +3,13 @@
 use anabranch_processes::Etcd;
 use anyhow::{Context, Result, ensure};
 
-use crate::rig::{Fault, Rig, SOME};
+use crate::rig::{Fault, NEVER, Rig, SOME};
 
+/// It never surveys the servers or times out, so only the fence can stop it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_writer_that_wakes_after_a_takeover_acknowledges_only_what_the_log_holds() -> Result<()> {
     let mut rig = Rig::start(3).await?;
+    (rig.orders.patience, rig.orders.upkeep_interval) = (NEVER, NEVER);
     rig.take_over()?;
     for _ in 0..5 {
         rig.writer().process.freeze()?;

@@ -30,6 +30,7 @@ pub struct Orders {
     pub epoch: OwnerEpoch,
     pub copies: usize,
     pub patience: Duration,
+    pub upkeep_interval: Duration,
     pub body_bytes: Range<usize>,
     pub notes: PathBuf,
 }
@@ -58,7 +59,7 @@ impl Orders {
             copies: self.copies,
             patience: self.patience,
             max_unacknowledged_bytes: 1 << 20,
-            upkeep_interval: Duration::from_millis(200),
+            upkeep_interval: self.upkeep_interval,
             repair_after: Duration::from_millis(200),
             ..LogSettings::default()
         };
