@@ -86,7 +86,6 @@ impl Run {
         };
         let schedule =
             Schedule::draw(seed, self.faults, &Kind::ALL.into_iter().filter(possible).collect::<Vec<_>>());
-        let data = tempfile::tempdir()?;
         let evidence = tempfile::Builder::new().prefix(&format!("anabranch-audit-{seed}-")).tempdir()?.keep();
         println!(
             "seed {seed}: {:?}. The record and the logs stay in {} unless it passes.",
@@ -94,11 +93,12 @@ impl Run {
             evidence.display()
         );
 
+        let data = tempfile::tempdir_in(&evidence)?;
         let mut cluster = Cluster::start(&binary, schedule.shape, data.path(), &evidence, is_isolated)?;
         let load = Load::start(cluster.hosts()?, &evidence, seed)?;
         let counts = Storm { seed, cluster: &mut cluster, load: &load }.run(&schedule)?;
         load.finish()?;
-        drop(cluster);
+        drop((cluster, data));
 
         let verdict = check::judge(&record::read(&evidence)?);
         println!("seed {seed}\nfaults: {counts:?}\n{verdict}");

@@ -151,7 +151,7 @@ impl Draw {
     }
 
     fn harm(&mut self, kind: Kind) -> Harm {
-        let Shape { log_servers, copies, hosts } = self.shape;
+        let Shape { log_servers, copies, hosts, .. } = self.shape;
         let (frail, few) = (self.frail[self.rng.usize(..self.frail.len())], self.rng.usize(1..=3));
         match kind {
             KillHost => Harm::Kill(self.some(Role::Host, few.min(hosts - 1))),

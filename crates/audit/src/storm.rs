@@ -70,7 +70,10 @@ impl Storm<'_> {
             }
         }
         // Another fault may have kept a healing from reaching the store.
-        wait_for("long-term storage to take its settings", || Ok(self.cluster.set_storage(&[]).ok()))
+        wait_for("long-term storage to take its settings", || {
+            self.cluster.watch(self.load.recorder())?;
+            Ok(self.cluster.set_storage(&[]).ok())
+        })
     }
 
     fn inflict(&mut self, id: usize, harm: &Harm) -> Result<()> {
@@ -113,7 +116,7 @@ impl Storm<'_> {
                 .try_for_each(|clock| clock.shift(seconds)),
             Harm::Storage(ref flags) => {
                 if self.cluster.set_storage(flags).is_err() {
-                    self.say("long-term storage is out of reach already".into());
+                    self.say("long-term storage is down, so it took no settings".into());
                 }
                 Ok(())
             }

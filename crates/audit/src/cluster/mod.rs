@@ -6,6 +6,7 @@ mod network;
 mod node;
 
 use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -28,12 +29,15 @@ pub struct Shape {
     pub hosts: usize,
     pub log_servers: usize,
     pub copies: usize,
+    /// Below a fault's length on some clusters, so that retries outlive their marks.
+    pub marks_for_s: u32,
 }
 
 impl Shape {
     pub fn draw(rng: &mut fastrand::Rng) -> Self {
+        let marks_for_s = if rng.get_seed().is_multiple_of(2) { 3 } else { 3600 };
         let (log_servers, copies) = [(3, 3), (3, 3), (4, 3), (5, 5)][rng.usize(..4)];
-        Self { hosts: rng.usize(3..=4), log_servers, copies }
+        Self { hosts: rng.usize(3..=4), log_servers, copies, marks_for_s }
     }
 
     /// Each node's role, and its number among those of that role, which is also its machine's.
@@ -87,17 +91,13 @@ impl Cluster {
         self.addresses_of(Role::Host).map(|[address, _]| Ok(address.parse()?)).collect()
     }
 
-    /// Runs `anabranch file-store set`, which fails if the store is dead or cut off.
+    /// Runs `anabranch file-store set` beside the store, so that no partition is in the way.
     pub fn set_storage(&self, flags: &[String]) -> Result<()> {
-        let stores = self.addresses_of(Role::FileStore).map(|[address, _]| address);
-        succeed(
-            Command::new("timeout")
-                .arg("10")
-                .arg(&self.binary)
-                .args(["file-store", "set"])
-                .args(stores)
-                .args(flags),
-        )
+        let store = self.shape.places().iter().position(|&(role, _)| role == Role::FileStore);
+        let store = store.expect("there is a file store");
+        ensure!(self.nodes[store].state == State::Running, "the file store is not running");
+        let [address, _] = &self.addresses[store];
+        succeed(self.command(store, &self.binary).args(["file-store", "set", address]).args(flags))
     }
 
     /// Restarts and records nodes that have ended by themselves, and measures the disks.
@@ -131,10 +131,7 @@ impl Cluster {
         let (node, name) = (self.nodes.len(), format!("{}-{index}", role.word()));
         let (folder, log) = (self.folder.join(&name), logs.join(format!("{name}.log")));
         let program = if role == Role::Etcd { Path::new("etcd") } else { &self.binary };
-        let mut command = self
-            .network
-            .as_ref()
-            .map_or_else(|| Command::new(program), |network| network.command(node, program));
+        let mut command = self.command(node, program);
         command.args(self.flags(node, role, index, &name).split(' '));
 
         let disk_bytes = self.network.as_ref().map(|_| BUDGET_BYTES * 2);
@@ -148,10 +145,15 @@ impl Cluster {
             clock.govern(&mut command);
         }
         let output = File::options().create(true).append(true).open(&log)?;
-        command.stdout(output.try_clone()?).stderr(output);
+        // In a group of its own, so that a shell's job control leaves it alone while it is frozen.
+        command.process_group(0).stdout(output.try_clone()?).stderr(output);
         let process = Process::start(command)?;
         self.nodes.push(Node { name, process, state: State::Running, log, disk, clock, may_stop: false });
         Ok(())
+    }
+
+    fn command(&self, node: usize, program: &Path) -> Command {
+        self.network.as_ref().map_or_else(|| Command::new(program), |network| network.command(node, program))
     }
 
     fn flags(&self, node: usize, role: Role, index: usize, name: &str) -> String {
@@ -183,7 +185,9 @@ impl Cluster {
             Role::Host => {
                 let [store, _] = self.addresses_of(Role::FileStore).next().expect("there is a file store");
                 format!(
-                    "{member} --copies {copies} --long-term file-store://{store} --memory 256MB --tier-after 2s"
+                    "{member} --copies {copies} --long-term file-store://{store} --memory 256MB --tier-after 2s \
+                     --marks-for {}s",
+                    self.shape.marks_for_s
                 )
             }
         }
