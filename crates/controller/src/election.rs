@@ -19,6 +19,7 @@ use futures::StreamExt;
 use tokio::sync::{mpsc, watch};
 
 use crate::Settings;
+use crate::duty::{Duty, Post};
 use crate::leader::{Surroundings, lead, survey_log_servers};
 
 /// In patiences: how long a deposed leader waits for a successor that it cannot reach, at first and at most.
@@ -42,6 +43,7 @@ struct Candidate {
     node: Node,
     logs: LogClient,
     term: watch::Sender<Option<Term>>,
+    post: Post,
     /// How many times in a row it has been deposed by a controller that it never heard from.
     duels: u32,
 }
@@ -70,7 +72,7 @@ pub async fn run(
             None => call.fail(&Error::NotLeader),
         })
         .serve(move |StandbyCall::Follow(call)| tasks.spawn(vouch(call, for_standbys.clone())).detach());
-    let mut candidate = Candidate { around, node, logs, term, duels: 0 };
+    let mut candidate = Candidate { around, node, logs, term, post: Post::new(env), duels: 0 };
     tokio::select! {
         biased;
         never = server.run(listener) => match never {},
@@ -107,6 +109,7 @@ impl Candidate {
                 later = owner_after(&self.around, epoch) => Stopped::Superseded(later?.epoch),
             };
             self.term.send_replace(None);
+            self.post.take_up(Duty::Seeking);
             if let Stopped::Failed(error) = stopped {
                 return Err(error);
             }
@@ -124,10 +127,9 @@ impl Candidate {
         inbox: mpsc::UnboundedReceiver<ControlCall>,
         has_led: &mut bool,
     ) -> Result<Infallible, Stopped> {
-        let last_wait = std::sync::Mutex::new(String::new());
+        self.post.take_up(Duty::TakingOver(None));
         let waiting = |reason: String| {
-            if last_wait.lock().is_ok_and(|mut last| std::mem::replace(&mut *last, reason.clone()) != reason)
-            {
+            if self.post.take_up(Duty::TakingOver(Some(reason.clone()))) {
                 tracing::info!("taking over; waiting for {reason}");
             }
         };
@@ -137,6 +139,7 @@ impl Candidate {
         tracing::info!(%epoch, "leading");
         self.around.env.count("controller_took_over");
         let note_standing = |standing| {
+            self.post.take_up(Duty::Leading(standing));
             self.term.send_if_modified(|term| {
                 term.as_mut().is_some_and(|term| std::mem::replace(&mut term.standing, standing) != standing)
             });
@@ -169,6 +172,7 @@ impl Candidate {
             if !is_own {
                 self.follow(owner).await;
             }
+            self.post.take_up(Duty::Seeking);
             if (is_own || env.now() - began >= self.restraint()) && reaches_log_servers(&self.around).await {
                 return;
             }
@@ -192,6 +196,7 @@ impl Candidate {
             let Some(Some(Ok((mut standing, _)))) = env.timeout(chance, standings.next()).await else {
                 return;
             };
+            self.post.take_up(Duty::Following);
             (self.duels, chance) = (0, settings.patience / 4);
             loop {
                 tokio::select! {

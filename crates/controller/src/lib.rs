@@ -7,6 +7,7 @@
 //! | `leader` | the one task that joins those two to clients, hosts and the log |
 //! | `election` | standing by, and taking over |
 
+mod duty;
 mod election;
 mod leader;
 mod policy;

@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use crate::Settings;
 use crate::carry::Carries;
+use crate::checkup::checkup;
 use crate::container::Surroundings;
 use crate::forward::Forwarder;
 use crate::relay::Relay;
@@ -75,6 +76,8 @@ pub async fn run(
         carries: Carries::default(),
         forwarder: Forwarder::default(),
     });
+    let examined = Arc::downgrade(&host);
+    env.vitals().examine_with(move || Some(checkup(&examined.upgrade()?.host_report())));
     let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
     let server = Server::new(env, Some(cluster))
         .serve(move |call| for_events.take_events_call(call))

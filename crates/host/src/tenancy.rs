@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use anabranch_ledger::{Log, Replicated, Stopped};
 use anabranch_model::{Address, ContainerId, Error, LogId, OwnerEpoch, Result};
-use anabranch_platform::Task;
+use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::events::Routes;
-use anabranch_wire::calls::orders::{Assign, ContainerReport, HostReport, Phase, Report};
+use anabranch_wire::calls::orders::{Appended, Assign, ContainerReport, HostReport, Phase, Report};
 use anabranch_wire::rpc::Inbound;
 use rustc_hash::FxHashMap;
 
@@ -147,7 +147,7 @@ impl Host {
         }
     }
 
-    fn host_report(&self) -> HostReport {
+    pub fn host_report(&self) -> HostReport {
         let tenancies = self.tenancies.lock();
         let containers =
             tenancies.own.iter().map(|(&container, Tenancy { epoch, tenant, .. })| match tenant {
@@ -158,6 +158,7 @@ impl Host {
                     phase: phase.clone(),
                     backlog_bytes: 0,
                     throttled: false,
+                    appended: Appended::default(),
                     segments: Vec::new(),
                 },
             });
@@ -166,6 +167,7 @@ impl Host {
             boot: self.boot,
             assigned: tenancies.assigned.version,
             containers: containers.collect(),
+            acknowledgements: self.env.vitals().latencies(Timing::Acknowledgement),
         }
     }
 }

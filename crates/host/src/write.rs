@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use anabranch_model::{Error, MAX_EVENT_BYTES, Result, Timestamp};
+use anabranch_platform::Timing;
 use anabranch_wire::calls::events::{Append, Outcome, Write, Written};
 use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
@@ -70,7 +71,11 @@ impl Host {
             Ok(()) => {
                 let appends =
                     request.appends.into_iter().map(|append| (append, body.split_to(append.bytes as usize)));
-                self.write(appends, request.relayed, |written| responder.reply(&written));
+                let (env, arrived) = (self.env.clone(), self.env.now());
+                self.write(appends, request.relayed, move |written| {
+                    responder.reply(&written);
+                    env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
+                });
             }
             Err(error) => responder.fail(&error),
         }

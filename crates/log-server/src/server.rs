@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{BootId, ClusterId, Error, LogId, NodeName, Result};
-use anabranch_platform::{Disk, Env, Listener};
+use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, LogServerRecord};
 use anabranch_wire::calls::log_server::{Holdings, LogServerCall, Read, Survey};
@@ -27,6 +27,9 @@ const LAST_MARK_PATIENCE: Duration = Duration::from_secs(2);
 /// A log that has not been surveyed for this long is looked up in the registry.
 const SURVEY_PATIENCE: Duration = Duration::from_secs(5);
 const READS_AT_ONCE: usize = 8;
+
+const FREE: Metric = Metric::new("log_free_bytes", "The room that is left for events in the journal");
+const ROOM: Metric = Metric::new("log_room_bytes", "The room for events in an empty journal");
 
 /// Starts a log server, and serves until something stops it.
 pub async fn run(
@@ -69,6 +72,12 @@ impl LogServer {
             file_wanted: Notify::new(),
             write_limit: watch::Sender::new(None),
             reads: Semaphore::new(READS_AT_ONCE),
+        });
+        let examined = Arc::downgrade(&shared);
+        env.vitals().examine_with(move || {
+            let room = examined.upgrade()?.state.lock().store.room();
+            let readings = vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes)];
+            Some(Checkup { obstacles: Vec::new(), readings })
         });
         Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted })
     }

@@ -4,6 +4,8 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use anabranch_platform::Timing;
+
 use crate::folder::Manifests;
 use crate::journal::Job;
 use crate::rate_limit::RateLimit;
@@ -22,7 +24,9 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
         match job {
             Job::Batch { slot, offset, mut batch } => {
                 limit.earn(&shared.env, batch.buffer.len()).await;
+                let began = shared.env.now();
                 batch.buffer = shared.folder.file(slot).write_synced(offset, batch.buffer).await?;
+                shared.env.vitals().time(Timing::Sync, shared.env.now() - began);
                 shared.update(|state| state.store.note_written(batch));
             }
             Job::Summary { slot, offset, buffer } => {

@@ -9,7 +9,7 @@ use anabranch_model::{Address, Timestamp};
 use async_trait::async_trait;
 use futures::future::{BoxFuture, Either, select};
 
-use crate::{Listener, Socket, Task};
+use crate::{Listener, Socket, Task, Vitals};
 
 /// As good as for ever. A span may come from a caller, and one that overflowed the clock would stop the node.
 const LONGEST_SLEEP: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -28,11 +28,11 @@ pub trait Platform: Send + Sync + 'static {
 }
 
 #[derive(Clone)]
-pub struct Env(Arc<dyn Platform>);
+pub struct Env(Arc<dyn Platform>, Arc<Vitals>);
 
 impl Env {
     pub fn new(platform: impl Platform) -> Self {
-        Self(Arc::new(platform))
+        Self(Arc::new(platform), Arc::default())
     }
 
     /// Never goes back.
@@ -72,9 +72,15 @@ impl Env {
         self.0.random()
     }
 
-    /// Counts an uncommon event, such as `"ledger_rolled"`. The simulator uses these to see which paths it reached.
+    /// Counts an uncommon event, such as `"ledger_rolled"`. The simulator uses these to see which paths it reached,
+    /// and each is a metric.
     pub fn count(&self, event: &'static str) {
+        self.1.count(event);
         self.0.count(event);
+    }
+
+    pub fn vitals(&self) -> &Arc<Vitals> {
+        &self.1
     }
 
     pub async fn connect(&self, address: &Address) -> io::Result<Socket> {

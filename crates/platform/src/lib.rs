@@ -15,6 +15,7 @@ mod net;
 mod real;
 mod real_disk;
 mod task;
+mod vitals;
 
 pub use backoff::Backoff;
 pub use buffer::AlignedBuffer;
@@ -23,3 +24,4 @@ pub use env::{Env, Platform};
 pub use net::{Listener, Socket};
 pub use real_disk::RealDisk;
 pub use task::Task;
+pub use vitals::{Checkup, Metric, Reading, Timing, Vitals};

@@ -87,7 +87,14 @@ mod tests {
         };
         let (leader, (hosts, log_servers, open_transactions)) =
             ("controller-2".parse().unwrap(), Default::default());
-        let status = Status { leader, hosts, log_servers, logs: vec![log(0), log(1)], open_transactions };
+        let status = Status {
+            leader,
+            hosts,
+            log_servers,
+            logs: vec![log(0), log(1)],
+            open_transactions,
+            commits: Default::default(),
+        };
         let (view, down) = (&View::new(status, vec![map(0), map(1)]), down.iter().copied().collect());
         let workload =
             Workload::from_toml(&format!("hosts = 8\nfaults = [{{ at_s = 1, action = 'crash', {fault} }}]"));

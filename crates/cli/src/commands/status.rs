@@ -38,11 +38,7 @@ fn containers(status: &Status) -> String {
 fn state(report: &ContainerReport) -> String {
     match &report.phase {
         Phase::Serving if report.throttled => "serving, THROTTLED".into(),
-        Phase::Serving => "serving".into(),
-        Phase::TakingOver(None) => "taking over".into(),
-        Phase::TakingOver(Some(obstacle)) => format!("taking over: {obstacle}"),
-        Phase::WithoutQuorum => "waiting for log servers".into(),
-        Phase::Lost(_) => "lost to another owner".into(),
+        phase => phase.to_string(),
     }
 }
 

@@ -3,9 +3,10 @@
 //! None of this is logged. Verifying and carrying can be repeated, so a new leader does them again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use anabranch_model::{AbortReason, Participant, Result, StreamId, TxnId};
-use anabranch_platform::Task;
+use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::control::Commit;
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, Piece, Verify};
 use anabranch_wire::rpc::Responder;
@@ -20,7 +21,8 @@ pub struct Commits {
     /// Commits that a scale has sent back to carry again. The stream's next scale waits for them, and they wait only
     /// for scales that have begun, so neither starves and there is no cycle.
     overtaken: BTreeSet<(StreamId, TxnId)>,
-    callers: BTreeMap<TxnId, Vec<Responder<Commit>>>,
+    /// Each with the time at which it asked.
+    callers: BTreeMap<TxnId, Vec<(Responder<Commit>, Instant)>>,
 }
 
 #[derive(Default)]
@@ -33,8 +35,8 @@ struct Preparation {
 }
 
 impl Commits {
-    pub fn await_outcome(&mut self, txn: TxnId, responder: Responder<Commit>) {
-        self.callers.entry(txn).or_default().push(responder);
+    pub fn await_outcome(&mut self, txn: TxnId, responder: Responder<Commit>, now: Instant) {
+        self.callers.entry(txn).or_default().push((responder, now));
     }
 
     pub fn holds_back_scale(&self, stream: StreamId) -> bool {
@@ -162,7 +164,13 @@ impl Leader {
         self.drop_preparation(txn);
         let Some(callers) = self.commits.callers.remove(&txn) else { return };
         let outcome = self.state().transactions.outcome(txn).expect("it has ended");
-        let tell = move || callers.into_iter().for_each(|responder| responder.finish(outcome.clone()));
+        let env = self.around.env.clone();
+        let tell = move || {
+            for (responder, asked) in callers {
+                responder.finish(outcome.clone());
+                env.vitals().time(Timing::Commit, env.now() - asked);
+            }
+        };
         if is_certain { tell() } else { self.journal.when_durable(tell) }
     }
 }

@@ -53,7 +53,8 @@ impl Leader {
         self.even_out_load();
     }
 
-    pub(super) fn note_report(&mut self, HostReport { host, containers, .. }: HostReport) {
+    pub(super) fn note_report(&mut self, HostReport { host, containers, acknowledgements, .. }: HostReport) {
+        self.hosts.roster.note_acknowledgements(&host, acknowledgements);
         containers.iter().for_each(|container| self.hosts.meter.note(container));
         let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
         let serving: Vec<_> = serving.map(|report| report.container).collect();

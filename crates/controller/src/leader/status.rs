@@ -1,6 +1,7 @@
 //! The state of the cluster, for people. It does not wait for the log, since it is most wanted when that is stuck.
 
 use anabranch_model::{ContainerId, Error, LogId, Result};
+use anabranch_platform::Timing;
 use anabranch_registry::records::{LogRecord, LogServerRecord};
 use anabranch_wire::calls::control::{GetStatus, LogServerStatus, LogStatus, Status};
 use anabranch_wire::calls::log_server::{LogStart, Survey};
@@ -19,6 +20,7 @@ impl Leader {
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
             Ok(Status {
                 logs: list_logs(&around).await?,
+                commits: around.env.vitals().latencies(Timing::Commit),
                 leader: around.name,
                 hosts,
                 log_servers,

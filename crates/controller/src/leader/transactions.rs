@@ -47,7 +47,7 @@ impl Leader {
         self.propose_any(self.state().transactions.admit_close(txn));
         match self.state().transactions.outcome(txn) {
             Some(outcome) => self.journal.answer(responder, outcome),
-            None => self.commits.await_outcome(txn, responder),
+            None => self.commits.await_outcome(txn, responder, self.now),
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, NodeName, OwnerEpoch};
+use anabranch_model::{ContainerId, Latencies, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::HostStatus;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
@@ -31,6 +31,7 @@ struct Contact {
     record: HostRecord,
     link: Link,
     containers: Vec<ContainerReport>,
+    acknowledgements: Latencies,
     shunned_until: Option<Instant>,
 }
 
@@ -75,8 +76,13 @@ impl Roster {
     /// Gives `true` if the host is new, or at a new address.
     pub fn enrol(&mut self, record: HostRecord) -> bool {
         let Some(contact) = self.contacts.get_mut(&record.name) else {
-            let contact =
-                Contact { record, link: Link::Untried, containers: Vec::new(), shunned_until: None };
+            let contact = Contact {
+                record,
+                link: Link::Untried,
+                containers: Vec::new(),
+                acknowledgements: Latencies::default(),
+                shunned_until: None,
+            };
             self.contacts.insert(contact.record.name.clone(), contact);
             return true;
         };
@@ -104,6 +110,12 @@ impl Roster {
             sound @ Link::Sound { .. } => sound,
         };
         !unchanged
+    }
+
+    pub fn note_acknowledgements(&mut self, host: &NodeName, acknowledgements: Latencies) {
+        if let Some(contact) = self.contacts.get_mut(host) {
+            contact.acknowledgements = acknowledgements;
+        }
     }
 
     pub fn note_break(&mut self, host: &NodeName) {
@@ -150,12 +162,13 @@ impl Roster {
     }
 
     pub fn statuses(&self) -> Vec<HostStatus> {
-        let status = |Contact { record, containers, .. }: &Contact| HostStatus {
+        let status = |Contact { record, containers, acknowledgements, .. }: &Contact| HostStatus {
             name: record.name.clone(),
             machine: record.machine.clone(),
             address: record.address.clone(),
             up: self.is_in_touch(&record.name),
             containers: containers.clone(),
+            acknowledgements: acknowledgements.clone(),
         };
         self.contacts.values().map(status).collect()
     }

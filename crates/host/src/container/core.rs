@@ -11,7 +11,7 @@ use anabranch_ledger::{Progress, Replicated, Urgency};
 use anabranch_model::{ContainerId, Error, Lsn, SegmentId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Outcome, Source};
-use anabranch_wire::calls::orders::SegmentReport;
+use anabranch_wire::calls::orders::{Appended, SegmentReport};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -40,6 +40,7 @@ pub(super) struct Core {
     waiters: VecDeque<(Lsn, Waiter)>,
     pub tails: Tails,
     loads: FxHashMap<SegmentId, Load>,
+    ended_loads: Appended,
     last_flush: Instant,
     /// The oldest body that the durable state needs, and what that will be when the log reaches each later point.
     oldest_body: Lsn,
@@ -71,6 +72,7 @@ impl Core {
             waiters: VecDeque::new(),
             tails: Tails::new(machine.state()),
             loads: FxHashMap::default(),
+            ended_loads: Appended::default(),
             last_flush: env.now(),
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
             later_oldest_bodies: VecDeque::new(),
@@ -104,6 +106,10 @@ impl Core {
             .collect()
     }
 
+    pub fn appended(&self) -> Appended {
+        self.loads.values().fold(self.ended_loads, Load::add_to)
+    }
+
     pub fn propose(&mut self, record: Record, urgency: Urgency) -> Lsn {
         self.machine.propose(record, urgency)
     }
@@ -116,7 +122,9 @@ impl Core {
     /// Drops what was kept beside the state for segments that have been sealed or deleted.
     pub fn forget_ended_segments(&mut self) {
         let state = self.machine.state();
-        self.loads.retain(|id, _| state.segment(*id).is_ok_and(|segment| !segment.is_sealed()));
+        let ended =
+            self.loads.extract_if(|id, _| !state.segment(*id).is_ok_and(|segment| !segment.is_sealed()));
+        self.ended_loads = ended.fold(self.ended_loads, |sum, (_, load)| Load::add_to(sum, &load));
         self.tails.drop_deleted(state);
     }
 

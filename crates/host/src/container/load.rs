@@ -1,7 +1,7 @@
 //! What a segment is taking, for the controller to scale and place by.
 
 use anabranch_model::{KeyHash, Offset, SegmentId};
-use anabranch_wire::calls::orders::SegmentReport;
+use anabranch_wire::calls::orders::{Appended, SegmentReport};
 
 /// The hottest key's share is estimated over this many events.
 const SAMPLE_EVENTS: u64 = 256;
@@ -36,6 +36,10 @@ impl Load {
 
     pub fn note_bytes(&mut self, bytes: u32) {
         self.bytes += u64::from(bytes);
+    }
+
+    pub fn add_to(sum: Appended, load: &Self) -> Appended {
+        Appended { events: sum.events + load.events, bytes: sum.bytes + load.bytes }
     }
 
     pub fn report(&self, segment: SegmentId, length: Offset) -> SegmentReport {

@@ -181,6 +181,7 @@ impl Container {
             phase: if core.lacks_quorum() { Phase::WithoutQuorum } else { Phase::Serving },
             backlog_bytes: core.state().shelves().values().map(crate::state::Shelf::backlog_bytes).sum(),
             throttled: core.is_throttled(),
+            appended: core.appended(),
             segments: core.segment_reports(),
         }
     }

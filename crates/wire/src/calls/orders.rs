@@ -1,10 +1,11 @@
 //! What the controller asks of a host. It sends only what is durable in its own log.
 
+use std::fmt;
 use std::sync::Arc;
 
 use anabranch_model::{
-    Address, BootId, CommitNumber, ContainerId, NodeName, Offset, OrderNumber, OwnerEpoch, Segment,
-    SegmentId, ShadowId, StreamId, TxnId,
+    Address, BootId, CommitNumber, ContainerId, Latencies, NodeName, Offset, OrderNumber, OwnerEpoch,
+    Segment, SegmentId, ShadowId, StreamId, TxnId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,8 @@ pub struct HostReport {
     /// The version of the [`Assign`] that it follows, or 0.
     pub assigned: u64,
     pub containers: Vec<ContainerReport>,
+    /// Of all the writes that it has answered since it started.
+    pub acknowledgements: Latencies,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,8 +61,16 @@ pub struct ContainerReport {
     /// In the log, and not yet in long-term storage.
     pub backlog_bytes: u64,
     pub throttled: bool,
+    pub appended: Appended,
     /// Its segments that are not sealed.
     pub segments: Vec<SegmentReport>,
+}
+
+/// What writers have appended to a container since this owner took over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appended {
+    pub events: u64,
+    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +83,18 @@ pub enum Phase {
     Lost(OwnerEpoch),
     /// It has been serving, but too few log servers answer it.
     WithoutQuorum,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Serving => f.write_str("serving"),
+            Self::TakingOver(None) => f.write_str("taking over"),
+            Self::TakingOver(Some(obstacle)) => write!(f, "taking over, waiting for {obstacle}"),
+            Self::WithoutQuorum => f.write_str("waiting for log servers"),
+            Self::Lost(_) => f.write_str("lost to another owner"),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

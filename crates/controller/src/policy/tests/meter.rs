@@ -22,6 +22,7 @@ fn rates_survive_a_new_leader_a_takeover_and_an_old_owners_reports() {
             phase,
             backlog_bytes: 0,
             throttled: false,
+            appended: Default::default(),
             segments,
         });
         meter.sample(Duration::from_secs(1), streams);

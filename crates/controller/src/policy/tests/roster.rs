@@ -49,6 +49,7 @@ impl Hosts {
                 phase,
                 backlog_bytes: 0,
                 throttled: false,
+                appended: Default::default(),
                 segments: Vec::new(),
             }
         };

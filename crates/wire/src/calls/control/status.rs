@@ -1,6 +1,6 @@
 //! The state of the cluster.
 
-use anabranch_model::{Address, LogId, Machine, NodeName, OwnerEpoch};
+use anabranch_model::{Address, Latencies, LogId, Machine, NodeName, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::log_server::Room;
@@ -16,6 +16,8 @@ pub struct Status {
     pub log_servers: Vec<LogServerStatus>,
     pub logs: Vec<LogStatus>,
     pub open_transactions: u64,
+    /// Of all the commits that this controller has answered since it started.
+    pub commits: Latencies,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +27,7 @@ pub struct HostStatus {
     pub address: Address,
     pub up: bool,
     pub containers: Vec<ContainerReport>,
+    pub acknowledgements: Latencies,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

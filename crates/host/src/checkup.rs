@@ -1,0 +1,34 @@
+//! A host's readiness and metrics. They come from the same report that the controller gets.
+
+use anabranch_model::LogId;
+use anabranch_platform::{Checkup, Metric};
+use anabranch_wire::calls::orders::{ContainerReport, HostReport, Phase};
+
+const SERVING: Metric =
+    Metric::new("container_serving", "1 if this host serves the container that it was given");
+const EVENTS: Metric = Metric::new("appended_events_total", "Events appended, in transactions or not");
+const BYTES: Metric = Metric::new("appended_bytes_total", "Bytes of events appended, in transactions or not");
+const BACKLOG: Metric = Metric::new("tiering_backlog_bytes", "In the log, and not yet in long-term storage");
+const THROTTLED: Metric = Metric::new("throttled", "1 while writers are being slowed for lack of room");
+
+/// A host is ready once it knows where every container is, and serves all of its own.
+pub fn checkup(report: &HostReport) -> Checkup {
+    let unassigned = (report.assigned == 0).then(|| "it has not heard from a controller yet".into());
+    let obstacles = unassigned.into_iter().chain(report.containers.iter().filter_map(obstacle)).collect();
+    let readings = report.containers.iter().flat_map(|container| {
+        let readings = [
+            SERVING.is(container.phase == Phase::Serving),
+            Metric::RECOVERY_WAITING.is(matches!(container.phase, Phase::TakingOver(Some(_)))),
+            EVENTS.is(container.appended.events),
+            BYTES.is(container.appended.bytes),
+            BACKLOG.is(container.backlog_bytes),
+            THROTTLED.is(container.throttled),
+        ];
+        readings.map(|reading| reading.of("log", LogId::Container(container.container)))
+    });
+    Checkup { obstacles, readings: readings.collect() }
+}
+
+fn obstacle(report: &ContainerReport) -> Option<String> {
+    (report.phase != Phase::Serving).then(|| format!("container {}: {}", report.container, report.phase))
+}

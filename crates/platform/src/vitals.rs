@@ -1,0 +1,103 @@
+//! What a node tells those who watch it.
+//!
+//! Only timings and uncommon events are recorded as they happen. All else is read from the node's own state when
+//! someone asks, so it costs nothing until then, and cannot drift from the truth.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::time::Duration;
+
+use anabranch_model::Latencies;
+use parking_lot::Mutex;
+
+#[derive(Clone, Copy)]
+pub enum Timing {
+    /// From a write's arrival at a host to its answer.
+    Acknowledgement,
+    /// From a commit request's arrival at the controller to its outcome.
+    Commit,
+    /// One synced write of a log server's journal.
+    Sync,
+}
+
+type Examiner = Box<dyn Fn() -> Option<Checkup> + Send>;
+
+#[derive(Default)]
+pub struct Vitals {
+    counts: Mutex<BTreeMap<&'static str, u64>>,
+    timings: [Mutex<Latencies>; 3],
+    examiner: Mutex<Option<Examiner>>,
+}
+
+impl Vitals {
+    pub(crate) fn count(&self, event: &'static str) {
+        *self.counts.lock().entry(event).or_default() += 1;
+    }
+
+    pub fn counts(&self) -> BTreeMap<&'static str, u64> {
+        self.counts.lock().clone()
+    }
+
+    pub fn time(&self, timing: Timing, took: Duration) {
+        self.timings[timing as usize].lock().note(took);
+    }
+
+    pub fn latencies(&self, timing: Timing) -> Latencies {
+        self.timings[timing as usize].lock().clone()
+    }
+
+    /// `examine` must hold the node only weakly, since the node holds this.
+    pub fn examine_with(&self, examine: impl Fn() -> Option<Checkup> + Send + 'static) {
+        *self.examiner.lock() = Some(Box::new(examine));
+    }
+
+    pub fn examine(&self) -> Checkup {
+        let checkup = self.examiner.lock().as_ref().and_then(|examine| examine());
+        checkup.unwrap_or_else(|| Checkup {
+            obstacles: vec!["it is starting, or waiting for the registry".into()],
+            readings: Vec::new(),
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct Checkup {
+    /// Why the node cannot do its job at present. With none, it is ready.
+    pub obstacles: Vec<String>,
+    pub readings: Vec<Reading>,
+}
+
+/// A counter if its name ends in `_total`, and otherwise a gauge.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Metric {
+    pub name: &'static str,
+    pub help: &'static str,
+}
+
+pub struct Reading {
+    pub metric: Metric,
+    pub label: Option<(&'static str, String)>,
+    pub value: u64,
+}
+
+impl Metric {
+    pub const LEADING: Self = Self::new("controller_leading", "1 on the controller that leads");
+    /// Hosts and controllers both own logs, so both give this.
+    pub const RECOVERY_WAITING: Self =
+        Self::new("recovery_waiting", "1 while the takeover of a log waits for something. /readyz says what");
+
+    pub const fn new(name: &'static str, help: &'static str) -> Self {
+        Self { name, help }
+    }
+
+    pub fn is(self, value: impl Into<u64>) -> Reading {
+        Reading { metric: self, label: None, value: value.into() }
+    }
+}
+
+impl Reading {
+    #[must_use]
+    pub fn of(self, label: &'static str, subject: impl Display) -> Self {
+        Self { label: Some((label, subject.to_string())), ..self }
+    }
+}
