@@ -1,9 +1,15 @@
-.PHONY: build demo test test-python audit soak mutants lint tools bench-log bench-takeover
+.PHONY: build build-kafka demo test test-python audit soak mutants lint tools bench-log bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
 build:
 	cargo build --release --locked
+
+# As `build`, with a benchmark that can also run Kafka, which this fetches. It needs Java 17 and Maven.
+build-kafka:
+	rm -rf target/kafka
+	mvn -B -q -f crates/bench/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory="$(CURDIR)/target/kafka"
+	cargo build --release --locked --features anabranch-bench/kafka
 
 # The fraud pipeline in examples/, through a scale-up, a crash and a scale-down, to its audit.
 demo: build

@@ -8,21 +8,26 @@ use std::time::{Duration, SystemTime};
 
 use anabranch_processes::Process;
 use anyhow::{Context, Result, bail, ensure};
-use clap::{Args, Parser, ValueEnum};
+use clap::{Args, Parser};
 use serde::Serialize;
 use tokio::net::TcpListener;
-use tokio::runtime::Builder;
 
 use crate::check::check;
 use crate::director::{self, Venue};
 use crate::floor;
-use crate::history::{History, Part};
-use crate::load::{self, Share};
+use crate::history::{History, Part, Store};
+#[cfg(feature = "kafka")]
+use crate::kafka;
+use crate::load::{self, Share, block_on};
+use crate::plain;
 use crate::report::Report;
 use crate::scratch;
 use crate::servers::{self, Machines, Registry, Site};
 use crate::store::Address;
 use crate::workload::{Source, Workload};
+
+#[cfg(not(feature = "kafka"))]
+const NO_KAFKA: &str = "this build has no Kafka client; `make build-kafka` makes one that has";
 
 /// Runs the exactly-once pipeline against real processes, with faults, and checks every event.
 ///
@@ -39,6 +44,8 @@ pub enum Command {
     },
     /// Measures what it costs only to move a workload's bytes through sockets and synced files
     Floor(Floor),
+    /// Measures plain writes of 1 KB events in large batches, as fast as the store takes them
+    Plain(Plain),
     #[command(hide = true)]
     FloorServer { folder: PathBuf },
     /// For a run on many machines: runs one storage machine's servers, and their faults
@@ -81,12 +88,15 @@ struct SiteArgs {
     registry: Registry,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, ValueEnum)]
-enum Store {
-    #[default]
-    Anabranch,
-    Kafka,
-    KafkaNoFsync,
+#[derive(Args)]
+struct StoreArgs {
+    #[arg(long, value_enum, default_value_t)]
+    store: Store,
+
+    /// Overrides a line of crates/bench/kafka/settings.properties, or adds one
+    #[cfg(feature = "kafka")]
+    #[arg(long, value_name = "KEY=VALUE")]
+    kafka_set: Vec<String>,
 }
 
 #[derive(Args)]
@@ -105,8 +115,32 @@ pub struct Run {
     #[command(flatten)]
     site: SiteArgs,
 
-    #[arg(long, value_enum, default_value_t)]
-    store: Store,
+    #[command(flatten)]
+    store: StoreArgs,
+}
+
+#[derive(Args)]
+pub struct Plain {
+    /// The writing stops after this long,
+    #[arg(long, default_value = "15")]
+    seconds: u64,
+
+    /// or at about this many megabytes. The servers need up to four times as much disk
+    #[arg(long, default_value = "5000")]
+    mb: u32,
+
+    #[arg(long, default_value = "4")]
+    clients: u32,
+
+    /// Where to write the report, in place of stdout
+    #[arg(long, value_name = "FILE.json")]
+    report: Option<PathBuf>,
+
+    #[command(flatten)]
+    site: SiteArgs,
+
+    #[command(flatten)]
+    store: StoreArgs,
 }
 
 #[derive(Args)]
@@ -176,6 +210,7 @@ impl Command {
         match self {
             Self::Run(run) => run.run(),
             Self::Floor(floor) => floor.run().map(|()| true),
+            Self::Plain(plain) => plain.run(),
             Self::FloorServer { folder } => floor::server::run(&folder).map(|()| true),
             Self::Servers(servers) => servers.run().map(|()| true),
             Self::Load(load) => load.run().map(|()| true),
@@ -214,17 +249,44 @@ impl SiteArgs {
 impl Run {
     fn run(self) -> Result<bool> {
         let workload = self.workload.read()?;
-        if self.store != Store::Anabranch {
-            bail!("this build has no Kafka client");
-        }
         ensure!(
             workload.client_machines == 0,
             "client_machines > 0 needs `servers`, `load` and `merge`; see --help"
         );
+        let history = match self.store.store {
+            Store::Anabranch => self.on_anabranch(&workload)?,
+            #[cfg(feature = "kafka")]
+            _ => self.on_kafka(&workload)?,
+            #[cfg(not(feature = "kafka"))]
+            _ => bail!(NO_KAFKA),
+        };
+        scratch::sweep();
+        if let Some(folder) = &self.history {
+            history
+                .save(&workload, folder)
+                .with_context(|| format!("cannot write to {}", folder.display()))?;
+        }
+        judge(&workload, &history, self.report.as_deref())
+    }
+
+    #[cfg(feature = "kafka")]
+    fn on_kafka(&self, workload: &Arc<Workload>) -> Result<History> {
+        raise_file_limit()?;
+        let (StoreArgs { store, kafka_set }, folder) = (&self.store, self.site.folder()?);
+        let history = kafka::run(workload, kafka::Settings::new(*store, kafka_set)?, &folder);
+        if let Some(destination) = self.history.as_ref().filter(|_| folder.join("logs").exists()) {
+            keep_logs(&folder, destination)?;
+        }
+        let mut history = history?;
+        history.notes.store = *store;
+        Ok(history)
+    }
+
+    fn on_anabranch(&self, workload: &Arc<Workload>) -> Result<History> {
         // One process may not have enough sockets for all the clients.
-        let parts = load::sockets(&workload).div_ceil(raise_file_limit()? * 4 / 5) as u32;
+        let parts = load::sockets(workload).div_ceil(raise_file_limit()? * 4 / 5) as u32;
         let folder = self.site.folder()?;
-        let site = Site::whole(&workload, &folder, self.site.registry)?;
+        let site = Site::whole(workload, &folder, self.site.registry)?;
         let hosts = site.hosts();
 
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
@@ -237,7 +299,7 @@ impl Run {
             servers::run(&for_servers, Part::Servers(0), site, &at).await
         });
         let outcome =
-            lead(&workload, Share { index: 0, parts }, hosts, &address, listener, 1, SystemTime::UNIX_EPOCH);
+            lead(workload, Share { index: 0, parts }, hosts, &address, listener, 1, SystemTime::UNIX_EPOCH);
         let notes = servers.finish();
         if let Some(history) = &self.history {
             keep_logs(&folder, history)?;
@@ -251,13 +313,7 @@ impl Run {
             ensure!(helper.wait()?.success(), "a part of the load failed");
             history.absorb(History::load_part(&folder.join(Part::Load(index).to_string()))?.1);
         }
-        scratch::sweep();
-        if let Some(folder) = &self.history {
-            history
-                .save(&workload, folder)
-                .with_context(|| format!("cannot write to {}", folder.display()))?;
-        }
-        judge(&workload, &history, self.report.as_deref())
+        Ok(history)
     }
 
     fn start_helper(
@@ -279,6 +335,29 @@ impl Run {
         command.args([format!("--index={}", share.index), format!("--parts={}", share.parts)]);
         command.arg(format!("--hosts={}", servers::list(hosts)));
         Process::start(command)
+    }
+}
+
+impl Plain {
+    fn run(self) -> Result<bool> {
+        let workload = Arc::new(plain::workload(u64::from(self.mb) * 1_000_000, self.clients)?);
+        let (store, folder, limit) =
+            (self.store.store, self.site.folder()?, Duration::from_secs(self.seconds));
+        let report = match store {
+            Store::Anabranch => {
+                let (site, subject) = plain::Anabranch::start(&workload, self.site.registry, &folder)?;
+                plain::run(&workload, store, site, &subject, limit)?
+            }
+            #[cfg(feature = "kafka")]
+            _ => {
+                let settings = kafka::Settings::new(store, &self.store.kafka_set)?;
+                let (site, subject) = kafka::Plain::start(&workload, settings, &folder)?;
+                plain::run(&workload, store, site, &subject, limit)?
+            }
+            #[cfg(not(feature = "kafka"))]
+            _ => bail!(NO_KAFKA),
+        };
+        publish(&report, self.report.as_deref()).map(|()| report.pass)
     }
 }
 
@@ -374,10 +453,6 @@ impl<T: Send + 'static> Job<T> {
     fn finish(self) -> Result<T> {
         self.0.join().expect("a panic ends the process")
     }
-}
-
-fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    Builder::new_current_thread().enable_all().build()?.block_on(work)
 }
 
 fn raise_file_limit() -> Result<u64> {

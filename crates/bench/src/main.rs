@@ -12,9 +12,12 @@ mod director;
 mod events;
 mod floor;
 mod history;
+#[cfg(feature = "kafka")]
+mod kafka;
 mod link;
 mod load;
 mod meter;
+mod plain;
 mod report;
 mod scratch;
 mod servers;

@@ -1,7 +1,7 @@
 //! The store under test, as its public client shows it.
 //!
-//! This is the only module that names the client, so it is what another store would have to stand in for, along with
-//! [`crate::servers`]. Workloads, events, histories, the checker and the report know nothing of either.
+//! This is the only module that names the client. Workloads, events, histories, the checker and the report know nothing
+//! of it.
 
 use std::time::{Duration, SystemTime};
 
@@ -20,10 +20,21 @@ use crate::workload::{Mode, Workload};
 
 /// Longer than any run.
 const NEVER: Duration = Duration::from_secs(1 << 20);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A new instance of the client library. It outlasts any outage, since the director is what keeps time.
 pub async fn connect(env: &Env, hosts: &[Address]) -> Result<Client> {
     Client::connect_with(env, hosts, Settings { call_deadline: None, ..Settings::default() }).await
+}
+
+/// Segments are placed as they are created, so every host must be there first.
+pub async fn wait_for_hosts(client: &Client, workload: &Workload) -> Result<()> {
+    let serving =
+        |status: Status| status.hosts.iter().filter(|host| host.up && !host.containers.is_empty()).count();
+    while serving(client.status().await?) < workload.hosts as usize {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+    Ok(())
 }
 
 pub async fn create(client: &Client, workload: &Workload, stream: u32) -> Result<Stream> {

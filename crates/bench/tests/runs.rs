@@ -178,3 +178,13 @@ fn the_floor_moves_every_byte_both_in_bulk_and_as_messages() {
     }
     assert!(!remains(&folder.path().join("data")));
 }
+
+#[test]
+fn plain_writes_are_read_back() {
+    let folder = tempdir().unwrap();
+    assert_eq!(exit_code(bench(&folder, "plain --mb 20 --seconds 1000 --dir data --report report.json")), 0);
+    let report = report(&folder);
+    assert_eq!(report["events_verified"], report["events_sent"]);
+    assert!(report["events_sent"].as_u64().unwrap() > 18_000);
+    assert!(!remains(&folder.path().join("data")));
+}

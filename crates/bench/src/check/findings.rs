@@ -42,6 +42,10 @@ impl Findings {
         }
     }
 
+    pub fn waive(&self, breaches: &[Breach]) {
+        self.0.lock().retain(|breach, _| !breaches.contains(breach));
+    }
+
     pub fn violations(&self) -> Vec<String> {
         self.describe(|breach| breach != Breach::Overkept)
     }

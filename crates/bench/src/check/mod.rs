@@ -27,7 +27,7 @@ use self::layout::Layout;
 use self::order::Order;
 use self::transactions::Transactions;
 pub use self::transactions::Txn;
-use crate::history::{History, Reader, Reading};
+use crate::history::{History, Reader, Reading, Store};
 use crate::workload::Workload;
 
 pub struct Verdict {
@@ -50,6 +50,9 @@ pub fn check(workload: &Workload, history: &History) -> Verdict {
     pipeline.par_iter().for_each(|layout| order.check_stream(layout, &findings));
     let widest_commit_segments = atomicity::check(&layouts, &transactions, &history.notes.cuts, &findings);
     drop(layouts);
+    if history.notes.store != Store::Anabranch {
+        findings.waive(&[Breach::Interleaved, Breach::Tangled]);
+    }
 
     let mut readers = BTreeMap::<Reader, Vec<&Reading>>::new();
     for reading in history.readings.iter().filter(|reading| !matches!(reading.reader, Reader::Stage(_))) {

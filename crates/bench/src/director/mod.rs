@@ -106,14 +106,7 @@ impl<'a> Director<'a> {
         occasions: &'a broadcast::Sender<Occasion>,
     ) -> Result<Self> {
         let (workload, client) = (venue.workload, store::connect(&Env::real(), venue.hosts).await?);
-        // Segments are placed as they are created, so every host must be there first.
-        let hosts = workload.hosts as usize;
-        let serving = |status: &store::Status| {
-            status.hosts.iter().filter(|host| host.up && !host.containers.is_empty()).count() >= hosts
-        };
-        while !serving(&client.status().await?) {
-            sleep(LOOK_CLOSELY_EVERY).await;
-        }
+        store::wait_for_hosts(&client, workload).await?;
         let streams =
             try_join_all(workload.streams().map(|stream| store::create(&client, workload, stream))).await?;
         company.cue(Cue::Prepare).await;

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
 use super::Moment;
@@ -10,6 +11,7 @@ use super::Moment;
 pub struct Notes {
     /// Whose notes these are.
     pub parts: Vec<Part>,
+    pub store: Store,
     /// The director's.
     pub ending: Option<Ending>,
     pub cuts: Vec<Cut>,
@@ -31,6 +33,7 @@ pub struct Notes {
 impl Notes {
     pub fn absorb(&mut self, other: Self) {
         self.parts.extend(other.parts);
+        self.store = self.store.max(other.store);
         self.ending = self.ending.or(other.ending);
         self.cuts.extend(other.cuts);
         self.shapes.extend(other.shapes);
@@ -43,6 +46,34 @@ impl Notes {
         self.client_cpu_s += other.client_cpu_s;
         self.late_events += other.late_events;
         self.mishaps.extend(other.mishaps);
+    }
+}
+
+/// What was under test.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Store {
+    #[default]
+    Anabranch,
+    /// Syncs every write before it is acknowledged.
+    Kafka,
+    KafkaNoFsync,
+}
+
+impl Store {
+    /// What it does not promise, and is therefore not held to.
+    pub fn not_counted(self) -> &'static [&'static str] {
+        const KAFKA: &[&str] = &[
+            "fsync: what is acknowledged may be only in memory",
+            "transactions are not unbroken within a partition, nor in one order, and no cuts are taken",
+            "writers have no identities of their own: each client instance is one idempotent producer",
+            "log_budget_mb: there is no long-term storage, so the logs keep everything",
+        ];
+        match self {
+            Self::Anabranch => &[],
+            Self::Kafka => &KAFKA[1..],
+            Self::KafkaNoFsync => KAFKA,
+        }
     }
 }
 

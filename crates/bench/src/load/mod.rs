@@ -18,7 +18,11 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use self::scene::Scene;
+#[cfg(feature = "kafka")]
+pub use self::terminals::LATE;
+pub use self::terminals::record;
 use self::threads::Threads;
+pub use self::threads::block_on;
 use crate::affliction::{Afflict, Afflictions};
 use crate::clock::Clock;
 use crate::events::payload::{self, Header};
@@ -209,7 +213,7 @@ fn readers(workload: &Workload, parts: u32) -> Vec<(Reader, u32, KeyRange)> {
     readers.into_iter().flat_map(divide).collect()
 }
 
-fn observe(
+pub fn observe(
     workload: &Workload,
     stream: u32,
     event: &StoredEvent,

@@ -26,7 +26,7 @@ const CONNECTING_AT_ONCE: usize = 32;
 /// A backlog is offered in slices, so that acknowledgements are seen as they come.
 const OFFERS_AT_ONCE: usize = 64;
 const RETRY_FULL_AFTER: Duration = Duration::from_millis(2);
-const LATE: Duration = Duration::from_millis(1);
+pub const LATE: Duration = Duration::from_millis(1);
 
 /// A fault's index, and the client instance that it drops.
 pub type Drops = mpsc::UnboundedReceiver<(usize, u32)>;
@@ -187,7 +187,7 @@ impl Instance {
     }
 }
 
-fn record(&Planned { header, bytes, .. }: &Planned, digest: Digest) -> Sent {
+pub fn record(&Planned { header, bytes, .. }: &Planned, digest: Digest) -> Sent {
     Sent {
         event: header.event,
         account: header.account,

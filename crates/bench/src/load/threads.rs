@@ -34,3 +34,8 @@ impl Threads {
         self.runtimes[self.turn % self.runtimes.len()].0.spawn(work)
     }
 }
+
+/// Makes the present thread such a one.
+pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    Builder::new_current_thread().enable_all().build()?.block_on(work)
+}

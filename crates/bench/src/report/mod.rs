@@ -15,7 +15,7 @@ use serde::Serialize;
 use self::faults::Happened;
 use self::samples::{Kind, Sampler, Samples, Second, millis};
 use crate::check::{Txn, Verdict};
-use crate::history::{Ending, History, Program, Shape, Takeover, Usage};
+use crate::history::{Ending, History, Program, Shape, Store, Takeover, Usage};
 use crate::workload::Workload;
 
 #[derive(Debug, Serialize)]
@@ -23,6 +23,8 @@ pub struct Report {
     pub pass: bool,
     pub violations: Vec<String>,
     pub misses: Vec<String>,
+    pub store: Store,
+    pub not_counted: &'static [&'static str],
     pub seed: u64,
     pub load_factor: f64,
     pub drained: bool,
@@ -107,6 +109,8 @@ impl Report {
             pass: false,
             violations: verdict.findings.violations(),
             misses: Vec::new(),
+            store: notes.store,
+            not_counted: notes.store.not_counted(),
             seed: workload.seed,
             load_factor: workload.source.load_factor,
             drained,
@@ -146,6 +150,7 @@ impl Report {
     fn over_limits(&self, workload: &Workload) -> Vec<String> {
         let (limits, measured) = (workload.limits, &self.latencies);
         let megabytes = |bytes: u64| bytes as f64 / 1e6;
+        let log_budget_bytes = workload.log_budget_bytes.filter(|_| self.store == Store::Anabranch);
         let rows = [
             ("ack_p99_ms", measured.ack_p99_ms, limits.ack_p99.map(millis)),
             ("ack_p999_ms", measured.ack_p999_ms, limits.ack_p999.map(millis)),
@@ -153,7 +158,7 @@ impl Report {
             ("read_p99_ms", measured.read_p99_ms, limits.read_p99.map(millis)),
             ("end_to_end_p99_ms", measured.end_to_end_p99_ms, limits.end_to_end_p99.map(millis)),
             ("stall_s", measured.stall_s, limits.stall.map(seconds)),
-            ("log_budget_mb", self.peak_log_mb, workload.log_budget_bytes.map(megabytes)),
+            ("log_budget_mb", self.peak_log_mb, log_budget_bytes.map(megabytes)),
             ("memory_mb", self.peak_memory_mb, workload.memory_bytes.map(megabytes)),
         ];
         let over = |(key, value, limit): (&str, f64, Option<f64>)| {
@@ -240,6 +245,7 @@ impl fmt::Display for Report {
                 if targets.len() > 4 { format!("{} targets", targets.len()) } else { targets.join(", ") };
             writeln!(f, "fault       {action:?} of {whom} from {at_s:.3} to {undone_s:.3} s")?;
         }
+        self.not_counted.iter().try_for_each(|what| writeln!(f, "not counted {what}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION   {violation}"))?;
         self.misses.iter().try_for_each(|miss| writeln!(f, "MISS        {miss}"))?;
         f.write_str(if self.pass { "PASS" } else { "FAIL" })

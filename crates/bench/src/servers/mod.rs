@@ -3,6 +3,7 @@
 mod firewall;
 mod keeper;
 mod site;
+mod watched;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -19,6 +20,7 @@ use tokio::sync::{mpsc, watch};
 pub use self::keeper::Account;
 use self::keeper::Keeper;
 pub use self::site::{Machines, Registry, Site, list};
+pub use self::watched::Watched;
 use crate::affliction::{Afflict, Afflictions};
 use crate::clock::Clock;
 use crate::history::{Notes, Part, Program, Target};
@@ -29,10 +31,20 @@ use crate::workload::Workload;
 
 const PEAKS_EVERY: Duration = Duration::from_millis(50);
 
-pub async fn run(workload: &Workload, part: Part, mut site: Site, director: &Address) -> Result<Notes> {
+pub async fn run(workload: &Workload, part: Part, site: Site, director: &Address) -> Result<Notes> {
     let (mut incoming, _outgoing) = link::join(director, part, &workload.source).await?;
+    follow(workload, part, site, async || incoming.receive().await).await
+}
+
+/// `next_cue` must be safe to cancel.
+async fn follow(
+    workload: &Workload,
+    part: Part,
+    mut site: Site,
+    mut next_cue: impl AsyncFnMut() -> Result<Cue>,
+) -> Result<Notes> {
     let clock = loop {
-        if let Cue::Start { zero } = incoming.receive().await? {
+        if let Cue::Start { zero } = next_cue().await? {
             break Clock::new(zero);
         }
     };
@@ -49,7 +61,7 @@ pub async fn run(workload: &Workload, part: Part, mut site: Site, director: &Add
     loop {
         tokio::select! {
             biased;
-            cue = incoming.receive() => match cue? {
+            cue = next_cue() => match cue? {
                 Cue::Fault { index, targets } => kept.hit(index, &targets),
                 Cue::Stop => {
                     etcd.iter_mut().zip(&site.etcd).for_each(|(account, (_, pid))| account.update(*pid));
