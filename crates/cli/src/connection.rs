@@ -1,11 +1,14 @@
 //! What every user's command has in common: a client, and a way to print.
 
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anabranch_client::{Client, Settings};
+use anabranch_client::{Client, Credentials, Settings};
 use anabranch_model::Address;
 use anabranch_platform::Env;
-use anyhow::{Result, anyhow};
+use anabranch_tls::{CA_FILE, NodeCerts, TOKEN_VARIABLE};
+use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use futures::future::select_ok;
 use tokio::runtime::Builder;
@@ -27,6 +30,18 @@ pub struct ClientArgs {
     #[arg(long, global = true, value_parser = units::duration, default_value = "60s", value_name = "DURATION")]
     wait: Duration,
 
+    /// A secure cluster's ca.pem
+    #[arg(long, global = true, value_name = "FILE")]
+    ca: Option<PathBuf>,
+
+    /// Holds the token for a secure cluster. The token itself can be put in ANABRANCH_TOKEN instead
+    #[arg(long, global = true, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+
+    /// Without a token, act as a node with these certificates. A node may do anything
+    #[arg(long, global = true, value_name = "FOLDER")]
+    certs: Option<PathBuf>,
+
     /// Use JSON, with one value on each line
     #[arg(long, global = true)]
     pub json: bool,
@@ -37,10 +52,15 @@ impl ClientArgs {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let outcome = runtime.block_on(async {
             let env = Env::real();
-            self.require_a_host(&env).await?;
+            let credentials = self.credentials()?;
+            self.require_a_host(&env.with_shield(credentials.clone())).await?;
             let deadline = Some(self.wait);
-            let settings =
-                Settings { call_deadline: deadline, write_deadline: deadline, ..Settings::default() };
+            let settings = Settings {
+                credentials,
+                call_deadline: deadline,
+                write_deadline: deadline,
+                ..Settings::default()
+            };
             let client = Client::connect_with(&env, &self.connect, settings).await?;
             command(&env, client, Output { json: self.json }).await
         });
@@ -49,11 +69,23 @@ impl ClientArgs {
         outcome
     }
 
+    fn credentials(&self) -> Result<Option<Credentials>> {
+        let token = self.token_file.as_deref().map(Credentials::read_token).transpose()?;
+        if let (Some(certs), None, None) = (&self.certs, &token, std::env::var_os(TOKEN_VARIABLE)) {
+            return Ok(Some(NodeCerts::load(certs)?.credentials()));
+        }
+        let ca = self.ca.clone().or_else(|| self.certs.as_ref().map(|certs| certs.join(CA_FILE)));
+        Ok(Credentials::find(ca, token)?)
+    }
+
     /// The client would wait for a host to come back. Someone at a terminal would rather be told.
     async fn require_a_host(&self, env: &Env) -> Result<()> {
         let reached = select_ok(self.connect.iter().map(|address| Box::pin(env.connect(address))));
         let reason = match env.timeout(self.wait, reached).await {
             Some(Ok(_)) => return Ok(()),
+            Some(Err(error)) if error.kind() == ErrorKind::InvalidData => {
+                bail!("TLS failed ({error}). Check that the cluster is secure, and that --ca is its own")
+            }
             Some(Err(error)) => error.to_string(),
             None => "no answer".into(),
         };

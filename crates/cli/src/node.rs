@@ -1,12 +1,14 @@
 //! What every role has in common: a runtime, a listener, and a way to stop.
 
 use std::io::Write;
+use std::net::IpAddr;
 use std::num::NonZeroUsize;
 
 use anabranch_model::Address;
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::{Location, Registry};
-use anyhow::{Context, Result, bail};
+use anabranch_tls::NodeCerts;
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -20,6 +22,14 @@ pub struct NodeArgs {
     /// Where other nodes reach this one, if not where it listens. Port 0 stands for the port that it listens on
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<Address>,
+
+    /// This machine's folder from `anabranch certs`. With it, all traffic is TLS, and clients need tokens
+    #[arg(long, value_name = "FOLDER", value_parser = |folder: &str| NodeCerts::load(folder.as_ref()))]
+    certs: Option<NodeCerts>,
+
+    /// Listen beyond loopback without --certs. Whoever can reach the node can then do anything
+    #[arg(long)]
+    insecure: bool,
 
     /// How many threads serve requests. One costs the least CPU for each event
     #[arg(long, default_value = "1")]
@@ -42,11 +52,29 @@ impl NodeArgs {
                 runtime
             }
         };
-        run_until_stopped(runtime, role)
+        run_until_stopped(runtime, async |env| role(env.with_shield(self.certs.clone())).await)
+    }
+
+    pub fn certs(&self) -> Option<&NodeCerts> {
+        self.certs.as_ref()
+    }
+
+    /// Takes the address that a listener got, since a name might stand for any.
+    pub fn require_safe(&self, bound: &Address) -> Result<()> {
+        ensure!(
+            self.certs.is_some()
+                || self.insecure
+                || bound.host().parse().is_ok_and(|ip: IpAddr| ip.is_loopback()),
+            "{bound} is open to other machines; give --certs (see `anabranch certs`), or else --insecure"
+        );
+        Ok(())
     }
 
     pub async fn listen(&self, env: &Env) -> Result<Box<dyn Listener>> {
-        env.listen(&self.listen).await.with_context(|| format!("cannot listen on {}", self.listen))
+        let listener =
+            env.listen(&self.listen).await.with_context(|| format!("cannot listen on {}", self.listen))?;
+        self.require_safe(&listener.address())?;
+        Ok(listener)
     }
 
     /// The address to give other nodes.

@@ -3,9 +3,11 @@
 //! Flags are the only list of settings: `--data-dir` is also `ANABRANCH_DATA_DIR`, and `data-dir` in the file.
 //! A key at the top of the file is for every command that has that flag. One in a table such as `[log-server]`
 //! is for that command, and wins. A key or variable that no command knows is an error, as it is likely a typo.
+//! `ANABRANCH_TOKEN` alone has no flag, because anyone on the machine can read a command line.
 
 use std::path::{Path, PathBuf};
 
+use anabranch_tls::TOKEN_VARIABLE;
 use anyhow::{Context, Result, bail};
 use clap::{Arg, Command, Parser, value_parser};
 use toml::{Table, Value};
@@ -54,7 +56,7 @@ fn with_variables(command: Command) -> Command {
 fn check_variables(command: &Command) -> Result<()> {
     let known: Vec<_> = flags(command).into_iter().map(variable).collect();
     for name in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
-        if name.starts_with(VARIABLE_PREFIX) && !known.contains(&name) {
+        if name.starts_with(VARIABLE_PREFIX) && !known.contains(&name) && name != TOKEN_VARIABLE {
             bail!("the environment variable {name} is not a setting; --help lists them");
         }
     }

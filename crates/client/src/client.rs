@@ -4,7 +4,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anabranch_model::{
-    Address, CommitNumber, Cut, Error, Result, StreamId, StreamMap, StreamName, StreamSettings, TxnId,
+    Address, CommitNumber, Cut, Error, Principal, Result, Secret, StreamId, StreamMap, StreamName,
+    StreamSettings, TokenId, TxnId,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
@@ -13,13 +14,14 @@ use anabranch_wire::calls::control::{
     TxnSummary,
 };
 use anabranch_wire::calls::events::Routes;
+use anabranch_wire::calls::tokens::{CreateToken, ListTokens, RevokeToken, TokenDescription};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::hosts::Hosts;
 use crate::stream::StreamState;
 use crate::writer::Buffer;
-use crate::{Settings, Stream, Transaction};
+use crate::{Credentials, Settings, Stream, Transaction};
 
 /// A cluster's client. Clones share its connections, batches and buffer.
 #[derive(Clone)]
@@ -31,15 +33,19 @@ pub struct Client {
 
 impl Client {
     /// Connects through any of some hosts, given as `host:port,host:port`. Call it inside a tokio runtime.
+    ///
+    /// For a secure cluster, set the variables that [`Credentials::from_environment`] reads.
     pub async fn connect(addresses: &str) -> Result<Self> {
         let addresses: Vec<_> =
             addresses.split(',').map(|text| text.trim().parse()).collect::<Result<_>>()?;
-        Self::connect_with(&Env::real(), &addresses, Settings::default()).await
+        let settings = Settings { credentials: Credentials::from_environment()?, ..Settings::default() };
+        Self::connect_with(&Env::real(), &addresses, settings).await
     }
 
     pub async fn connect_with(env: &Env, addresses: &[Address], settings: Settings) -> Result<Self> {
-        let hosts = Hosts::connect(env, addresses, settings).await?;
-        Ok(Self { hosts, buffer: Buffer::new(settings.write_buffer_bytes), streams: Arc::default() })
+        let hosts =
+            Hosts::connect(&env.with_shield(settings.credentials.clone()), addresses, settings).await?;
+        Ok(Self { buffer: Buffer::new(hosts.settings.write_buffer_bytes), hosts, streams: Arc::default() })
     }
 
     /// Breaks every connection, and stays off the network for `span`. Then everything resumes by itself.
@@ -119,6 +125,20 @@ impl Client {
 
     pub async fn status(&self) -> Result<Status> {
         self.hosts.ask(&GetStatus).await
+    }
+
+    /// The secret is drawn here, and only its hash is sent.
+    pub async fn create_token(&self, principal: Principal) -> Result<Secret> {
+        let token = Secret::draw();
+        self.hosts.ask(&CreateToken { hash: token.hash(), principal }).await.map(|()| token)
+    }
+
+    pub async fn tokens(&self) -> Result<Vec<TokenDescription>> {
+        self.hosts.ask(&ListTokens).await
+    }
+
+    pub async fn revoke_token(&self, id: TokenId) -> Result<()> {
+        self.hosts.ask(&RevokeToken { id }).await
     }
 
     /// Which host has which containers, as one host now sees it.

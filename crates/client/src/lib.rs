@@ -37,15 +37,18 @@ mod worker;
 mod writer;
 
 pub use anabranch_model::{
-    AbortReason, Address, Autoscale, CommitNumber, Cut, Epoch, Error, ErrorKind, Event, KeyHash, KeyRange,
-    MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, Offset, Place, Position, Result, Retention, Segment, SegmentId,
-    Sequence, StreamId, StreamMap, StreamName, StreamSettings, Timestamp, TxnId,
+    AbortReason, Address, Autoscale, CommitNumber, Cut, Epoch, Error, ErrorKind, Event, Grant, KeyHash,
+    KeyRange, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, Offset, Place, Position, Principal, Result, Retention, Right,
+    Secret, Segment, SegmentId, Sequence, StreamId, StreamMap, StreamName, StreamSettings, Timestamp,
+    TokenId, TxnId,
 };
+pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{
     GroupDescription, ScalePlan, SegmentDescription, Status, StreamDescription, StreamSummary, TxnStatus,
     TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
+pub use anabranch_wire::calls::tokens::TokenDescription;
 pub use client::Client;
 pub use reader::{ReadOptions, Reader, Start, StoredEvent};
 pub use settings::Settings;

@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-#[derive(Clone, Copy, Debug)]
+use anabranch_tls::Credentials;
+
+#[derive(Clone, Debug)]
 pub struct Settings {
+    /// For a secure cluster: its certificate authority, and a token.
+    pub credentials: Option<Credentials>,
     /// How long a host that owes an answer may be silent before another is tried.
     pub patience: Duration,
     /// How long a writer's event may wait for others to travel with.
@@ -23,6 +27,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            credentials: None,
             patience: Duration::from_secs(1),
             linger: Duration::from_millis(2),
             write_buffer_bytes: 32 << 20,

@@ -41,9 +41,14 @@ impl Forwarder {
         }
     }
 
+    pub fn leader(&self) -> Result<Peer> {
+        self.leader.lock().clone().ok_or_else(|| Error::Unavailable("no controller leads yet".into()))
+    }
+
     pub async fn forward(&self, call: Unparsed) {
-        let Some(leader) = self.leader.lock().clone() else {
-            return call.fail(&Error::Unavailable("no controller leads yet".into()));
+        let leader = match self.leader() {
+            Ok(leader) => leader,
+            Err(error) => return call.fail(&error),
         };
         if call.method() != GetMap::METHOD {
             return call.forward(&leader).await.unwrap_or_else(|(call, error)| call.fail(&error));

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::Settings;
+use crate::access::Access;
 use crate::carry::Carries;
 use crate::checkup::checkup;
 use crate::container::Surroundings;
@@ -35,7 +36,7 @@ pub(crate) struct Host {
     pub phase_changed: Notify,
     pub relay: Relay,
     pub carries: Carries,
-    forwarder: Forwarder,
+    forwarder: Arc<Forwarder>,
 }
 
 /// Serves until the process ends. Fails only if the registry refuses it.
@@ -74,7 +75,7 @@ pub async fn run(
         phase_changed: Notify::new(),
         relay: Relay::new(env, peers),
         carries: Carries::default(),
-        forwarder: Forwarder::default(),
+        forwarder: Arc::default(),
     });
     let examined = Arc::downgrade(&host);
     env.vitals().examine_with(move || Some(checkup(&examined.upgrade()?.host_report())));
@@ -86,6 +87,7 @@ pub async fn run(
             let host = for_control.clone();
             for_control.env.spawn(async move { host.forwarder.forward(call).await }).detach();
         });
+    let server = Access::guard(server, env, &registry, host.forwarder.clone());
     tokio::select! {
         biased;
         never = server.run(listener) => Ok(never),

@@ -3,6 +3,7 @@
 //! `state/` is what a container's log describes, without I/O. `container/` runs one on its log, its cache and
 //! long-term storage. The files here route each request to the container that it is for, wherever that is.
 
+mod access;
 mod carry;
 mod checkup;
 mod container;

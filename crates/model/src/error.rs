@@ -60,6 +60,8 @@ pub enum Error {
     Replaced { group: GroupName, member: MemberName },
     #[error("{0} is too old to check, and may have taken effect; read the stream to find out")]
     Forgotten(String),
+    #[error("access denied: {0}")]
+    Denied(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -99,7 +101,8 @@ impl Error {
             | Self::Truncated { .. }
             | Self::Aborted { .. }
             | Self::Closed(_)
-            | Self::Replaced { .. } => ErrorKind::Refused,
+            | Self::Replaced { .. }
+            | Self::Denied(_) => ErrorKind::Refused,
         }
     }
 

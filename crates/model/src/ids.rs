@@ -84,6 +84,11 @@ id!(
     Lineage(u64),
     "{:016x}"
 );
+id!(
+    /// The start of a token's hash. It is no secret.
+    TokenId(u64),
+    "{:016x}"
+);
 counter!(
     /// Raised by each takeover of a log. It has nothing to do with a stream's [`Epoch`].
     OwnerEpoch(u64)

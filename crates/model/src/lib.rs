@@ -1,5 +1,6 @@
 //! The words that every part of Anabranch shares. Nothing here does I/O.
 
+mod access;
 mod checksum;
 pub mod codec;
 mod error;
@@ -12,13 +13,14 @@ mod stream;
 mod time;
 mod token;
 
+pub use access::{Grant, Principal, Right, Secret, TokenHash};
 pub use checksum::Checksum;
 pub use error::{AbortReason, Error, ErrorKind, Result};
 pub use event::{Event, EventHeader, MAX_EVENT_BYTES, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
 pub use ids::*;
 pub use keys::{KeyHash, KeyRange};
 pub use latencies::Latencies;
-pub use names::{Address, GroupName, Machine, MemberName, NodeName, StreamName};
+pub use names::{Address, ClientName, GroupName, Machine, MemberName, NodeName, StreamName};
 pub use stream::{Autoscale, Cut, Place, Position, Retention, Segment, StreamMap, StreamSettings};
 pub use time::Timestamp;
 pub use token::Token;

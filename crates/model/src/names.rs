@@ -55,6 +55,12 @@ macro_rules! name {
 }
 
 name!(StreamName, "stream name", check_name);
+name!(
+    /// Whom a token is for. Writer names, transactions and groups belong to a client, whichever token it uses.
+    ClientName,
+    "client name",
+    check_name
+);
 name!(GroupName, "group name", check_name);
 name!(
     /// A member that joins a group under a name already in it replaces the earlier one.
@@ -80,6 +86,13 @@ name!(
     "address",
     check_address
 );
+
+impl Address {
+    /// Without the brackets of an IPv6 address.
+    pub fn host(&self) -> &str {
+        self.0.rsplit_once(':').expect("an address is host:port").0.trim_matches(['[', ']'])
+    }
+}
 
 fn check_name(text: &str) -> Result<(), &'static str> {
     let valid = text.len() <= MAX_NAME_BYTES

@@ -9,7 +9,7 @@ use anabranch_model::{Address, Timestamp};
 use async_trait::async_trait;
 use futures::future::{BoxFuture, Either, select};
 
-use crate::{Listener, Socket, Task, Vitals};
+use crate::{Caller, Listener, Shield, Socket, Task, Vitals};
 
 /// As good as for ever. A span may come from a caller, and one that overflowed the clock would stop the node.
 const LONGEST_SLEEP: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -28,21 +28,35 @@ pub trait Platform: Send + Sync + 'static {
 }
 
 #[derive(Clone)]
-pub struct Env(Arc<dyn Platform>, Arc<Vitals>);
+pub struct Env {
+    platform: Arc<dyn Platform>,
+    vitals: Arc<Vitals>,
+    shield: Option<Arc<dyn Shield>>,
+}
 
 impl Env {
     pub fn new(platform: impl Platform) -> Self {
-        Self(Arc::new(platform), Arc::default())
+        Self { platform: Arc::new(platform), vitals: Arc::default(), shield: None }
+    }
+
+    /// The same machine, with every socket that it connects or admits behind `shield`, if there is one.
+    #[must_use]
+    pub fn with_shield(&self, shield: Option<impl Shield>) -> Self {
+        shield.map_or_else(|| self.clone(), |shield| Self { shield: Some(Arc::new(shield)), ..self.clone() })
+    }
+
+    pub fn is_shielded(&self) -> bool {
+        self.shield.is_some()
     }
 
     /// Never goes back.
     pub fn now(&self) -> Instant {
-        self.0.now()
+        self.platform.now()
     }
 
     /// May jump either way.
     pub fn wall_clock(&self) -> Timestamp {
-        self.0.wall_clock()
+        self.platform.wall_clock()
     }
 
     pub fn sleep(&self, span: Duration) -> BoxFuture<'static, ()> {
@@ -50,7 +64,7 @@ impl Env {
     }
 
     pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        self.0.sleep_until(deadline)
+        self.platform.sleep_until(deadline)
     }
 
     /// Gives `work` up, with `None`, if it takes longer than `limit`.
@@ -63,31 +77,43 @@ impl Env {
 
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let (task, run) = Task::wrap(work);
-        self.0.spawn(run);
+        self.platform.spawn(run);
         task
     }
 
     /// Good for identities and jitter, but not for secrets.
     pub fn random(&self) -> u64 {
-        self.0.random()
+        self.platform.random()
     }
 
     /// Counts an uncommon event, such as `"ledger_rolled"`. The simulator uses these to see which paths it reached,
     /// and each is a metric.
     pub fn count(&self, event: &'static str) {
-        self.1.count(event);
-        self.0.count(event);
+        self.vitals.count(event);
+        self.platform.count(event);
     }
 
     pub fn vitals(&self) -> &Arc<Vitals> {
-        &self.1
+        &self.vitals
     }
 
     pub async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        self.0.connect(address).await
+        let socket = self.platform.connect(address).await?;
+        match &self.shield {
+            Some(shield) => shield.connect(socket, address).await,
+            None => Ok(socket),
+        }
+    }
+
+    /// Finds out who is calling on an accepted socket. It takes as long as the caller likes.
+    pub async fn admit(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
+        match &self.shield {
+            Some(shield) => shield.accept(socket).await,
+            None => Ok((socket, Caller::Anyone)),
+        }
     }
 
     pub async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
-        self.0.listen(address).await
+        self.platform.listen(address).await
     }
 }

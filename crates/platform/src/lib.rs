@@ -14,6 +14,7 @@ mod env;
 mod net;
 mod real;
 mod real_disk;
+mod shield;
 mod task;
 mod vitals;
 
@@ -23,5 +24,6 @@ pub use disk::{Disk, DiskFile};
 pub use env::{Env, Platform};
 pub use net::{Listener, Socket};
 pub use real_disk::RealDisk;
+pub use shield::{Caller, Shield};
 pub use task::Task;
 pub use vitals::{Checkup, Metric, Reading, Timing, Vitals};

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anabranch_model::Address;
+use anabranch_tls::Authority;
 use anyhow::Result;
 
 use crate::{Etcd, Flags, Launcher, Node, Port, Role};
@@ -23,6 +24,8 @@ pub struct Plan {
     pub file_stores: usize,
     /// Three etcd members, in place of the embedded registry.
     pub etcd: bool,
+    /// TLS everywhere, with certificates that are made in `certs`, in the folder.
+    pub secure: bool,
     /// Where the first host listens. Every other port is a free one.
     pub first_host: Option<Address>,
     pub flags: Flags,
@@ -31,7 +34,16 @@ pub struct Plan {
 impl Plan {
     pub fn new(binary: impl Into<PathBuf>, folder: impl Into<PathBuf>) -> Self {
         let (binary, folder) = (binary.into(), folder.into());
-        Self { binary, folder, hosts: 3, file_stores: 1, etcd: false, first_host: None, flags: Flags::new() }
+        Self {
+            binary,
+            folder,
+            hosts: 3,
+            file_stores: 1,
+            etcd: false,
+            secure: false,
+            first_host: None,
+            flags: Flags::new(),
+        }
     }
 
     #[must_use]
@@ -41,7 +53,8 @@ impl Plan {
     }
 
     /// Returns once every node listens. Until a controller leads, clients are made to wait.
-    pub fn start(self) -> Result<Cluster> {
+    pub fn start(mut self) -> Result<Cluster> {
+        let certs = self.secure.then(|| self.make_certs()).transpose()?;
         let mut ports = Vec::new();
         let mut places = Vec::new();
         for (role, count) in self.counts() {
@@ -52,7 +65,8 @@ impl Plan {
         }
         let of =
             |wanted| join(places.iter().filter(|(role, ..)| *role == wanted).map(|(.., address)| address));
-        let etcd = self.etcd.then(|| Etcd::start(&self.folder.join("etcd"))).transpose()?;
+        let etcd =
+            self.etcd.then(|| Etcd::start_with(&self.folder.join("etcd"), certs.as_deref())).transpose()?;
         let launcher = Launcher {
             binary: self.binary,
             folder: self.folder,
@@ -68,7 +82,17 @@ impl Plan {
             started.iter_mut().try_for_each(Node::wait_until_serving)?;
             nodes.extend(started);
         }
-        Ok(Cluster { nodes, etcd, launcher, _ports: ports })
+        Ok(Cluster { nodes, etcd, certs, launcher, _ports: ports })
+    }
+
+    fn make_certs(&mut self) -> Result<PathBuf> {
+        let names: Vec<_> =
+            ["localhost"].into_iter().chain(self.first_host.as_ref().map(Address::host)).collect();
+        let certs = Authority::open(&self.folder.join("certs"))?.issue(&names)?;
+        for role in Role::ALL {
+            self.flags.entry(role).or_default().push(format!("--certs={}", certs.display()));
+        }
+        Ok(certs)
     }
 
     /// In the order in which they start, so that each finds what it needs.
@@ -90,6 +114,8 @@ impl Plan {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub etcd: Option<Etcd>,
+    /// What the nodes of a secure cluster have as `--certs`.
+    pub certs: Option<PathBuf>,
     /// Starts further nodes.
     pub launcher: Launcher,
     _ports: Vec<Port>,

@@ -8,6 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anabranch_model::Address;
+use anabranch_tls::{CA_FILE, CERTIFICATE_FILE, KEY_FILE};
 use anyhow::{Context, Result, bail};
 
 use crate::{Port, Process, wait_for};
@@ -27,6 +28,8 @@ struct Member {
 struct Ports {
     clients: Port,
     peers: Port,
+    /// Plain HTTP, even if the others are not.
+    metrics: Port,
 }
 
 impl Etcd {
@@ -34,12 +37,20 @@ impl Etcd {
 
     /// Keeps data and logs in `folder`, and returns once there is a leader.
     pub fn start(folder: &Path) -> Result<Self> {
-        let ports =
-            (0..Self::MEMBERS).map(|_| Ok(Ports { clients: Port::reserve()?, peers: Port::reserve()? }));
+        Self::start_with(folder, None)
+    }
+
+    /// With a node's `certs`, it serves only those who have such certificates too.
+    pub fn start_with(folder: &Path, certs: Option<&Path>) -> Result<Self> {
+        let ports = (0..Self::MEMBERS).map(|_| {
+            Ok(Ports { clients: Port::reserve()?, peers: Port::reserve()?, metrics: Port::reserve()? })
+        });
         let ports = ports.collect::<Result<Vec<_>>>()?;
         let peers: Vec<_> = ports.iter().map(|ports| ports.peers.address()).collect();
-        let members =
-            ports.into_iter().enumerate().map(|(index, ports)| Member::start(folder, index, ports, &peers));
+        let members = ports
+            .into_iter()
+            .enumerate()
+            .map(|(index, ports)| Member::start(folder, index, ports, &peers, certs));
         let mut etcd = Self { members: members.collect::<Result<_>>()? };
         etcd.wait_until_healthy()?;
         Ok(etcd)
@@ -52,10 +63,21 @@ impl Etcd {
         clients: &Address,
         peers: &[Address],
     ) -> Result<Process> {
+        launch(Self::command(folder, index, clients, peers, None)?)
+    }
+
+    fn command(
+        folder: &Path,
+        index: usize,
+        clients: &Address,
+        peers: &[Address],
+        certs: Option<&Path>,
+    ) -> Result<Command> {
+        let scheme = if certs.is_some() { "https" } else { "http" };
         fs::create_dir_all(folder)?;
         let (name, output) = (format!("etcd-{index}"), File::create(log(folder, index))?);
         let cluster: Vec<_> =
-            peers.iter().enumerate().map(|(index, peer)| format!("etcd-{index}=http://{peer}")).collect();
+            peers.iter().enumerate().map(|(index, peer)| format!("etcd-{index}={scheme}://{peer}")).collect();
         let mut command = Command::new("etcd");
         command
             .args(["--name", &name, "--initial-cluster", &cluster.join(","), "--data-dir"])
@@ -70,12 +92,23 @@ impl Etcd {
                 .to_socket_addrs()?
                 .min()
                 .with_context(|| format!("cannot resolve {address}"))?;
-            command.args([listen, &format!("http://{numeric}"), advertise, &format!("http://{address}")]);
+            command.args([
+                listen,
+                &format!("{scheme}://{numeric}"),
+                advertise,
+                &format!("{scheme}://{address}"),
+            ]);
+        }
+        for (side, certs) in certs.into_iter().flat_map(|certs| [("--", certs), ("--peer-", certs)]) {
+            for (flag, file) in [("trusted-ca", CA_FILE), ("cert", CERTIFICATE_FILE), ("key", KEY_FILE)] {
+                command.arg(format!("{side}{flag}-file")).arg(certs.join(file));
+            }
+            command.arg(format!("{side}client-cert-auth"));
         }
         // Without the first, history fills etcd's quota. Without the second, a returning member forces an election.
         command.args(["--auto-compaction-retention=10m", "--pre-vote=true"]);
         command.stdout(output.try_clone()?).stderr(output);
-        Process::start(command).context("etcd must be installed; `make tools` does that")
+        Ok(command)
     }
 
     pub fn addresses(&self) -> Vec<Address> {
@@ -104,9 +137,16 @@ impl Etcd {
 }
 
 impl Member {
-    fn start(folder: &Path, index: usize, ports: Ports, peers: &[Address]) -> Result<Self> {
-        let process = Etcd::start_member(folder, index, &ports.clients.address(), peers)?;
-        Ok(Self { process, log: log(folder, index), ports })
+    fn start(
+        folder: &Path,
+        index: usize,
+        ports: Ports,
+        peers: &[Address],
+        certs: Option<&Path>,
+    ) -> Result<Self> {
+        let mut command = Etcd::command(folder, index, &ports.clients.address(), peers, certs)?;
+        command.arg(format!("--listen-metrics-urls=http://{}", ports.metrics.address()));
+        Ok(Self { process: launch(command)?, log: log(folder, index), ports })
     }
 
     fn wait_until_serving(&mut self) -> Result<()> {
@@ -120,7 +160,7 @@ impl Member {
 
     fn page_has(&self, path: &str, text: &str) -> bool {
         let fetch = || {
-            let mut socket = TcpStream::connect(self.ports.clients.address().as_str())?;
+            let mut socket = TcpStream::connect(self.ports.metrics.address().as_str())?;
             socket.set_read_timeout(Some(ASK_WITHIN))?;
             socket.write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes())?;
             let mut page = String::new();
@@ -128,6 +168,10 @@ impl Member {
         };
         fetch().is_ok_and(|page| page.contains(text))
     }
+}
+
+fn launch(command: Command) -> Result<Process> {
+    Process::start(command).context("etcd must be installed; `make tools` does that")
 }
 
 fn log(folder: &Path, index: usize) -> PathBuf {

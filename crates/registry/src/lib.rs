@@ -8,8 +8,10 @@ mod etcd;
 mod location;
 pub mod records;
 mod registry;
+mod tokens;
 
 pub use anabranch_wire::calls::registry::{Listing, Revision, Swap, Versioned};
 pub use backend::{Backend, MAX_VALUE_BYTES};
 pub use location::Location;
 pub use registry::{Record, Registry};
+pub use tokens::Tokens;

@@ -161,7 +161,7 @@ impl Cluster {
         let etcd: Vec<_> = self.addresses_of(Role::Etcd).collect();
         let registry = etcd.iter().map(|[clients, _]| clients.as_str()).collect::<Vec<_>>().join(",");
         let member = format!(
-            "{} --listen {address} --name {name} --machine machine-{index} --registry etcd://{registry}",
+            "{} --insecure --listen {address} --name {name} --machine machine-{index} --registry etcd://{registry}",
             role.word()
         );
         let copies = self.shape.copies;
@@ -179,7 +179,7 @@ impl Cluster {
                     peers.join(",")
                 )
             }
-            Role::FileStore => format!("file-store --listen {address}"),
+            Role::FileStore => format!("file-store --insecure --listen {address}"),
             Role::LogServer => format!("{member} --budget {BUDGET_BYTES}"),
             Role::Controller => format!("{member} --copies {copies}"),
             Role::Host => {

@@ -85,6 +85,8 @@ impl Site {
             }
             Registry::Embedded | Registry::Etcd => {}
         }
+        let mut flags = flags(workload);
+        Role::ALL.into_iter().for_each(|role| flags.entry(role).or_default().push("--insecure".into()));
         let launcher = Launcher {
             binary: binary()?,
             folder: folder.into(),
@@ -93,7 +95,7 @@ impl Site {
                 Registry::Etcd => format!("etcd://{}", list(&registries[..Etcd::MEMBERS])),
             },
             long_term: format!("file-store://{}", list(&machines.all(spared_port)?)),
-            flags: flags(workload),
+            flags,
         };
         let start = |role| launcher.start(role, index, machines.all(machines.port(role))?.swap_remove(index));
         let mut nodes = roles.into_iter().map(start).collect::<Result<Vec<_>>>()?;

@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+mod certs;
 mod controller;
 mod cut;
 mod file_store;
@@ -10,6 +11,7 @@ mod read;
 mod registry;
 mod status;
 mod stream;
+mod token;
 mod txn;
 mod up;
 mod write;
@@ -37,6 +39,10 @@ pub enum Command {
     Group(group::Settings),
     /// Shows the cluster's nodes, and who owns each log
     Status(ClientArgs),
+    /// Creates, lists and revokes the tokens of a secure cluster's clients
+    Token(token::Settings),
+    /// Makes the certificates of a secure cluster
+    Certs(certs::Settings),
     /// Runs the embedded registry, which stands in for etcd in a small cluster
     Registry(registry::Settings),
     /// Runs a host, which owns segments and serves clients
@@ -60,6 +66,8 @@ impl Command {
             Self::Txn(settings) => txn::run(&settings),
             Self::Group(settings) => group::run(&settings),
             Self::Status(client) => status::run(&client),
+            Self::Token(settings) => token::run(&settings),
+            Self::Certs(settings) => certs::run(&settings),
             Self::Registry(settings) => registry::run(&settings),
             Self::Host(settings) => host::run(&settings),
             Self::Controller(settings) => controller::run(&settings),

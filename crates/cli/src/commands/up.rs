@@ -4,15 +4,16 @@ use std::convert::Infallible;
 use std::io::{Write, stderr, stdout};
 use std::net::TcpListener;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf, absolute};
 use std::time::Duration;
 
-use anabranch_client::{Client, Status};
+use anabranch_client::{Client, Credentials, Grant, Principal, Right, Status};
 use anabranch_model::Address;
 use anabranch_platform::{Backoff, Env, RealDisk};
 use anabranch_processes::{Cluster, Plan, Role};
+use anabranch_tls::{CA_FILE, NodeCerts, write_private};
 use anabranch_wire::calls::orders::Phase;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tokio::runtime::Builder;
 
@@ -21,6 +22,7 @@ use crate::node::run_until_stopped;
 
 /// Also keeps a node that cannot start from being restarted in a tight loop.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+const ADMIN_TOKEN_FILE: &str = "admin.token";
 
 #[derive(Args)]
 #[command(
@@ -39,6 +41,14 @@ pub struct Settings {
     #[arg(long, default_value = DEFAULT_ADDRESS, value_name = "HOST:PORT")]
     listen: Address,
 
+    /// Use TLS and tokens. The certificates and an administrator's token are made in the data folder
+    #[arg(long)]
+    secure: bool,
+
+    /// Listen beyond loopback without --secure. Whoever can reach the host can then do anything
+    #[arg(long, conflicts_with = "secure")]
+    insecure: bool,
+
     #[arg(from_global)]
     config: Option<PathBuf>,
 
@@ -54,13 +64,23 @@ pub fn run(settings: &Settings) -> Result<()> {
     let address = address.with_context(|| {
         format!("cannot listen on {}; choose another port with --listen", settings.listen)
     })?;
+    ensure!(
+        settings.secure || settings.insecure || address.ip().is_loopback(),
+        "{address} is open to other machines; give --secure, or else --insecure"
+    );
     let mut cluster = settings.plan(address.to_string().parse()?)?.start()?;
 
-    let hosts = cluster.addresses(Role::Host);
+    let (hosts, certs) = (cluster.addresses(Role::Host), cluster.certs.clone());
     let greet = async |env| {
-        wait_until_ready(env, &hosts).await?;
+        let credentials = certs.as_deref().map(NodeCerts::load).transpose()?.map(|it| it.credentials());
+        let client = wait_until_ready(env, &hosts, credentials).await?;
+        let exports = match &certs {
+            Some(certs) => provide_admin_token(&client, certs, &folder.join(ADMIN_TOKEN_FILE)).await?,
+            None => String::new(),
+        };
+        drop(client);
         // No one need be reading.
-        stdout().write_all(settings.greeting(&hosts[0]).as_bytes()).ok();
+        stdout().write_all(settings.greeting(&hosts[0], &exports).as_bytes()).ok();
         std::future::pending::<Result<Infallible>>().await
     };
     run_until_stopped(Builder::new_current_thread(), async |env| {
@@ -79,7 +99,9 @@ impl Settings {
     fn plan(&self, first_host: Address) -> Result<Plan> {
         let mut flags = vec![format!("--log={}", self.log)];
         flags.extend(self.config.iter().map(|path| format!("--config={}", path.display())));
+        flags.extend(self.insecure.then(|| "--insecure".into()));
         Ok(Plan {
+            secure: self.secure,
             hosts: self.hosts.get(),
             first_host: Some(first_host),
             flags: Role::ALL.map(|role| (role, flags.clone())).into(),
@@ -87,7 +109,7 @@ impl Settings {
         })
     }
 
-    fn greeting(&self, first_host: &Address) -> String {
+    fn greeting(&self, first_host: &Address, exports: &str) -> String {
         let (address, export) = match self.listen.as_str() {
             DEFAULT_ADDRESS => (&self.listen, String::new()),
             _ => (first_host, format!("  export ANABRANCH_CONNECT={first_host}\n")),
@@ -95,15 +117,15 @@ impl Settings {
         let program = std::env::args().next().unwrap_or_else(|| "anabranch".into());
         format!(
             "Anabranch is ready at {address}\nIts data and logs are in {}. Ctrl-C stops it. In another terminal, try:\n\n\
-             {export}  {program} stream create greetings\n  echo hello | {program} write greetings\n  \
+             {export}{exports}  {program} stream create greetings\n  echo hello | {program} write greetings\n  \
              {program} read greetings\n  {program} status\n\n",
             self.data_dir.display()
         )
     }
 }
 
-async fn wait_until_ready(env: Env, hosts: &[Address]) -> Result<()> {
-    let patient = anabranch_client::Settings { call_deadline: None, ..Default::default() };
+async fn wait_until_ready(env: Env, hosts: &[Address], credentials: Option<Credentials>) -> Result<Client> {
+    let patient = anabranch_client::Settings { credentials, call_deadline: None, ..Default::default() };
     let client = Client::connect_with(&env, hosts, patient).await?;
     let ready = |status: Status| {
         let up: Vec<_> = status.hosts.iter().filter(|host| host.up).collect();
@@ -116,7 +138,18 @@ async fn wait_until_ready(env: Env, hosts: &[Address]) -> Result<()> {
     while !ready(client.status().await?) {
         backoff.wait(&env).await;
     }
-    Ok(())
+    Ok(client)
+}
+
+/// Makes one unless the file is there already, and tells a shell how to use it.
+async fn provide_admin_token(client: &Client, certs: &Path, file: &Path) -> Result<String> {
+    if !file.exists() {
+        let grants = vec![Grant { right: Right::Admin, prefix: String::new() }];
+        let token = client.create_token(Principal { client: "admin".parse()?, grants }).await?;
+        write_private(file, &format!("{}\n", token.reveal()))?;
+    }
+    let (ca, file) = (absolute(certs.join(CA_FILE))?, absolute(file)?);
+    Ok(format!("  export ANABRANCH_CA={}\n  export ANABRANCH_TOKEN_FILE={}\n", ca.display(), file.display()))
 }
 
 async fn keep_running(env: &Env, cluster: &mut Cluster) -> Result<Infallible> {

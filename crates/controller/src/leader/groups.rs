@@ -11,6 +11,7 @@ use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::Leader;
 use crate::policy::Timers;
+use crate::state::Owned;
 
 /// How many patiences a new leader adds to members' timeouts, for them to find it.
 const FAILOVER_GRACE: u32 = 3;
@@ -79,7 +80,10 @@ impl Leader {
     pub(super) fn join_group(&mut self, Inbound { request, responder, .. }: Inbound<JoinGroup>) {
         let admitted = self.enact(self.state().admit_join_group(&request, &self.around.settings.limits));
         let joined = admitted.and_then(|()| self.state().groups.joined(&request).expect("it was admitted"));
-        joined.iter().for_each(|member| self.note_alive(member, Duration::ZERO));
+        if let Ok(member) = &joined {
+            self.note_alive(member, Duration::ZERO);
+            self.claim(Owned::Group(request.group));
+        }
         self.journal.answer(responder, joined);
     }
 
@@ -110,7 +114,8 @@ impl Leader {
 
     pub(super) fn list_groups(&mut self, Inbound { request, responder, .. }: Inbound<ListGroups>) {
         let length = |segment| self.hosts.meter.length(segment, &self.state().streams);
-        let groups = self.state().describe_groups(request.only.as_ref(), length);
+        let mut groups = self.state().describe_groups(request.only.as_ref(), length);
+        groups.retain(|group| self.shows(|rules| rules.group(&group.name).is_ok()));
         self.journal.answer_freshly(responder, Ok(groups));
     }
 

@@ -4,6 +4,7 @@
 //! what that led to. Calls to hosts run in tasks of their own, which retry until they have an [`Event`] to report.
 //! All that is kept here beside the state can be rebuilt from it, and is, by the next leader.
 
+mod access;
 mod chores;
 mod commits;
 mod couriers;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Progress, Replicated, Stopped};
-use anabranch_model::{ContainerId, Error, NodeName, Result, TxnId};
+use anabranch_model::{ContainerId, Error, NodeName, Principal, Result, TxnId};
 use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
@@ -79,6 +80,8 @@ struct Leader {
     changes: VecDeque<(Change, bool)>,
     /// Calls that were waiting for a stream, and can now be tried again.
     woken: VecDeque<ControlCall>,
+    /// Whose call is being handled, unless it is a node's.
+    caller: Option<Principal>,
     hosts: hosts::Hosts,
     couriers: couriers::Couriers,
     waits: streams::Waits,
@@ -140,6 +143,7 @@ impl Leader {
             has_quorum: true,
             changes: VecDeque::new(),
             woken: VecDeque::new(),
+            caller: None,
             hosts: hosts::Hosts::new(around, state, &events),
             couriers: couriers::Couriers::new(around, &events),
             waits: streams::Waits::default(),
@@ -243,6 +247,10 @@ impl Leader {
     }
 
     fn handle_call(&mut self, call: ControlCall) {
+        self.caller = match self.authorize(&call) {
+            Ok(caller) => caller,
+            Err(error) => return call.fail(&error),
+        };
         match call {
             ControlCall::CreateStream(call) => self.create_stream(call),
             ControlCall::OpenStream(call) => self.open_stream(call),
@@ -273,6 +281,8 @@ impl Leader {
             ControlCall::DeleteGroup(call) => self.delete_group(call),
 
             ControlCall::GetStatus(call) => self.get_status(call),
+            ControlCall::Identify(call) => self.identify(call),
+            ControlCall::GetOwner(call) => self.get_owner(call),
         }
         self.follow_changes();
     }

@@ -187,7 +187,8 @@ impl Leader {
     }
 
     pub(super) fn list_streams(&mut self, call: Inbound<ListStreams>) {
-        let summaries = self.state().streams.iter().map(|stream| self.summarise(stream)).collect();
+        let shown = self.state().streams.iter().filter(|stream| self.shows(|rules| rules.sees(&stream.name)));
+        let summaries = shown.map(|stream| self.summarise(stream)).collect();
         self.journal.answer_freshly(call.responder, Ok(summaries));
     }
 

@@ -1,18 +1,21 @@
 //! Calls about transactions.
 
-use anabranch_model::{Error, Result, TxnId};
+use anabranch_model::{Error, Participant, Result, TxnId};
 use anabranch_wire::calls::control::{
     Abort, Attempt, Begin, Commit, Enlisted, GetOutcome, HandIn, JoinTxn, ListTxns, Receipt, Renew,
 };
 use anabranch_wire::rpc::Inbound;
 
 use super::Leader;
-use crate::state::Record;
+use crate::state::{Owned, Record};
 
 impl Leader {
     pub(super) fn begin(&mut self, Inbound { request, responder, .. }: Inbound<Begin>) {
         let enlisted =
             self.enlist(self.state().admit_begin(&request, &self.around.settings.limits), request.attempt);
+        if let Ok(Enlisted { txn, participant: Participant(0) }) = enlisted {
+            self.claim(Owned::Transaction(txn));
+        }
         self.journal.answer(responder, enlisted);
     }
 
@@ -74,6 +77,8 @@ impl Leader {
     }
 
     pub(super) fn list_transactions(&mut self, call: Inbound<ListTxns>) {
-        self.journal.answer_freshly(call.responder, Ok(self.state().transactions.list()));
+        let mut list = self.state().transactions.list();
+        list.retain(|summary| self.shows(|rules| rules.txn(summary.txn).is_ok()));
+        self.journal.answer_freshly(call.responder, Ok(list));
     }
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::position::{Spots, key_range, moves_forward, span, spots_of, spots_within};
 use super::shares::Dues;
-use super::{Change, Record, State};
+use super::{Change, Owned, Record, State};
 use crate::Limits;
 
 /// How many of a name's earlier joins are recognised if they arrive again late.
@@ -114,6 +114,10 @@ impl Groups {
         let found = self.groups.get(group).and_then(|group| group.members.get(member));
         (found.filter(|found| found.generation == *generation))
             .ok_or_else(|| Error::Replaced { group: group.clone(), member: member.clone() })
+    }
+
+    pub fn stream_of(&self, group: &GroupName) -> Option<StreamId> {
+        self.groups.get(group).map(|group| group.stream)
     }
 
     pub fn memberships(&self) -> impl Iterator<Item = Membership> {
@@ -373,6 +377,7 @@ impl State {
             self.dismiss(member, AbortReason::StreamDeleted);
         }
         self.groups.groups.remove(name);
+        self.owners.forget(&Owned::Group(name.clone()));
         self.groups.unshared.remove(name);
     }
 

@@ -7,6 +7,7 @@ mod clock;
 mod commit;
 mod cuts;
 mod groups;
+mod owners;
 mod placement;
 mod position;
 mod queues;
@@ -21,7 +22,8 @@ mod transactions;
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, ContainerId, Cut, GroupName, KeyRange, Participant, StreamId, StreamSettings, TxnId,
+    AbortReason, ClientName, ContainerId, Cut, GroupName, KeyRange, Participant, StreamId, StreamSettings,
+    TxnId,
 };
 use anabranch_wire::calls::control::{Attempt, Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt};
 use anabranch_wire::calls::orders::{Order, Piece};
@@ -30,6 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use clock::{Clock, Uptime};
 pub use commit::{Carried, Step};
 pub use cuts::CutId;
+pub use owners::Owned;
 pub use placement::{Placement, PlacementChange, Seat};
 pub use queues::Progress;
 pub use scale::merge_cheapest;
@@ -80,6 +83,8 @@ pub enum Record {
     Release(Membership, Vec<KeyRange>),
     LeaveGroup(Membership),
     DeleteGroup(GroupName),
+
+    Claim(Owned, ClientName),
 }
 
 /// What a record did that someone may be waiting for.
@@ -106,6 +111,7 @@ pub struct State {
     pub cuts: cuts::Cuts,
     pub transactions: transactions::Transactions,
     pub groups: groups::Groups,
+    pub owners: owners::Owners,
     /// Made by the latest record.
     #[serde(skip)]
     pub changes: Vec<Change>,
@@ -140,6 +146,8 @@ impl State {
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
             Record::DeleteGroup(group) => self.delete_group(&group),
+
+            Record::Claim(owned, client) => self.owners.claim(owned, client),
         }
     }
 

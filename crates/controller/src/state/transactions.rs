@@ -13,7 +13,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::calls::orders::OpenTransactions;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Record, State, Uptime};
+use super::{Change, Owned, Record, State, Uptime};
 use crate::Limits;
 
 type Round = (GroupName, u64);
@@ -291,6 +291,7 @@ impl State {
         let forgotten = transactions.ended.partition_point(|&(at, ..)| at < forget_before);
         for (_, txn, attempts) in transactions.ended.drain(..forgotten) {
             transactions.outcomes.remove(&txn);
+            self.owners.forget(&Owned::Transaction(txn));
             for attempt in attempts {
                 transactions.attempts.remove(&attempt);
             }

@@ -10,6 +10,7 @@ use anabranch_platform::Env;
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
 use http::uri::PathAndQuery;
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tonic::client::Grpc;
@@ -42,7 +43,7 @@ impl Members {
         assert!(!addresses.is_empty(), "etcd has members");
         Self {
             env: env.clone(),
-            members: addresses.iter().map(Member::new).collect(),
+            members: addresses.iter().map(|address| Member::new(env, address)).collect(),
             preferred: watch::Sender::new(env.random() as usize % addresses.len()),
             probe_due: Mutex::new(env.now()),
         }
@@ -121,10 +122,19 @@ struct Member {
 }
 
 impl Member {
-    fn new(address: &Address) -> Self {
+    /// Its sockets come from `env`, so a secure node speaks mutual TLS to etcd as it does to other nodes.
+    fn new(env: &Env, address: &Address) -> Self {
         let endpoint = Endpoint::from_shared(format!("http://{address}")).expect("host:port makes a URL");
         let endpoint = endpoint.connect_timeout(GIVE_UP_AFTER).http2_keep_alive_interval(PING_EVERY);
-        Self { address: address.clone(), channel: endpoint.keep_alive_timeout(GIVE_UP_AFTER).connect_lazy() }
+        let way = (env.clone(), address.clone());
+        let connector = tower::service_fn(move |_| {
+            let (env, address) = way.clone();
+            async move {
+                env.connect(&address).await.map(|it| TokioIo::new(tokio::io::join(it.reader, it.writer)))
+            }
+        });
+        let channel = endpoint.keep_alive_timeout(GIVE_UP_AFTER).connect_with_connector_lazy(connector);
+        Self { address: address.clone(), channel }
     }
 
     async fn run(&self, txn: Txn) -> Result<TxnReply, Status> {

@@ -9,6 +9,7 @@
 //! | 5 | [`control`] | the controller. Hosts pass these on, so clients never connect to it |
 //! | 6 | [`orders`] | hosts, for the controller |
 //! | 7 | [`standby`] | the controller that leads, for the others |
+//! | 8 | [`tokens`] | hosts, for administrators |
 
 pub mod control;
 pub mod events;
@@ -17,3 +18,4 @@ pub mod log_server;
 pub mod orders;
 pub mod registry;
 pub mod standby;
+pub mod tokens;

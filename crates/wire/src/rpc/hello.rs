@@ -3,6 +3,8 @@
 //! ```text
 //! "anabrnch" | version u32 | heartbeat interval in ms u32 | cluster u64, or 0 for any
 //! ```
+//!
+//! A server that will not talk to the caller sends a [`Denial`] instead, having read none of its calls.
 
 use std::time::Duration;
 
@@ -11,6 +13,34 @@ use bytes::{Buf, BufMut};
 
 pub const PROTOCOL_VERSION: u32 = 1;
 const MAGIC: &[u8; 8] = b"anabrnch";
+
+#[derive(Clone, Copy)]
+pub(super) enum Denial {
+    NoCredentials,
+    BadToken,
+    NodesOnly,
+}
+
+impl Denial {
+    const ALL: [Self; 3] = [Self::NoCredentials, Self::BadToken, Self::NodesOnly];
+
+    pub fn encode(self) -> [u8; Hello::BYTES] {
+        let mut bytes = *b"anabranch denies access_";
+        bytes[Hello::BYTES - 1] = self as u8;
+        bytes
+    }
+
+    pub fn error(self) -> Error {
+        let reason = match self {
+            Self::NoCredentials => {
+                "the cluster is secure; give a client its CA and a token, or a node --certs"
+            }
+            Self::BadToken => "the token is unknown, or has been revoked",
+            Self::NodesOnly => "this node serves only other nodes; connect to a host",
+        };
+        Error::Denied(reason.into())
+    }
+}
 
 pub(super) struct Hello {
     /// How often the caller wants to hear from a server that owes it an answer.
@@ -31,6 +61,9 @@ impl Hello {
 
     /// Decodes the other side's hello, and checks that a node of `our_cluster` may talk to it.
     pub fn accept(bytes: &[u8], our_cluster: Option<ClusterId>) -> Result<Self> {
+        if let Some(denial) = Denial::ALL.into_iter().find(|denial| denial.encode() == bytes) {
+            return Err(denial.error());
+        }
         let what = || "the other end of the connection".into();
         let mut bytes = bytes
             .strip_prefix(MAGIC)

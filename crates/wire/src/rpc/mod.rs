@@ -9,6 +9,7 @@
 
 mod connection;
 mod frame;
+mod gate;
 mod hello;
 mod inbox;
 mod outbox;
@@ -20,6 +21,7 @@ mod service;
 mod session;
 
 pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
+pub use gate::Gate;
 pub use hello::PROTOCOL_VERSION;
 pub use peer::{Peer, PeerSettings, Peers};
 pub use replies::{Replies, Reply};

@@ -137,6 +137,9 @@ impl Outbox {
             }
             if parts.is_empty() {
                 bytes_since_yield = 0;
+                if let Err(error) = writer.flush().await {
+                    return error;
+                }
                 self.filled.notified().await;
                 continue;
             }

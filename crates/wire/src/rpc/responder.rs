@@ -99,9 +99,21 @@ impl Unparsed {
         self.frame.header.method
     }
 
+    pub fn peek<C: Call>(&self) -> Result<C> {
+        codec::decode(&self.frame.head)
+    }
+
+    pub fn amend<C: Call>(&mut self, request: &C) {
+        self.frame.head = codec::encode(request).into();
+    }
+
+    pub fn set_body(&mut self, body: Bytes) {
+        self.frame.body = body;
+    }
+
     /// Gives `None`, having told the caller why, if the request is malformed.
     pub fn parse<C: Call>(self) -> Option<Inbound<C>> {
-        match codec::decode(&self.frame.head) {
+        match self.peek() {
             Ok(request) => {
                 let responder = Responder { debt: self.debt, call: PhantomData };
                 Some(Inbound { request, body: self.frame.body, responder })

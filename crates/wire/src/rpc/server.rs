@@ -1,20 +1,24 @@
 //! The answering side. A connection that breaks the protocol is told why and closed, and no other is affected.
+//!
+//! In a secure cluster, no frame is read from a caller that is neither a node nor let in by the server's [`Gate`].
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{ClusterId, Error};
-use anabranch_platform::{Backoff, Env, Listener, Socket};
+use anabranch_model::{ClusterId, Error, Principal, Secret};
+use anabranch_platform::{Backoff, Caller, Env, Listener, Socket};
+use futures::future::OptionFuture;
+use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 
 use super::frame::{Header, Kind};
-use super::hello::Hello;
+use super::hello::{Denial, Hello};
 use super::inbox::{Broken, Inbox};
 use super::outbox::Outbox;
 use super::session::Session;
-use super::{Service, Unparsed};
+use super::{Gate, Service, Unparsed};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(30);
 const GOODBYE_WITHIN: Duration = Duration::from_secs(1);
@@ -24,11 +28,24 @@ pub struct Server {
     env: Env,
     cluster: Option<ClusterId>,
     handlers: BTreeMap<u8, Box<dyn Fn(Unparsed) + Send + Sync>>,
+    gate: Option<Arc<dyn Gate>>,
+}
+
+/// A caller that has been let in by its token.
+struct Guest {
+    gate: Arc<dyn Gate>,
+    token: Secret,
+    principal: Arc<Principal>,
 }
 
 impl Server {
     pub fn new(env: &Env, cluster: Option<ClusterId>) -> Self {
-        Self { env: env.clone(), cluster, handlers: BTreeMap::new() }
+        Self { env: env.clone(), cluster, handlers: BTreeMap::new(), gate: None }
+    }
+
+    #[must_use]
+    pub fn with_gate(self, gate: Arc<dyn Gate>) -> Self {
+        Self { gate: Some(gate), ..self }
     }
 
     /// `handle` runs on the connection's own task, in the order of the calls. It must not block: it keeps the
@@ -55,7 +72,7 @@ impl Server {
             match listener.accept().await {
                 Ok(socket) => {
                     backoff.reset();
-                    server.env.spawn(server.clone().attend(socket, running.subscribe())).detach();
+                    server.env.spawn(server.clone().receive(socket, running.subscribe())).detach();
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -65,12 +82,44 @@ impl Server {
         }
     }
 
-    async fn attend(self: Arc<Self>, socket: Socket, mut running: watch::Receiver<()>) {
+    async fn receive(self: Arc<Self>, socket: Socket, running: watch::Receiver<()>) {
+        // Boxed, so that a handshake's state is not kept for the life of the connection.
+        if let Some(Some((socket, guest))) =
+            Box::pin(self.env.timeout(HELLO_WITHIN, self.admit(socket))).await
+        {
+            self.attend(socket, guest.as_ref(), running).await;
+        }
+    }
+
+    /// A caller that cannot be judged just now is dropped without a word, and so tries again.
+    async fn admit(&self, socket: Socket) -> Option<(Socket, Option<Guest>)> {
+        let failed = |error: &std::io::Error| tracing::debug!(%error, "a handshake failed");
+        let (mut socket, caller) = self.env.admit(socket).await.inspect_err(failed).ok()?;
+        let denial = match (caller, self.gate.clone()) {
+            (Caller::Anyone | Caller::Node, _) => return Some((socket, None)),
+            (Caller::Bearer(token), Some(gate)) => match gate.authenticate(&token).await {
+                Ok(principal) => return Some((socket, Some(Guest { gate, token, principal }))),
+                Err(Error::Denied(_)) => Denial::BadToken,
+                Err(_) => return None,
+            },
+            (Caller::Bearer(_), None) => Denial::NodesOnly,
+            (Caller::Stranger, _) => Denial::NoCredentials,
+        };
+        self.env.count("connection_denied");
+        tracing::debug!(error = %denial.error(), "turning a caller away");
+        socket.writer.write_all(&denial.encode()).await.ok()?;
+        socket.writer.shutdown().await.ok()?;
+        // Closing with bytes unread would reset the connection, and might destroy the denial.
+        tokio::io::copy(&mut socket.reader, &mut tokio::io::sink()).await.ok();
+        None
+    }
+
+    async fn attend(&self, socket: Socket, guest: Option<&Guest>, mut running: watch::Receiver<()>) {
         let hello = Hello { heartbeat: Duration::ZERO, cluster: self.cluster };
         let session = Arc::new(Session::new(Outbox::starting_with(&hello.encode())));
         let mut inbox = Inbox::new(socket.reader);
         let read = async {
-            if let Err(Broken::Protocol(error)) = self.converse(&session, &mut inbox).await {
+            if let Err(Broken::Protocol(error)) = self.converse(&session, guest, &mut inbox).await {
                 tracing::warn!(%error, "closing a connection");
                 self.env.count("connection_rejected");
                 session.outbox.push_error(Header::new(Kind::Goodbye, 0), &error);
@@ -87,22 +136,35 @@ impl Server {
             () = read => {}
             _ = session.outbox.write_to(socket.writer, || session.note_wrote()) => {}
             _ = running.changed() => {}
+            Some(()) = OptionFuture::from(guest.map(|guest| guest.gate.revoked(&guest.token))) => {
+                self.env.count("connection_revoked");
+            }
         }
         session.close();
     }
 
-    async fn converse(&self, session: &Arc<Session>, inbox: &mut Inbox) -> Result<Infallible, Broken> {
+    async fn converse(
+        &self,
+        session: &Arc<Session>,
+        guest: Option<&Guest>,
+        inbox: &mut Inbox,
+    ) -> Result<Infallible, Broken> {
         let hello = self.env.timeout(HELLO_WITHIN, inbox.take(Hello::BYTES)).await;
         let hello = Hello::accept(&hello.ok_or(Error::Malformed("no hello arrived".into()))??, self.cluster)?;
         session.note_heard();
         tokio::select! {
             biased;
-            broken = self.read_requests(session, inbox) => broken,
+            broken = self.read_requests(session, guest, inbox) => broken,
             never = session.send_heartbeats(&self.env, hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL)) => match never {},
         }
     }
 
-    async fn read_requests(&self, session: &Arc<Session>, inbox: &mut Inbox) -> Result<Infallible, Broken> {
+    async fn read_requests(
+        &self,
+        session: &Arc<Session>,
+        guest: Option<&Guest>,
+        inbox: &mut Inbox,
+    ) -> Result<Infallible, Broken> {
         let mut last_id = 0;
         loop {
             session.room_for_request().await;
@@ -114,8 +176,14 @@ impl Server {
                 }
                 Kind::Request => {
                     last_id = id;
-                    let call = Unparsed::new(session, frame);
+                    let mut call = Unparsed::new(session, frame);
                     session.note_heard();
+                    if let Some(Guest { gate, principal, .. }) = guest
+                        && let Err(error) = gate.screen(principal, &mut call).await
+                    {
+                        call.fail(&error);
+                        continue;
+                    }
                     match self.handlers.get(&method.service) {
                         Some(handle) => handle(call),
                         None => call.refuse_as_unknown(),

@@ -18,6 +18,7 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
 /// An enum with one variant for each call that a server answers. Made by `service!`.
 pub trait Service: Sized + 'static {
     const NUMBER: u8;
+    const CALLS: &[(Method, &str)];
 
     /// Gives `None`, having told the caller why, if the call is unknown or malformed.
     fn parse(call: Unparsed) -> Option<Self>;
@@ -33,6 +34,12 @@ macro_rules! service {
         }
 
         impl $service {
+            pub fn body(&self) -> &[u8] {
+                match self {
+                    $(Self::$call(call) => &call.body,)*
+                }
+            }
+
             /// Turns the call away, whichever it is.
             pub fn fail(self, error: &::anabranch_model::Error) {
                 match self {
@@ -48,6 +55,7 @@ macro_rules! service {
 
         impl $crate::rpc::Service for $service {
             const NUMBER: u8 = $number;
+            const CALLS: &[($crate::rpc::Method, &str)] = &[$((<$call as $crate::rpc::Call>::METHOD, stringify!($call)),)*];
 
             fn parse(call: $crate::rpc::Unparsed) -> Option<Self> {
                 match call.method().call {

@@ -107,6 +107,7 @@ impl Play {
         loop {
             let deadline = |rng: &mut Rng| rng.bool().then(|| millis(rng, &[1500, 5000]));
             let settings = Settings {
+                credentials: None,
                 patience: millis(rng, &[500, 1000]),
                 linger: millis(rng, &[0, 2, 50]),
                 write_buffer_bytes: rng.pick(&[2 << 10, 32 << 20]),

@@ -4,14 +4,16 @@
 //! wish, it carries an [`Attempt`].
 
 mod groups;
+mod owners;
 mod status;
 mod streams;
 mod transactions;
 
-use anabranch_model::{CommitNumber, Cut, Position, Segment, StreamMap};
+use anabranch_model::{ClientName, CommitNumber, Cut, Position, Segment, StreamMap};
 use serde::{Deserialize, Serialize};
 
 pub use groups::*;
+pub use owners::*;
 pub use status::*;
 pub use streams::*;
 pub use transactions::*;
@@ -47,6 +49,9 @@ crate::service! {
         45: DeleteGroup -> (),
 
         60: GetStatus -> Status,
+
+        80: Identify -> Identified,
+        81: GetOwner -> Option<ClientName>,
     }
 }
 

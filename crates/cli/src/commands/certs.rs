@@ -1,0 +1,28 @@
+//! `anabranch certs`.
+
+use std::path::PathBuf;
+
+use anabranch_tls::Authority;
+use anyhow::Result;
+use clap::Args;
+
+use crate::output::print;
+
+#[derive(Args)]
+#[command(after_help = "Run it again with the same folder to add a machine, or to renew one's certificate.")]
+pub struct Settings {
+    /// Gets ca.pem for clients, ca.key to lock away, and a folder for each machine to give as --certs
+    folder: PathBuf,
+
+    /// The names or addresses by which each machine is reached
+    #[arg(default_value = "localhost", value_name = "NAME[,NAME]")]
+    machines: Vec<String>,
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    let authority = Authority::open(&settings.folder)?;
+    settings.machines.iter().try_for_each(|names| {
+        let folder = authority.issue(&names.split(',').collect::<Vec<_>>())?;
+        print(format!("{}\n", folder.display()).as_bytes())
+    })
+}

@@ -1,0 +1,97 @@
+//! `anabranch token`.
+
+use anabranch_client::TokenDescription;
+use anabranch_model::{ClientName, Grant, Principal, Right, StreamName, TokenId};
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use serde_json::json;
+
+use crate::connection::ClientArgs;
+use crate::output::{joined, time};
+
+#[derive(Args)]
+#[command(after_help = "These need the admin right to '*'. Make the first such token with a node's --certs.")]
+pub struct Settings {
+    #[command(subcommand)]
+    action: Action,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Prints a new token, which cannot be shown again
+    Create {
+        /// Whose it is. Tokens of one client share its writer names, transactions and groups
+        client: ClientName,
+
+        /// Lets it read the streams whose names start like this, as in 'payments.*'
+        #[arg(long, value_name = "PREFIX*", value_parser = prefix)]
+        read: Vec<String>,
+
+        /// Lets it write to them
+        #[arg(long, value_name = "PREFIX*", value_parser = prefix)]
+        write: Vec<String>,
+
+        /// Lets it read, write, create, scale and delete them. For '*', it also administers the cluster
+        #[arg(long, value_name = "PREFIX*", value_parser = prefix)]
+        admin: Vec<String>,
+    },
+    /// Lists the tokens, without their secrets
+    List,
+    /// Ends a token for good, and closes its connections
+    Revoke {
+        #[arg(value_parser = id)]
+        id: TokenId,
+    },
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    settings.client.run(async |_, cluster, output| match &settings.action {
+        Action::Create { client, read, write, admin } => {
+            let rights = [(Right::Read, read), (Right::Write, write), (Right::Admin, admin)];
+            let grants = rights.into_iter().flat_map(|(right, prefixes)| {
+                prefixes.iter().map(move |prefix| Grant { right, prefix: prefix.clone() })
+            });
+            let principal = Principal { client: client.clone(), grants: grants.collect() };
+            ensure!(!principal.grants.is_empty(), "give the token a right with --read, --write or --admin");
+            let token = cluster.create_token(principal).await?;
+            output.show(
+                &json!({ "id": token.hash().id().to_string(), "token": token.reveal() }),
+                token.reveal(),
+            )
+        }
+        Action::List => {
+            let json = |token: &TokenDescription| {
+                let mut json = json!(token);
+                json["id"] = json!(token.id.to_string());
+                json
+            };
+            output.list(&cluster.tokens().await?, json, "ID\tCLIENT\tRIGHTS\tCREATED\tSTATE", row)
+        }
+        Action::Revoke { id } => {
+            cluster.revoke_token(*id).await?;
+            output.show(&json!({ "revoked": id.to_string() }), format!("revoked {id}"))
+        }
+    })
+}
+
+fn row(TokenDescription { id, principal, created, revoked }: &TokenDescription) -> String {
+    let rights = principal.grants.iter().map(|grant| format!("{} {}*", grant.right, grant.prefix));
+    let state = if *revoked { "revoked" } else { "good" };
+    format!("{id}\t{}\t{}\t{}\t{state}", principal.client, joined(rights, ", "), time(*created))
+}
+
+/// The star is required, so that no one takes a prefix for the name of one stream.
+fn prefix(text: &str) -> Result<String> {
+    let prefix = text.strip_suffix('*').context("end it with a *, as it covers every name that starts so")?;
+    if !prefix.is_empty() {
+        prefix.parse::<StreamName>()?;
+    }
+    Ok(prefix.into())
+}
+
+fn id(text: &str) -> Result<TokenId> {
+    Ok(TokenId(u64::from_str_radix(text, 16).context("`anabranch token list` shows the ids")?))
+}

@@ -1,0 +1,146 @@
+//! The rule for each call that a client makes.
+//!
+//! The host that took the call has put the client's principal in its body. A call without one is a node's own.
+//! Rules are checked in the same turn as the call is handled, so nothing can change in between.
+
+use anabranch_model::{Error, GroupName, Principal, Result, Right, StreamId, StreamName, TxnId, codec};
+use anabranch_wire::calls::control::{ControlCall, GetOwner, Identified, Identify, Membership, Receipt};
+use anabranch_wire::rpc::Inbound;
+
+use super::Leader;
+use crate::state::{Owned, State};
+
+/// A call's rights, and the state to hold them against.
+pub struct Rules<'a> {
+    principal: &'a Principal,
+    state: &'a State,
+}
+
+impl Leader {
+    /// Gives the caller, unless that is a node.
+    pub(super) fn authorize(&self, call: &ControlCall) -> Result<Option<Principal>> {
+        if call.body().is_empty() {
+            return Ok(None);
+        }
+        let principal = codec::decode(call.body())?;
+        Rules { principal: &principal, state: self.state() }.check(call)?;
+        Ok(Some(principal))
+    }
+
+    /// Whether a listing may show the caller what `shows` asks about.
+    pub(super) fn shows(&self, shows: impl FnOnce(Rules) -> bool) -> bool {
+        self.caller.as_ref().is_none_or(|principal| shows(Rules { principal, state: self.state() }))
+    }
+
+    /// Makes it the caller's, unless it is someone's already.
+    pub(super) fn claim(&mut self, owned: Owned) {
+        let client = self.caller.as_ref().map(|principal| principal.client.clone());
+        self.propose_any(client.and_then(|client| self.state().owners.admit_claim(owned, client)));
+    }
+
+    pub(super) fn identify(&mut self, Inbound { request, responder, .. }: Inbound<Identify>) {
+        let streams = &self.state().streams;
+        let stream = match request {
+            Identify::Stream(id) => streams.get(id),
+            Identify::Segment(id) => streams.segment(id).map_or_else(
+                || Err(Error::NotFound(format!("segment {id}, whose stream may have been deleted,"))),
+                |life| streams.get(life.stream),
+            ),
+        };
+        let identified = stream.map(|stream| Identified {
+            name: stream.name.clone(),
+            segments: stream.latest.segments.iter().map(|segment| segment.id).collect(),
+        });
+        self.journal.answer(responder, identified);
+    }
+
+    pub(super) fn get_owner(&mut self, Inbound { request, responder, .. }: Inbound<GetOwner>) {
+        let State { transactions, owners, .. } = self.state();
+        let owner = match transactions.outcome(request.txn) {
+            Some(Err(error @ (Error::NotFound(_) | Error::Forgotten(_)))) => Err(error),
+            _ => Ok(owners.of(&Owned::Transaction(request.txn)).cloned()),
+        };
+        self.journal.answer(responder, owner);
+    }
+}
+
+impl Rules<'_> {
+    fn check(&self, call: &ControlCall) -> Result<()> {
+        use ControlCall as C;
+        let principal = self.principal;
+        match call {
+            C::CreateStream(call) => principal.require(Right::Admin, &call.request.name),
+            C::ConfigureStream(call) => self.stream(Right::Admin, call.request.stream),
+            C::DeleteStream(call) => self.stream(Right::Admin, call.request.stream),
+            C::Scale(call) => self.stream(Right::Admin, call.request.stream),
+            C::OpenStream(call) => principal.require_sight(&call.request.name),
+            C::DescribeStream(call) => principal.require_sight(&call.request.name),
+            C::GetMap(call) => self.sight(call.request.stream),
+            C::GetSegments(call) => self.sight(call.request.stream),
+            C::GetHead(call) => self.stream(Right::Read, call.request.stream),
+            C::TakeCut(call) => call.request.streams.iter().try_for_each(|id| self.stream(Right::Read, *id)),
+
+            C::Begin(call) => self.member(call.request.member.as_ref()),
+            C::JoinTxn(call) => self.txn(call.request.txn).and(self.member(call.request.member.as_ref())),
+            C::Renew(call) => self.txn(call.request.txn),
+            C::HandIn(call) => self.txn(call.request.txn).and(self.receipt(&call.request.receipt)),
+            C::Commit(call) => (self.txn(call.request.txn))
+                .and(call.request.receipt.iter().try_for_each(|receipt| self.receipt(receipt))),
+            C::Abort(call) => self.txn(call.request.txn),
+            C::GetOutcome(call) => self.txn(call.request.txn),
+
+            C::JoinGroup(call) => {
+                self.stream(Right::Read, call.request.stream).and(self.group(&call.request.group))
+            }
+            C::Poll(call) => self.group(&call.request.member.group),
+            C::Release(call) => self.group(&call.request.member.group),
+            C::LeaveGroup(call) => self.group(&call.request.member.group),
+            C::DeleteGroup(call) => self.group(&call.request.group),
+
+            // Each shows only what is the caller's to see.
+            C::ListStreams(_) | C::ListTxns(_) | C::ListGroups(_) => Ok(()),
+            C::GetStatus(_) => principal.require_cluster_admin(),
+            C::Identify(_) | C::GetOwner(_) => Err(Error::Denied("only a node may make this call".into())),
+        }
+    }
+
+    pub fn sees(&self, stream: &StreamName) -> bool {
+        self.principal.sees(stream)
+    }
+
+    /// Here and below, what does not exist needs no guarding: the call will find nothing to act on.
+    fn stream(&self, right: Right, id: StreamId) -> Result<()> {
+        self.state.streams.get(id).map_or(Ok(()), |stream| self.principal.require(right, &stream.name))
+    }
+
+    fn sight(&self, id: StreamId) -> Result<()> {
+        self.state.streams.get(id).map_or(Ok(()), |stream| self.principal.require_sight(&stream.name))
+    }
+
+    pub fn txn(&self, txn: TxnId) -> Result<()> {
+        let outcome = self.state.transactions.outcome(txn);
+        let allowed = matches!(outcome, Some(Err(Error::NotFound(_) | Error::Forgotten(_))))
+            || self.principal.acts_for(self.state.owners.of(&Owned::Transaction(txn)));
+        self.principal.require_that(allowed, "may not use another client's transaction")
+    }
+
+    /// A group is its owner's, and its stream's administrators'. One without an owner is the next joiner's.
+    pub fn group(&self, name: &GroupName) -> Result<()> {
+        let Some(stream) = self.state.groups.stream_of(name) else { return Ok(()) };
+        self.stream(Right::Read, stream)?;
+        let owner = self.state.owners.of(&Owned::Group(name.clone()));
+        let allowed = owner.is_none_or(|owner| *owner == self.principal.client)
+            || self.stream(Right::Admin, stream).is_ok();
+        self.principal.require_that(allowed, "may not use another client's group")
+    }
+
+    fn member(&self, member: Option<&Membership>) -> Result<()> {
+        member.map_or(Ok(()), |member| self.group(&member.group))
+    }
+
+    fn receipt(&self, receipt: &Receipt) -> Result<()> {
+        let lives = receipt.shadows.iter().filter_map(|(segment, _)| self.state.streams.segment(*segment));
+        lives.into_iter().try_for_each(|life| self.stream(Right::Write, life.stream))?;
+        receipt.advances.iter().try_for_each(|advance| self.group(&advance.member.group))
+    }
+}

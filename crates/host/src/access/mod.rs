@@ -1,0 +1,132 @@
+//! Checks every call from a client, at the host that it connected to.
+//!
+//! Nodes trust each other, so nothing may be relayed or forwarded before it has been through here. Calls about
+//! events are judged here. Calls for the controller go on with the client's principal as their body, whatever the
+//! client put there, and are judged where the state is. Any other service is closed to clients.
+
+mod directory;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_model::{Error, Principal, Result, Right, Secret, SegmentId, codec};
+use anabranch_platform::Env;
+use anabranch_registry::{Registry, Tokens};
+use anabranch_wire::calls::control::{ControlCall, GetMap, Identify};
+use anabranch_wire::calls::events::{ForgetWriter, GetMarks, GetRoutes, Source, Subscribe, Write};
+use anabranch_wire::calls::tokens::TokensCall;
+use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
+use async_trait::async_trait;
+
+use self::directory::Directory;
+use crate::forward::Forwarder;
+
+/// A container that drops a writer's marks refuses all stamps up to that writer's, whoever sends them.
+const MAX_STAMP_LEAD: Duration = Duration::from_secs(600);
+
+pub(crate) struct Access {
+    env: Env,
+    tokens: Tokens,
+    directory: Directory,
+}
+
+impl Access {
+    /// Lets clients with tokens into `server`, if the cluster is secure.
+    pub fn guard(server: Server, env: &Env, registry: &Registry, forwarder: Arc<Forwarder>) -> Server {
+        if !env.is_shielded() {
+            let error = Error::Invalid("the cluster has no security, so it has no tokens".into());
+            return server.serve(move |call: TokensCall| call.fail(&error));
+        }
+        let tokens = Tokens::follow(env, registry.clone());
+        let access = Arc::new(Self { env: env.clone(), tokens, directory: Directory::new(forwarder) });
+        server
+            .with_gate(access.clone())
+            .serve(move |call| access.env.spawn(access.clone().take_tokens_call(call)).detach())
+    }
+
+    async fn take_tokens_call(self: Arc<Self>, call: TokensCall) {
+        match call {
+            TokensCall::CreateToken(Inbound { request, responder, .. }) => {
+                tracing::info!(token = %request.hash.id(), principal = ?request.principal, "creating a token");
+                responder.finish(self.tokens.create(request.hash, request.principal).await);
+            }
+            TokensCall::ListTokens(Inbound { responder, .. }) => responder.finish(self.tokens.list().await),
+            TokensCall::RevokeToken(Inbound { request, responder, .. }) => {
+                tracing::info!(token = %request.id, "revoking a token");
+                responder.finish(self.tokens.revoke(request.id).await);
+            }
+        }
+    }
+
+    async fn require(&self, principal: &Principal, right: Right, segments: &[SegmentId]) -> Result<()> {
+        for segment in segments {
+            principal.require(right, &self.directory.stream(Identify::Segment(*segment)).await?)?;
+        }
+        Ok(())
+    }
+
+    async fn screen_write(&self, principal: &Principal, mut write: Write) -> Result<Write> {
+        let latest_stamp = self.env.wall_clock() + MAX_STAMP_LEAD;
+        for append in &mut write.appends {
+            self.require(principal, Right::Write, &[append.segment]).await?;
+            match &mut append.source {
+                Source::Writer(events) if events.oldest_stamp.max(events.newest_stamp) > latest_stamp => {
+                    return Err(Error::Unavailable(
+                        "an event's stamp is far ahead of this host's clock".into(),
+                    ));
+                }
+                Source::Writer(events) => events.writer = principal.own_writer(events.writer),
+                Source::Shadow { txn, .. } => {
+                    let is_own = principal.acts_for(self.directory.owner(*txn).await?.as_ref());
+                    principal.require_that(is_own, "may not use another client's transaction")?;
+                }
+                Source::Carried { .. } => return Err(only_for_nodes()),
+            }
+        }
+        Ok(write)
+    }
+}
+
+#[async_trait]
+impl Gate for Access {
+    async fn authenticate(&self, token: &Secret) -> Result<Arc<Principal>> {
+        self.tokens.authenticate(token).await
+    }
+
+    async fn revoked(&self, token: &Secret) {
+        self.tokens.revoked(token).await;
+    }
+
+    async fn screen(&self, principal: &Principal, call: &mut Unparsed) -> Result<()> {
+        match call.method() {
+            Write::METHOD => call.amend(&self.screen_write(principal, call.peek()?).await?),
+            Subscribe::METHOD => {
+                self.require(principal, Right::Read, &[call.peek::<Subscribe>()?.segment]).await?;
+            }
+            GetMarks::METHOD => {
+                let request: GetMarks = call.peek()?;
+                self.require(principal, Right::Write, &request.segments).await?;
+                call.amend(&GetMarks { writer: principal.own_writer(request.writer), ..request });
+            }
+            ForgetWriter::METHOD => {
+                let request: ForgetWriter = call.peek()?;
+                self.require(principal, Right::Write, &request.segments).await?;
+                call.amend(&ForgetWriter { writer: principal.own_writer(request.writer), ..request });
+            }
+            GetRoutes::METHOD => {}
+            // The forwarder may answer this without the controller.
+            GetMap::METHOD => {
+                let stream = Identify::Stream(call.peek::<GetMap>()?.stream);
+                principal.require_sight(&self.directory.stream(stream).await?)?;
+            }
+            method if method.service == ControlCall::NUMBER => call.set_body(codec::encode(principal).into()),
+            method if method.service == TokensCall::NUMBER => principal.require_cluster_admin()?,
+            _ => return Err(only_for_nodes()),
+        }
+        Ok(())
+    }
+}
+
+fn only_for_nodes() -> Error {
+    Error::Denied("only a node may make this call".into())
+}

@@ -1,0 +1,147 @@
+//! Who a client is, and what it may do.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ring::digest::{Context, SHA256, digest};
+use ring::rand::SystemRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClientName, Error, Result, StreamName, TokenId, WriterId};
+
+const SECRET_PREFIX: &str = "anb_";
+const SECRET_BYTES: usize = 32;
+
+/// A token as its bearer has it. It cannot be printed or encoded by accident.
+#[derive(Clone)]
+pub struct Secret(pub [u8; SECRET_BYTES]);
+
+impl Secret {
+    pub fn draw() -> Self {
+        Self(ring::rand::generate(&SystemRandom::new()).expect("the system gives random bytes").expose())
+    }
+
+    /// A secret is random and long, so a quick hash without salt is enough.
+    pub fn hash(&self) -> TokenHash {
+        TokenHash(digest(&SHA256, &self.0).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+    }
+
+    pub fn reveal(&self) -> String {
+        self.0.iter().fold(SECRET_PREFIX.into(), |text, byte| format!("{text}{byte:02x}"))
+    }
+}
+
+impl FromStr for Secret {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = || {
+            let digits = text.trim().strip_prefix(SECRET_PREFIX)?;
+            let byte = |at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok();
+            (0..digits.len()).step_by(2).map(byte).collect::<Option<Vec<_>>>()?.try_into().ok()
+        };
+        parse().map(Self).ok_or_else(|| Error::Denied(format!("a token is {SECRET_PREFIX} and 64 digits")))
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Secret(of token {})", self.hash().id())
+    }
+}
+
+/// A token as the cluster has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenHash([u8; 32]);
+
+impl TokenHash {
+    pub fn id(&self) -> TokenId {
+        TokenId(u64::from_be_bytes(*self.0.first_chunk().expect("a hash is longer than an id")))
+    }
+}
+
+/// `Admin` includes the others. Writing does not include reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Right {
+    Read,
+    Write,
+    Admin,
+}
+
+impl fmt::Display for Right {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Admin => "admin",
+        })
+    }
+}
+
+/// A right to every stream whose name starts with `prefix`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub right: Right,
+    pub prefix: String,
+}
+
+/// What a token stands for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Principal {
+    pub client: ClientName,
+    pub grants: Vec<Grant>,
+}
+
+impl Principal {
+    /// Whether it has any right to the stream.
+    pub fn sees(&self, stream: &StreamName) -> bool {
+        self.grants.iter().any(|grant| stream.as_str().starts_with(&grant.prefix))
+    }
+
+    pub fn may(&self, right: Right, stream: &StreamName) -> bool {
+        let covers = |grant: &Grant| {
+            [right, Right::Admin].contains(&grant.right) && stream.as_str().starts_with(&grant.prefix)
+        };
+        self.grants.iter().any(covers)
+    }
+
+    pub fn is_cluster_admin(&self) -> bool {
+        self.grants.iter().any(|grant| grant.right == Right::Admin && grant.prefix.is_empty())
+    }
+
+    /// Errors do not name the stream, or counting through ids would list them all.
+    pub fn require(&self, right: Right, stream: &StreamName) -> Result<()> {
+        self.require_that(self.may(right, stream), format_args!("lacks the {right} right to the stream"))
+    }
+
+    pub fn require_sight(&self, stream: &StreamName) -> Result<()> {
+        self.require_that(self.sees(stream), "has no right to the stream")
+    }
+
+    pub fn require_cluster_admin(&self) -> Result<()> {
+        self.require_that(self.is_cluster_admin(), "lacks the admin right to all streams")
+    }
+
+    /// Whether it may use a transaction of `owner`'s.
+    pub fn acts_for(&self, owner: Option<&ClientName>) -> bool {
+        owner == Some(&self.client) || self.is_cluster_admin()
+    }
+
+    pub fn require_that(&self, allowed: bool, or_else: impl fmt::Display) -> Result<()> {
+        allowed.then_some(()).ok_or_else(|| Error::Denied(format!("this token of {} {or_else}", self.client)))
+    }
+
+    /// What the store calls this client's writer. No other client can find an id that gives the same.
+    pub fn own_writer(&self, writer: WriterId) -> WriterId {
+        let own = |id: [u8; 16]| {
+            let mut hash = Context::new(&SHA256);
+            hash.update(&id);
+            hash.update(self.client.as_str().as_bytes());
+            *hash.finish().as_ref().first_chunk().expect("a hash is longer than an id")
+        };
+        match writer {
+            WriterId::Anonymous(id) => WriterId::Anonymous(own(id)),
+            WriterId::Named(id) => WriterId::Named(own(id)),
+        }
+    }
+}

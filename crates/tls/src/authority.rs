@@ -1,0 +1,76 @@
+//! Makes a cluster's certificates.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anabranch_model::{Error, Result};
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use time::{Duration, OffsetDateTime};
+
+use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, unusable, write_private};
+
+const CA_KEY_FILE: &str = "ca.key";
+const CA_LIFETIME: Duration = Duration::days(3650);
+/// The longest that every browser takes from a private authority.
+const NODE_LIFETIME: Duration = Duration::days(825);
+const LOOPBACK_NAMES: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
+
+pub struct Authority {
+    folder: PathBuf,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// Uses the authority in `folder`, having made one if there is none.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let mut params = params("Anabranch cluster authority", &[], CA_LIFETIME)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let (key_path, ca_path) = (folder.join(CA_KEY_FILE), folder.join(CA_FILE));
+        if !ca_path.exists() {
+            fs::create_dir_all(folder).map_err(unusable(folder))?;
+            let key = KeyPair::generate().map_err(unusable(&key_path))?;
+            write_private(&key_path, &key.serialize_pem())?;
+            let certificate = params.self_signed(&key).map_err(unusable(&ca_path))?;
+            fs::write(&ca_path, certificate.pem()).map_err(unusable(&ca_path))?;
+        }
+        let key = fs::read_to_string(&key_path).map_err(unusable(&key_path))?;
+        let key = KeyPair::from_pem(&key).map_err(|_| unusable(&key_path)("it holds no key"))?;
+        Ok(Self { folder: folder.into(), issuer: Issuer::new(params, key) })
+    }
+
+    /// Makes or renews a folder for the nodes of a machine that is reached by any of `names`, or by loopback.
+    pub fn issue(&self, names: &[&str]) -> Result<PathBuf> {
+        let is_host = |name: &&&str| rustls::pki_types::ServerName::try_from(**name).is_ok();
+        let name = names.first().filter(|_| names.iter().all(|name| is_host(&name)));
+        let name =
+            name.ok_or_else(|| Error::Invalid(format!("{names:?} are not host names or addresses")))?;
+        let mut names = [names, &LOOPBACK_NAMES].concat();
+        names.sort_unstable();
+        names.dedup();
+        let mut params = params(name, &names, NODE_LIFETIME)?;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ServerAuth, ClientAuth];
+        params.use_authority_key_identifier_extension = true;
+
+        let folder = self.folder.join(name);
+        let key = KeyPair::generate().map_err(unusable(&folder))?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(unusable(&folder))?;
+        fs::create_dir_all(&folder).map_err(unusable(&folder))?;
+        write_private(&folder.join(KEY_FILE), &key.serialize_pem())?;
+        fs::write(folder.join(CERTIFICATE_FILE), certificate.pem()).map_err(unusable(&folder))?;
+        fs::copy(self.folder.join(CA_FILE), folder.join(CA_FILE)).map_err(unusable(&folder))?;
+        Ok(folder)
+    }
+}
+
+fn params(subject: &str, names: &[&str], lifetime: Duration) -> Result<CertificateParams> {
+    let names: Vec<_> = names.iter().map(|name| (*name).to_owned()).collect();
+    let mut params = CertificateParams::new(names).map_err(|error| Error::Invalid(error.to_string()))?;
+    params.distinguished_name.push(DnType::CommonName, subject);
+    // Another machine's clock may be behind.
+    params.not_before = OffsetDateTime::now_utc() - Duration::DAY;
+    params.not_after = params.not_before + lifetime;
+    Ok(params)
+}

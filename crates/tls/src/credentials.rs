@@ -1,0 +1,116 @@
+//! The calling side: whom it trusts, and what it shows.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{env, fmt, fs, io};
+
+use anabranch_model::{Address, Error, Result, Secret};
+use anabranch_platform::{Caller, Shield, Socket};
+use async_trait::async_trait;
+use rustls::client::WantsClientCert;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore};
+use tokio::io::AsyncWriteExt;
+use tokio_rustls::TlsConnector;
+
+use crate::stream::{join, split};
+use crate::unusable;
+
+pub const TOKEN_VARIABLE: &str = "ANABRANCH_TOKEN";
+const TOKEN_FILE_VARIABLE: &str = "ANABRANCH_TOKEN_FILE";
+const CA_VARIABLE: &str = "ANABRANCH_CA";
+
+#[derive(Clone)]
+pub struct Credentials {
+    pub(crate) config: Arc<ClientConfig>,
+    /// `None` for a node, whose certificate is in the `config`.
+    pub(crate) token: Option<Secret>,
+}
+
+impl Credentials {
+    /// `ca` is the cluster's `ca.pem`.
+    pub fn new(ca: impl AsRef<Path>, token: Secret) -> Result<Self> {
+        let config = trusting(roots(ca.as_ref())?).with_no_client_auth();
+        Ok(Self { config: Arc::new(config), token: Some(token) })
+    }
+
+    /// From `ANABRANCH_CA`, and `ANABRANCH_TOKEN_FILE` or `ANABRANCH_TOKEN`. `None` if none of them is set.
+    pub fn from_environment() -> Result<Option<Self>> {
+        Self::find(None, None)
+    }
+
+    /// As [`Credentials::from_environment`], for whichever of the two is not given.
+    pub fn find(ca: Option<PathBuf>, token: Option<Secret>) -> Result<Option<Self>> {
+        let token = match (token, env::var_os(TOKEN_FILE_VARIABLE), env::var(TOKEN_VARIABLE)) {
+            (Some(token), ..) => Some(token),
+            (None, Some(path), _) => Some(Self::read_token(path.as_ref())?),
+            (None, None, text) => text.ok().map(|text| text.parse()).transpose()?,
+        };
+        match (ca.or_else(|| env::var_os(CA_VARIABLE).map(PathBuf::from)), token) {
+            (Some(ca), Some(token)) => Self::new(ca, token).map(Some),
+            (None, None) => Ok(None),
+            (Some(_), None) => Err(Error::Denied(format!(
+                "there is no token; set {TOKEN_VARIABLE} or {TOKEN_FILE_VARIABLE}"
+            ))),
+            (None, Some(_)) => Err(Error::Invalid(format!(
+                "a token is only sent over TLS; set {CA_VARIABLE} to the path of the cluster's ca.pem"
+            ))),
+        }
+    }
+
+    pub fn read_token(path: &Path) -> Result<Secret> {
+        // The path is left out, in case it is a token given by mistake.
+        let unread = |error| Error::Invalid(format!("cannot read the token's file: {error}"));
+        fs::read_to_string(path).map_err(unread)?.parse()
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Credentials").field("token", &self.token).finish_non_exhaustive()
+    }
+}
+
+#[async_trait]
+impl Shield for Credentials {
+    async fn connect(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
+        let name = ServerName::try_from(address.host().to_owned()).map_err(io::Error::other)?;
+        let mut stream = TlsConnector::from(self.config.clone()).connect(name, join(socket)).await?;
+        if let Some(token) = &self.token {
+            stream.write_all(&token.0).await?;
+        }
+        Ok(split(stream))
+    }
+
+    async fn accept(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
+        Ok((socket, Caller::Stranger))
+    }
+}
+
+/// Prefers AES-128, which costs the least where the processor has instructions for it.
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    #[expect(deprecated, reason = "the provider with post-quantum key exchange needs more than a C compiler")]
+    let mut provider = ring::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+pub(crate) fn trusting(roots: Arc<RootCertStore>) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+    builder.expect("ring has the default versions").with_root_certificates(roots)
+}
+
+pub(crate) fn roots(path: &Path) -> Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    certificates(path)?.into_iter().try_for_each(|root| roots.add(root)).map_err(unusable(path))?;
+    Ok(Arc::new(roots))
+}
+
+pub(crate) fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let found = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    Some(found.map_err(unusable(path))?)
+        .filter(|found| !found.is_empty())
+        .ok_or_else(|| unusable(path)("it holds no certificate"))
+}

@@ -1,0 +1,102 @@
+//! A node's side: it shows its certificate both ways, and tells callers that have one from those that do not.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use anabranch_model::{Address, Result, Secret};
+use anabranch_platform::{Caller, Shield, Socket};
+use async_trait::async_trait;
+use rustls::pki_types::PrivateKeyDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::{ClientConfig, ServerConfig};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt};
+use tokio_rustls::TlsAcceptor;
+
+use crate::credentials::{certificates, provider, roots, trusting};
+use crate::stream::{join, split};
+use crate::{Credentials, unusable};
+
+pub const CA_FILE: &str = "ca.pem";
+pub const CERTIFICATE_FILE: &str = "node.pem";
+pub const KEY_FILE: &str = "node.key";
+
+const FIRST_BYTE_OF_TLS: u8 = 0x16;
+
+#[derive(Clone)]
+pub struct NodeCerts {
+    own: Credentials,
+    for_bearers: Arc<ClientConfig>,
+    calls: TlsAcceptor,
+    https: TlsAcceptor,
+}
+
+impl NodeCerts {
+    /// `folder` is one that [`Authority::issue`](crate::Authority::issue) made.
+    pub fn load(folder: &Path) -> Result<Self> {
+        let (roots, chain) = (roots(&folder.join(CA_FILE))?, certificates(&folder.join(CERTIFICATE_FILE))?);
+        let key_path = folder.join(KEY_FILE);
+        // The parser's own words might quote the file.
+        let key = PrivateKeyDer::from_pem_file(&key_path);
+        let key = key.map_err(|_| unusable(&key_path)("it cannot be read, or holds no key"))?;
+        let acceptor = |verifier: Arc<dyn ClientCertVerifier>| {
+            let builder =
+                ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+            let mut config = builder
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(chain.clone(), key.clone_key())?;
+            config.send_tls13_tickets = 0;
+            Ok::<_, rustls::Error>(TlsAcceptor::from(Arc::new(config)))
+        };
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
+        let verifier = verifier.allow_unauthenticated().build().map_err(unusable(folder))?;
+        let own = trusting(roots.clone()).with_client_auth_cert(chain.clone(), key.clone_key());
+        let mut own = own.map_err(unusable(folder))?;
+        // etcd insists on this, and nodes ignore it.
+        own.alpn_protocols = vec![b"h2".into()];
+        Ok(Self {
+            own: Credentials { config: Arc::new(own), token: None },
+            for_bearers: Arc::new(trusting(roots).with_no_client_auth()),
+            calls: acceptor(verifier).map_err(unusable(folder))?,
+            https: acceptor(WebPkiClientVerifier::no_client_auth()).map_err(unusable(folder))?,
+        })
+    }
+
+    /// These may do anything, so never use them on a client's behalf.
+    pub fn credentials(&self) -> Credentials {
+        self.own.clone()
+    }
+
+    /// For acting on a client's behalf, with no more than its rights.
+    pub fn credentials_for(&self, token: Secret) -> Credentials {
+        Credentials { config: self.for_bearers.clone(), token: Some(token) }
+    }
+
+    /// Proves nothing about the caller.
+    pub async fn accept_https(&self, socket: Socket) -> io::Result<Socket> {
+        Ok(split(self.https.accept(join(socket)).await?))
+    }
+}
+
+#[async_trait]
+impl Shield for NodeCerts {
+    async fn connect(&self, socket: Socket, address: &Address) -> io::Result<Socket> {
+        self.own.connect(socket, address).await
+    }
+
+    async fn accept(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
+        let mut plain = join(socket);
+        if plain.fill_buf().await?.first() != Some(&FIRST_BYTE_OF_TLS) {
+            return Ok((split(plain), Caller::Stranger));
+        }
+        let mut stream = self.calls.accept(plain).await?;
+        if stream.get_ref().1.peer_certificates().is_some() {
+            return Ok((split(stream), Caller::Node));
+        }
+        let mut token = Secret(Default::default());
+        stream.read_exact(&mut token.0).await?;
+        Ok((split(stream), Caller::Bearer(token)))
+    }
+}
