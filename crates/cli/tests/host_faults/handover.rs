@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anabranch_client::{Client, Settings, StreamSettings};
 use anabranch_drills::{Load, Shape, Site};
-use anabranch_processes::{Plan, Role};
+use anabranch_processes::{Node, Plan, Role};
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 
@@ -62,5 +62,32 @@ fn each_host_in_turn_crashes_returns_and_is_given_load_again() -> Result<()> {
         ensure!(segments > 0, "the host that returned has no segments: {status:?}");
     }
     load.advance(1000)?;
+    load.stop(&site)?.check(&site)
+}
+
+/// A container first looks for stray objects a few seconds after it starts, so this one does after it wakes. Its
+/// successor's objects are strange to it, and nobody who could tell it of its successor is awake.
+#[test]
+fn a_deposed_host_that_nobody_can_tell_deletes_nothing() -> Result<()> {
+    const LONGER_THAN_A_COLLECTION: Duration = Duration::from_secs(7);
+    let mut site = Site::start(BINARY, |plan| plan.flag(Role::Host, "--tier-after=200ms"))?;
+    let shape = Shape { writers: 50, payload_bytes: 1000, events_per_s: None, events: 1000 };
+    let stream = site.create_stream("events", StreamSettings::default())?;
+    site.host(0).freeze()?;
+    let load = Load::start(&site, &stream, shape);
+    load.reach(shape.events)?;
+    site.wait_until_replaced(0)?;
+    site.wait_until_tiered(shape.events * shape.payload_bytes as u64)?;
+    let objects = site.objects()?;
+
+    let could_tell = |node: &&mut Node| matches!(node.role, Role::LogServer | Role::Controller);
+    site.cluster.nodes.iter_mut().filter(could_tell).try_for_each(|node| node.process.freeze())?;
+    site.host(0).resume()?;
+    site.run(site.env.sleep(LONGER_THAN_A_COLLECTION).map(anyhow::Ok))?;
+    site.cluster.nodes.iter_mut().filter(could_tell).try_for_each(|node| node.process.resume())?;
+    ensure!(site.objects()? == objects, "of {objects:?}, some are gone");
+
+    site.wait_until_even()?;
+    site.restart(&[Role::Host])?;
     load.stop(&site)?.check(&site)
 }
