@@ -12,7 +12,9 @@ host, so that it wakes to real work. Both suites also passed when confined to on
 We broke the code on purpose to see the tests fail. They caught an acknowledgement at one copy, an unbounded buffer for
 a slow copy, and a host that answers before its log has. **The main test, a frozen writer that wakes, passed with the
 fence taken out**: on waking, the writer's survey of the servers told it of its successor before any append was
-answered. It now never surveys in that test, and fails without the fence.
+answered. It now never surveys in that test, and fails without the fence. Likewise the 50,000 writers' test passed
+with a collector that deletes a successor's objects, because the old owner stopped before it could. So a test of its own
+wakes it with the log servers and controllers frozen.
 
 ## What they found
 

@@ -85,7 +85,7 @@ fn a_deposed_host_that_nobody_can_tell_deletes_nothing() -> Result<()> {
     site.host(0).resume()?;
     site.run(site.env.sleep(LONGER_THAN_A_COLLECTION).map(anyhow::Ok))?;
     site.cluster.nodes.iter_mut().filter(could_tell).try_for_each(|node| node.process.resume())?;
-    ensure!(site.objects()? == objects, "of {objects:?}, some are gone");
+    ensure!(objects.iter().all(|(path, _)| path.exists()), "of {objects:?}, some are gone");
 
     site.wait_until_even()?;
     site.restart(&[Role::Host])?;

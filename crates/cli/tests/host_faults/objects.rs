@@ -64,8 +64,13 @@ fn retention_by_age_deletes_every_object_and_leaves_other_streams_alone() -> Res
     site.wait_until_tiered(1500 * PAYLOAD_BYTES)?;
 
     let retention = Retention { age: Some(Duration::from_secs(1)), bytes: None };
+    let of_stream = format!("stream-{}+", stream.id());
+    let has_objects =
+        || anyhow::Ok(site.objects()?.iter().any(|(path, _)| path.to_string_lossy().contains(&of_stream)));
+    ensure!(has_objects()?, "the stream has no objects to delete");
     site.run(stream.configure(StreamSettings { retention, autoscale: None }))?;
-    wait_for("objects to be deleted", || Ok((site.objects()? == kept_objects).then_some(())))?;
+    wait_for("objects to be deleted", || Ok((!has_objects()?).then_some(())))?;
+    ensure!(kept_objects.iter().all(|(path, _)| path.exists()), "another stream's objects are gone");
     ensure!(load.stop(&site)?.check_remainder(&site)? == 0, "events outlive their objects");
     kept.check(&site)
 }
