@@ -205,7 +205,7 @@ class Writer:
 
     async def write(self, key: bytes | str, data: bytes | str) -> Ack:
         """Accepts an event, which is not yet saved. Waits only for room in the client's buffer."""
-        return Ack(await wait(self._native.write(key, data)))
+        return Ack(self._native.try_write(key, data) or await wait(self._native.write(key, data)))
 
     async def flush(self, timeout: float | None = None) -> None:
         """Waits until all that has been accepted is saved. After a `TimeoutError` it is still on its way."""

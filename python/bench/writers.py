@@ -31,6 +31,8 @@ import anabranch
 SEGMENTS = 12
 KEYS = [b"card-%d" % card for card in range(10_000)]
 DATA = os.urandom(1024)
+# Anabranch syncs before it acknowledges. So does the first of these, and the second is Kafka as usually run.
+KAFKA_STORES = ["kafka", "kafka-no-fsync"]
 KAFKA_LINGERS_MS = [5, 100]
 ANSWER_WITHIN = 60
 
@@ -73,11 +75,11 @@ def run_kafka(addresses: str, linger_ms: int, name: str, events: int) -> Run:
                     producer.poll(0.001)
         assert producer.flush() == 0
 
-    servers: dict[str, Any] = {"bootstrap.servers": addresses}
+    servers: dict[str, Any] = {"bootstrap.servers": addresses, "log_level": 3}
     admin = AdminClient(servers)
     admin.create_topics([NewTopic(name, SEGMENTS, replication_factor=3)])[name].result()
     # Without a report for each event, Kafka's loop need not poll. A failure still shows in the count.
-    tuning = {"linger.ms": linger_ms, "delivery.report.only.error": True, "log_level": 3}
+    tuning = {"linger.ms": linger_ms, "delivery.report.only.error": True}
     producer = Producer({**servers, **published_producer_settings(), **tuning})
     write(iter(KEYS))
     run = timed(events, write)
@@ -129,7 +131,7 @@ def main() -> None:
         folder = Path(servers.enter_context(tempfile.TemporaryDirectory()))
         address = servers.enter_context(up("release", folder)).address
         contenders: dict[str, Callable[[str, int], Run]] = {"anabranch": partial(run_anabranch, address)}
-        for store in ("kafka", "kafka-no-fsync"):
+        for store in KAFKA_STORES:
             addresses = servers.enter_context(brokers(store))
             for linger_ms in KAFKA_LINGERS_MS:
                 contenders[f"{store}, linger {linger_ms} ms"] = partial(run_kafka, addresses, linger_ms)
@@ -143,9 +145,11 @@ def main() -> None:
         print(
             f"{name:<32} {medians[name]:>9,.0f} {min(rates):>9,.0f} {max(rates):>9,.0f}  {median(cpu):.1f} us"
         )
-    ratio = medians.pop("anabranch") / max(medians.values())
-    print(f"{ratio:.2f} times the best of Kafka's")
-    sys.exit(ratio < 1)
+    ours = medians.pop("anabranch")
+    for store in KAFKA_STORES:
+        best = max(rate for name, rate in medians.items() if name.startswith(f"{store},"))
+        print(f"{ours / best:.2f} times the best of {store}")
+    sys.exit(ours < max(medians.values()))
 
 
 if __name__ == "__main__":

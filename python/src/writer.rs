@@ -1,11 +1,14 @@
 //! Writers, and their acknowledgements.
 
+use std::sync::{Mutex, OnceLock};
+
 use anabranch_client::Sequence;
 use futures::FutureExt;
 use futures::future::Shared;
 use pyo3::prelude::*;
 
 use crate::call::Call;
+use crate::error::exception;
 use crate::event::encode;
 use crate::process::{Exclusive, Local};
 
@@ -20,6 +23,13 @@ impl Writer {
 
 #[pymethods]
 impl Writer {
+    /// Writes only if that needs no wait. This is the usual case, and it costs no `Call`.
+    fn try_write(&self, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Option<Ack>> {
+        let Ok(mut writer) = self.0.get()?.try_lock() else { return Ok(None) };
+        let accepted = writer.write_event(encode(key, data)?).now_or_never();
+        Ok(accepted.transpose().map_err(exception)?.map(Ack::new))
+    }
+
     fn write(&self, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Call> {
         let (writer, event) = (self.0.get()?.clone(), encode(key, data)?);
         Ok(Call::new(async move { writer.lock().await.write_event(event).await.map(Ack::new) }))
@@ -53,19 +63,24 @@ impl NamedWriter {
     }
 }
 
-/// Shared, so that it can be waited for again after a timeout.
+/// Few are ever waited for. One that is becomes shared, so that it can be waited for again after a timeout.
 #[pyclass(frozen, module = "anabranch._native")]
-pub struct Ack(Local<Shared<anabranch_client::Ack>>);
+pub struct Ack {
+    unasked: Local<Mutex<Option<anabranch_client::Ack>>>,
+    shared: Local<OnceLock<Shared<anabranch_client::Ack>>>,
+}
 
 impl Ack {
     fn new(ack: anabranch_client::Ack) -> Self {
-        Self(Local::new(ack.shared()))
+        Self { unasked: Local::new(Mutex::new(Some(ack))), shared: Local::new(OnceLock::new()) }
     }
 }
 
 #[pymethods]
 impl Ack {
     fn saved(&self) -> PyResult<Call> {
-        Ok(Call::new(self.0.get()?.clone()))
+        let mut unasked = self.unasked.get()?.lock().expect("nothing panics with this lock");
+        let share = || unasked.take().expect("it is shared only once").shared();
+        Ok(Call::new(self.shared.get()?.get_or_init(share).clone()))
     }
 }
