@@ -1,6 +1,9 @@
 //! Events, on their way from Python and to it.
 
+use std::cell::RefCell;
+
 use anabranch_client::StoredEvent;
+use anabranch_model::EventHeader;
 use bytes::BytesMut;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
@@ -8,6 +11,14 @@ use pyo3::types::{PyBytes, PyString};
 
 use crate::error::exception;
 use crate::process::Process;
+
+/// Events share blocks, to spare the allocator. Blocks are small, since one unsaved event keeps all of its own.
+const BLOCK_BYTES: usize = 16 << 10;
+const BLOCK_EVENTS: usize = 16;
+
+thread_local! {
+    static BLOCK: RefCell<BytesMut> = RefCell::default();
+}
 
 /// An event that has been read.
 #[pyclass(frozen, module = "anabranch")]
@@ -57,7 +68,15 @@ impl Event {
 /// The only copy that is made of a payload before it is sent.
 pub fn encode(key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<anabranch_client::Event> {
     let now = Process::current(key.py())?.env.wall_clock();
-    anabranch_client::Event::encode(&mut BytesMut::new(), bytes(key)?, bytes(data)?, now).map_err(exception)
+    let (key, data) = (bytes(key)?, bytes(data)?);
+    BLOCK.with_borrow_mut(|block| {
+        let event_bytes = EventHeader::BYTES + key.len() + data.len();
+        if block.capacity() < event_bytes {
+            *block =
+                BytesMut::with_capacity(event_bytes * (BLOCK_BYTES / event_bytes).clamp(1, BLOCK_EVENTS));
+        }
+        anabranch_client::Event::encode(block, key, data, now).map_err(exception)
+    })
 }
 
 fn bytes<'a>(value: &'a Bound<'_, PyAny>) -> PyResult<&'a [u8]> {
