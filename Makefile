@@ -1,4 +1,4 @@
-.PHONY: build build-kafka demo test test-python audit soak mutants lint tools bench-log bench-takeover
+.PHONY: build build-kafka demo test test-python audit soak mutants lint tools bench-log bench-python bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -52,6 +52,11 @@ lint:
 bench-log:
 	@scripts/require fio
 	cargo bench --locked -p anabranch-cli --bench log
+
+# One Python process writing 1 KB events, against confluent-kafka. Allow 15 GB under TMPDIR. BENCH may give flags.
+bench-python: build-kafka
+	@python/tools/install release
+	PYTHONPATH=python/tools $(VENV)/python -u python/bench/writers.py $(BENCH)
 
 # What a host's failure costs. PARTS may name some of: stalls history writers. It takes 25 GB under TMPDIR.
 bench-takeover:

@@ -46,6 +46,9 @@ pub enum Command {
     Floor(Floor),
     /// Measures plain writes of 1 KB events in large batches, as fast as the store takes them
     Plain(Plain),
+    /// Runs three Kafka brokers for another benchmark: prints their addresses, and ends when stdin does
+    #[cfg(feature = "kafka")]
+    Brokers(StoreArgs),
     #[command(hide = true)]
     FloorServer { folder: PathBuf },
     /// For a run on many machines: runs one storage machine's servers, and their faults
@@ -89,7 +92,7 @@ struct SiteArgs {
 }
 
 #[derive(Args)]
-struct StoreArgs {
+pub struct StoreArgs {
     #[arg(long, value_enum, default_value_t)]
     store: Store,
 
@@ -211,6 +214,11 @@ impl Command {
             Self::Run(run) => run.run(),
             Self::Floor(floor) => floor.run().map(|()| true),
             Self::Plain(plain) => plain.run(),
+            #[cfg(feature = "kafka")]
+            Self::Brokers(StoreArgs { store, kafka_set }) => {
+                let settings = kafka::Settings::new(store, &kafka_set)?;
+                kafka::lend_brokers(settings, &scratch::create(&std::env::temp_dir())?).map(|()| true)
+            }
             Self::FloorServer { folder } => floor::server::run(&folder).map(|()| true),
             Self::Servers(servers) => servers.run().map(|()| true),
             Self::Load(load) => load.run().map(|()| true),

@@ -23,7 +23,7 @@ const WARM_UP: &str = "warm-up";
 
 pub struct Cluster {
     pub settings: Settings,
-    addresses: String,
+    pub addresses: String,
     folders: Vec<PathBuf>,
     admin: AdminClient<DefaultClientContext>,
 }

@@ -42,6 +42,13 @@ pub fn run(workload: &Arc<Workload>, settings: Settings, folder: &Path) -> Resul
     Ok(history)
 }
 
+pub fn lend_brokers(settings: Settings, folder: &Path) -> Result<()> {
+    let (_site, cluster) = Cluster::start(&crate::plain::workload(1 << 30, 1)?, settings, folder)?;
+    println!("{}", cluster.addresses);
+    std::io::copy(&mut std::io::stdin(), &mut std::io::sink())?;
+    Ok(())
+}
+
 fn refuse_what_cannot_be_honoured(workload: &Workload) -> Result<()> {
     let Workload { stages, segments, faults, .. } = workload;
     let of_a_broker = |fault: &Fault| {
