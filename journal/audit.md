@@ -25,3 +25,7 @@ copy of all its data: `check --hosts` then found 28,152 acknowledged events miss
 **A false alarm.** The first attempt at that run stopped on seed 101: a frozen file store never came back. The run had been
 left in the background, and the store died in the second in which its shell ended. A frozen process left like that, with no
 audit involved, died of SIGHUP. Nodes now have process groups of their own, and the wait that hid the death now reports it.
+
+**A finding.** Five more clusters (seeds 200 to 204, 300 faults) broke `OneOutcome` once, on seed 200. A commit was answered
+"committed", everything was killed within the second, and a quarter of a second after a new controller led, the outcome was
+not yet decided. Nine seconds later it was "committed" again. No event was harmed. The guarantees say that asking again gives the same answer.

@@ -260,7 +260,8 @@ fn an_aborted_transaction_that_appears_is_caught() {
 fn a_second_outcome_is_caught() {
     Story::sound().call(Request::Outcome(S), 30, Answer::Aborted).breaks(&[AbortedNeverAppears, OneOutcome]);
     Story::sound().answer(Request::Commit(S), committed(T)).breaks(&[OneOutcome]);
-    Story::sound().call(Request::Outcome(X), 30, Answer::Undecided).breaks(&[OneOutcome]);
+    Story::sound().call(Request::Outcome(X), 30, Answer::Open).breaks(&[OneOutcome]);
+    Story::sound().call(Request::Outcome(S), 30, Answer::Committing).breaks(&[OneOutcome]);
 }
 
 #[test]

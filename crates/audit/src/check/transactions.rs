@@ -82,7 +82,7 @@ fn judge_memory(history: &History, txn: TxnId, transaction: &Transaction, verdic
         |wanted: fn(Answer) -> bool| transaction.calls.iter().filter(move |call| wanted(call.answer));
     let told = answered(|answer| matches!(answer, Answer::Committed(_) | Answer::Aborted))
         .min_by_key(|call| call.answered);
-    for call in answered(|answer| answer == Answer::Undecided) {
+    for call in answered(|answer| matches!(answer, Answer::Open | Answer::Committing)) {
         verdict.require(told.is_none_or(|told| told.answered >= call.asked), Promise::OneOutcome, || {
             format!("{call:?} follows {told:?}")
         });

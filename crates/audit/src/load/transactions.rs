@@ -140,10 +140,16 @@ impl Actor for Inquirer {
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         loop {
             life.pause(5..30).await;
-            let Some(txn) = life.rng.choice(&*life.shared.transactions.lock()).copied() else { continue };
+            // The newest are those that a failure is likeliest to have caught half done.
+            let newest = if life.rng.bool() { 8 } else { usize::MAX };
+            let Some(txn) = life.rng.choice(life.shared.transactions.lock().iter().take(newest)).copied()
+            else {
+                continue;
+            };
             let (began, asking) = (life.now(), life.ask(Request::Outcome(txn)));
             asking.answer(life.client.outcome(txn).await, |status| match *status {
-                TxnStatus::Open | TxnStatus::Committing => Answer::Undecided,
+                TxnStatus::Open => Answer::Open,
+                TxnStatus::Committing => Answer::Committing,
                 TxnStatus::Committed(number) => Answer::Committed(number),
                 TxnStatus::Aborted(_) => Answer::Aborted,
                 TxnStatus::Forgotten => Answer::Forgotten,
