@@ -12,7 +12,7 @@ What it was, what found it, and why earlier tests had not.
 - Damage went unreported if the start that found it died before writing its mark: the manifest had already forgotten the missing file. The lineage was still lost. The manifest now remembers. Found by `a_start_that_finds_damage_and_dies_before_its_mark_has_still_lost_the_lineage`; until an empty disk stopped counting as damaged, that rule had covered this case by accident.
 - A commit could carry for ever. When a relay's queue turned away one append of a step, the answers to the others were dropped and the other shadows' carries cancelled, so each try sent the same appends and met the same limit. Found by the `pipeline` scenario (6 of its first 200 seeds); shown by `a_carry_finishes_though_the_relay_takes_only_part_of_each_step`. Earlier tests had never filled a relay's queue.
 - A cluster could be stuck for good once long-term storage had been down long enough for ordinary control records to use up their half of the reserve. The record that gives a container an owner then had no room, and only an owner can free room. Placement may now use the whole reserve. Found by the `pipeline` scenario; shown by `a_container_gets_an_owner_and_drains_when_cuts_have_used_up_the_reserve`. Earlier tests had filled the room for data, but not the reserve.
-- Snapshots used up the last of the reserve without freeing anything, and the logs that could have freed room then found none. A cramped log took one at the highest urgency after every few entries, and each let in all that waited ahead of it. Also, a snapshot that waited for room kept back the one that a server had asked for. Now only a snapshot that is asked for may use the reserve. Found by the `pipeline` scenario, where up to nine logs share a server; the `ledger` scenario has three.
+- Snapshots used up the last of the reserve without freeing anything, and the logs that could have freed room then found none. A cramped log took one at the highest urgency after every few entries, and each let in all that waited ahead of it. Also, a snapshot that waited for room kept back the one that a server had asked for. Now only a snapshot that is asked for may use the reserve. Found by the `pipeline` scenario, where many logs share a server (the `ledger` scenario has three); shown by `snapshots_that_free_nothing_stay_out_of_the_reserve`.
 - Retention never reached the last streams if the first ones' cuts filled a container's queue, because each round began with the same streams. Found by the `pipeline` scenario, as objects that were never deleted; shown by `retention_reaches_the_last_stream_though_the_first_ones_fill_the_queues`. It takes a small limit, which no test had combined with retention.
 - The benchmark counted an event as verified when a second copy of it came from another transaction. The run still failed, with the right violation, but `events_verified` was too high. Found by running it against a host whose duplicate detection had been broken on purpose; the checker's tests had looked at that count only in a correct history.
 - A log server called an empty disk damaged, so a takeover set never to believe waited for ever after one wipe and one restart, though every member lacked the entry. Found by the `ledger` simulation in its first 300 seeds; the server's own test expected the wrong answer, and the ledger had not yet run against it. `an_empty_disk_is_not_a_damaged_one`.

@@ -27,8 +27,7 @@ struct Load {
 }
 
 impl Load {
-    async fn start(world: &World) -> Self {
-        let mut tuning = Tuning::default();
+    async fn start(world: &World, mut tuning: Tuning) -> Self {
         (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (BUDGET_BYTES, BUDGET_BYTES / 64);
         (tuning.host.object_bytes, tuning.host.memory_bytes) = (256 << 10, 4 << 20);
         (tuning.host.bulk_window_bytes, tuning.controller.log.max_unacknowledged_bytes) = (8 << 10, 16 << 10);
@@ -72,6 +71,12 @@ impl Load {
         self.require_speed("a standstill", |speed| speed == 0).await;
     }
 
+    /// For data, on the fullest log server.
+    async fn room_bytes(&self) -> u64 {
+        let servers = self.rig.client.status().await.unwrap().log_servers;
+        servers.iter().map(|server| server.room.unwrap().free_bytes).min().unwrap()
+    }
+
     /// Until even the controller's smallest record finds no room.
     async fn use_up_the_reserve(&self) {
         let (env, Rig { client, stream, .. }) = (self.rig.world.env(), &*self.rig);
@@ -103,7 +108,7 @@ impl Load {
 #[test]
 fn writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarted_and_drained() {
     World::run(0, async |world| {
-        let load = Load::start(&world).await;
+        let load = Load::start(&world, Tuning::default()).await;
         assert!(load.bytes_per_s(10).await >= FULL_BYTES_PER_S * 9 / 10);
 
         load.cap_storage(Some(SLOW_BYTES_PER_S)).await;
@@ -119,8 +124,7 @@ fn writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarte
         assert!(world.elapsed() - began < 3 * SECOND);
 
         // The throttle never quite closes while any room is left, so that much may still be taken, and no more.
-        let servers = load.rig.client.status().await.unwrap().log_servers;
-        let room_bytes = servers.iter().map(|server| server.room.unwrap().free_bytes).min().unwrap();
+        let room_bytes = load.room_bytes().await;
         assert!(room_bytes < BUDGET_BYTES / 20, "{room_bytes} bytes are left");
         let processes = load.rig.deployment.cluster.processes();
         processes.iter().for_each(|process| process.lose_power());
@@ -134,7 +138,7 @@ fn writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarte
 #[test]
 fn a_container_gets_an_owner_and_drains_when_cuts_have_used_up_the_reserve() {
     World::run(0, async |world| {
-        let load = Load::start(&world).await;
+        let load = Load::start(&world, Tuning::default()).await;
         load.stop_storage().await;
         load.use_up_the_reserve().await;
 
@@ -148,7 +152,7 @@ fn a_container_gets_an_owner_and_drains_when_cuts_have_used_up_the_reserve() {
 #[test]
 fn a_new_leader_gives_hosts_their_containers_though_its_first_record_finds_no_room() {
     World::run(0, async |world| {
-        let load = Load::start(&world).await;
+        let load = Load::start(&world, Tuning::default()).await;
         load.stop_storage().await;
         load.use_up_the_reserve().await;
 
@@ -160,6 +164,23 @@ fn a_new_leader_gives_hosts_their_containers_though_its_first_record_finds_no_ro
             async || (world.count("controller_took_over") > leaders).then_some(()).ok_or("none".into());
         load.rig.deployment.require("a new leader", has_successor).await;
         hosts.iter().for_each(|host| host.start());
+        load.require_recovery().await;
+    });
+}
+
+#[test]
+fn snapshots_that_free_nothing_stay_out_of_the_reserve() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.host.log.replay_bytes = 1;
+        let load = Load::start(&world, tuning).await;
+        load.stop_storage().await;
+        while load.room_bytes().await > 0 {
+            load.rig.stream.tail().await.unwrap();
+        }
+        let before = world.count("snapshot_taken");
+        load.use_up_the_reserve().await;
+        assert_eq!(world.count("snapshot_taken"), before);
         load.require_recovery().await;
     });
 }
