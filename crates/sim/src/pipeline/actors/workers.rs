@@ -114,6 +114,8 @@ impl Actor {
     fn commit_late(&mut self, transaction: Option<Transaction>, was_replaced: bool) {
         let Some(mut transaction) = transaction else { return };
         let (history, env) = (self.play.history.clone(), self.env.clone());
+        // A commit that was asked for before the replacement, with an unknown outcome, may have won.
+        let is_too_late = was_replaced && !history.notes().endings.contains_key(&transaction.id());
         let hang = self.env.sleep(self.rng.span(Duration::from_secs(4)));
         let commit = async move {
             hang.await;
@@ -121,7 +123,7 @@ impl Actor {
             let answer = transaction.commit().await;
             history.end(transaction.id(), &answer);
             env.count("hung_worker_woke");
-            assert!(!(was_replaced && answer.is_ok()), "a replaced worker committed");
+            assert!(!(is_too_late && answer.is_ok()), "a replaced worker committed");
         };
         self.env.spawn(commit).detach();
     }
