@@ -67,6 +67,10 @@ impl Deployment {
         self.hosts().iter().map(|host| address_of(&host.node)).collect()
     }
 
+    pub fn controller_addresses(&self) -> Vec<Address> {
+        self.controllers.iter().map(|controller| address_of(&controller.node)).collect()
+    }
+
     pub fn add_host(&self) {
         let name = format!("host-{}", self.hosts().len());
         let (node, settings) = (identify(&self.cluster, &name), self.tuning.host.clone());

@@ -50,63 +50,72 @@ fn append_at(rig: &Rig, host: &Peer, segment: Segment) -> impl Future<Output = O
     async { reply.await.ok().map(|(written, _)| written) }
 }
 
-#[test]
-fn fifty_thousand_writers_store_each_event_once_and_the_old_owner_acknowledges_and_deletes_nothing() {
-    World::run(0, async |world| {
-        let mut tuning = Tuning::default();
-        // So that the new owner makes objects during the freeze, and the old one's first listing comes after it.
-        (tuning.host.tier_after, tuning.host.collect_interval) = (2 * SECOND, FREEZE / 2);
-        // So that nothing tells the old owner that it has been replaced, except the fence.
-        tuning.controller.settle_time = AGES;
-        let rig = Rig::start(&world, tuning, 6).await;
-        let (owner, env) = (rig.deployment.hosts().swap_remove(0), world.env());
-        let address = rig.deployment.host_addresses().swap_remove(0);
-        let (_, containers) =
-            rig.client.routes().await.unwrap().hosts.into_iter().find(|it| it.0 == address).unwrap();
-        let map = rig.stream.map().await.unwrap();
-        let segment = *map.segments.iter().find(|it| it.container == containers[0]).unwrap();
-        let loyal = Peer::new(&env, address, PeerSettings { cluster: None, patience: AGES });
-        loyal.call(&Write { relayed: true, appends: Vec::new() }).await.unwrap();
+/// Once awake, the old owner cannot reach the processes whose names start with one of `unreachable`.
+async fn freeze_the_owner(world: World, unreachable: &[&str]) {
+    let mut tuning = Tuning::default();
+    // So that the new owner makes objects during the freeze, and the old one's first listing comes after it.
+    (tuning.host.tier_after, tuning.host.collect_interval) = (2 * SECOND, FREEZE / 2);
+    // So that the old owner is not given its container back.
+    tuning.controller.settle_time = AGES;
+    let rig = Rig::start(&world, tuning, 6).await;
+    let (owner, env) = (rig.deployment.hosts().swap_remove(0), world.env());
+    let address = rig.deployment.host_addresses().swap_remove(0);
+    let (_, containers) =
+        rig.client.routes().await.unwrap().hosts.into_iter().find(|it| it.0 == address).unwrap();
+    let map = rig.stream.map().await.unwrap();
+    let segment = *map.segments.iter().find(|it| it.container == containers[0]).unwrap();
+    let loyal = Peer::new(&env, address, PeerSettings { cluster: None, patience: AGES });
+    loyal.call(&Write { relayed: true, appends: Vec::new() }).await.unwrap();
 
-        let mut writers: Vec<_> = (0..WRITERS).map(|_| rig.stream.writer()).collect();
-        rig.deployment.finish("the first round", send_round(&rig, &mut writers).await).await;
+    let mut writers: Vec<_> = (0..WRITERS).map(|_| rig.stream.writer()).collect();
+    rig.deployment.finish("the first round", send_round(&rig, &mut writers).await).await;
 
-        // The second round is stored, and its acknowledgements are lost with the owner.
-        let scenario = world.node("world");
-        world.cut_one_way(&owner.node, &scenario);
-        let second = send_round(&rig, &mut writers).await;
-        world.sleep(SECOND / 2).await;
-        owner.node.pause();
-        let thaw = world.sleep(FREEZE);
-        let second_and_third = futures::future::try_join(second, send_round(&rig, &mut writers).await);
-        let saved = env.timeout(FREEZE / 2, second_and_third).await;
-        saved.expect("the writers waited for the frozen owner").unwrap();
-        assert!(
-            world.count("append_not_stored") > u64::from(WRITERS) / 10,
-            "too few retries met their marks"
-        );
+    // The second round is stored, and its acknowledgements are lost with the owner.
+    let scenario = world.node("world");
+    world.cut_one_way(&owner.node, &scenario);
+    let second = send_round(&rig, &mut writers).await;
+    world.sleep(SECOND / 2).await;
+    owner.node.pause();
+    let thaw = world.sleep(FREEZE);
+    let second_and_third = futures::future::try_join(second, send_round(&rig, &mut writers).await);
+    let saved = env.timeout(FREEZE / 2, second_and_third).await;
+    saved.expect("the writers waited for the frozen owner").unwrap();
+    assert!(world.count("append_not_stored") > u64::from(WRITERS) / 10, "too few retries met their marks");
 
-        world.heal();
-        let late = append_at(&rig, &loyal, segment);
-        thaw.await;
-        rig.deployment.controllers.iter().for_each(|controller| world.cut(&controller.node, &owner.node));
-        let objects = rig.deployment.shelf.objects();
-        assert!(objects.keys().any(|name| name.ends_with("-2")), "the new owner has made no object");
-        owner.node.resume();
-        let late = env.timeout(FREEZE, late).await.flatten().expect("the old owner answers");
-        assert!(matches!(late.outcomes[..], [Outcome::Failed(_)]), "the old owner answered {late:?}");
-        rig.deployment.finish("the last round", send_round(&rig, &mut writers).await).await;
-        world.sleep(FREEZE).await;
-        assert!(
-            objects.keys().all(|name| rig.deployment.shelf.objects().contains_key(name)),
-            "an object is gone"
-        );
-
-        world.heal();
-        for host in rig.deployment.hosts() {
-            host.crash();
-            host.start();
+    world.heal();
+    let late = append_at(&rig, &loyal, segment);
+    thaw.await;
+    for process in rig.deployment.cluster.processes() {
+        if unreachable.iter().any(|role| process.node.name().starts_with(role)) {
+            world.cut(&process.node, &owner.node);
         }
-        assert_eq!(rig.audit().await as u32, 4 * WRITERS);
-    });
+    }
+    let objects = rig.deployment.shelf.objects();
+    assert!(objects.keys().any(|name| name.ends_with("-2")), "the new owner has made no object");
+    owner.node.resume();
+    let late = env.timeout(FREEZE, late).await.flatten().expect("the old owner answers");
+    assert!(matches!(late.outcomes[..], [Outcome::Failed(_)]), "the old owner answered {late:?}");
+    rig.deployment.finish("the last round", send_round(&rig, &mut writers).await).await;
+    world.sleep(FREEZE).await;
+    assert!(
+        objects.keys().all(|name| rig.deployment.shelf.objects().contains_key(name)),
+        "an object is gone"
+    );
+
+    world.heal();
+    for host in rig.deployment.hosts() {
+        host.crash();
+        host.start();
+    }
+    assert_eq!(rig.audit().await as u32, 4 * WRITERS);
+}
+
+#[test]
+fn fifty_thousand_writers_store_each_event_once_and_the_old_owner_acknowledges_nothing() {
+    World::run(0, |world| freeze_the_owner(world, &["controller"]));
+}
+
+#[test]
+fn an_old_owner_that_reaches_only_long_term_storage_deletes_nothing() {
+    World::run(0, |world| freeze_the_owner(world, &["controller", "log", "registry"]));
 }

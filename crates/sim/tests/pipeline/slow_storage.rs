@@ -7,8 +7,12 @@ use std::time::Duration;
 use anabranch_platform::Task;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
+use anabranch_wire::calls::control::{Attempt, Begin};
 use anabranch_wire::calls::orders::Phase;
+use anabranch_wire::rpc::{PeerSettings, Peers};
 use anabranch_world::World;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
 use crate::rig::{Rig, SECOND};
 
@@ -85,6 +89,26 @@ impl Load {
         assert!(self.rig.world.count("log_server_full") > 0);
     }
 
+    /// Until one leads, and has more waiting for its log than it may.
+    async fn flood_controllers(&self) {
+        let (env, deployment) = (self.rig.world.env(), &self.rig.deployment);
+        let peers = Peers::new(&env, PeerSettings { cluster: Some(deployment.cluster.id), patience: SECOND });
+        let mut calls = FuturesUnordered::new();
+        let flood = async {
+            loop {
+                let begin =
+                    Begin { attempt: Attempt(env.random()), timeout: SECOND, member: None, round: None };
+                calls.extend(deployment.controller_addresses().iter().map(|it| peers.get(it).call(&begin)));
+                while let Some(Some(answer)) = env.timeout(Duration::from_micros(100), calls.next()).await {
+                    if answer.is_err_and(|error| error.to_string().contains("far behind")) {
+                        return Ok(());
+                    }
+                }
+            }
+        };
+        deployment.finish("flooding", flood).await;
+    }
+
     async fn require_takeover_of_first_host(&self) {
         self.rig.deployment.hosts()[0].crash();
         let all_serve = async || {
@@ -159,10 +183,7 @@ fn a_new_leader_gives_hosts_their_containers_though_its_first_record_finds_no_ro
         let (hosts, leader) = (load.rig.deployment.hosts(), load.rig.leader().await);
         hosts.iter().for_each(|host| host.crash());
         leader.crash();
-        let leaders = world.count("controller_took_over");
-        let has_successor =
-            async || (world.count("controller_took_over") > leaders).then_some(()).ok_or("none".into());
-        load.rig.deployment.require("a new leader", has_successor).await;
+        load.flood_controllers().await;
         hosts.iter().for_each(|host| host.start());
         load.require_recovery().await;
     });
