@@ -51,7 +51,8 @@ struct Trial {
 async fn run(world: World) {
     let mut rng = world.rng();
     let trial = Trial::start(&world, &mut rng).await;
-    let (deployment, storm) = (&trial.deployment, Storm::draw(&mut rng));
+    let (deployment, mut storm) = (&trial.deployment, Storm::draw(&mut rng));
+    storm.length *= if rng.one_in(20) { 4 } else { 1 };
     tracing::info!(?storm);
     tokio::select! {
         biased;

@@ -40,6 +40,7 @@ pub struct Stage {
     pub sink: &'static str,
     pub mode: CommitMode,
     pub commit_every: Duration,
+    pub workers_per_client: usize,
 }
 
 impl Workload {
@@ -50,6 +51,7 @@ impl Workload {
             sink: CHAIN[at + 1],
             mode: rng.pick(&[CommitMode::Worker, CommitMode::Aligned, CommitMode::Stage]),
             commit_every: millis(rng, &[100, 400, 1000]),
+            workers_per_client: rng.pick(&[1, 1, 1, 3]),
         };
         Self {
             stages: (0..stages).map(stage).collect(),

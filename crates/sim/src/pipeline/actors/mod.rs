@@ -97,7 +97,10 @@ impl Play {
                 env.spawn(actor(name).repeat(round)).detach();
             }
             for &stage in &play.workload.stages {
-                env.spawn(actor(format!("{}-worker-{number}", stage.sink)).work_for_ever(stage)).detach();
+                for worker in 0..stage.workers_per_client {
+                    env.spawn(actor(format!("{}-{number}-{worker}", stage.sink)).work_for_ever(stage))
+                        .detach();
+                }
             }
             std::future::pending().await
         }
