@@ -11,7 +11,7 @@ What it was, what found it, and why earlier tests had not.
 - With logging on, flipping a bit on a simulated disk hung the run: it logged under the world's lock, which the log's clock also takes. Found by replaying a failing seed with `WORLD_LOG=debug`; tests run without logging.
 - Damage went unreported if the start that found it died before writing its mark: the manifest had already forgotten the missing file. The lineage was still lost. The manifest now remembers. Found by `a_start_that_finds_damage_and_dies_before_its_mark_has_still_lost_the_lineage`; until an empty disk stopped counting as damaged, that rule had covered this case by accident.
 - A commit could carry for ever. When a relay's queue turned away one append of a step, the answers to the others were dropped and the other shadows' carries cancelled, so each try sent the same appends and met the same limit. Found by the `pipeline` scenario (6 of its first 200 seeds); shown by `a_carry_finishes_though_the_relay_takes_only_part_of_each_step`. Earlier tests had never filled a relay's queue.
-- A cluster could be stuck for good once long-term storage had been down long enough for ordinary control records to use up their half of the reserve. The record that gives a container an owner then had no room, and only an owner can free room. Placement may now use the whole reserve. Found by the `pipeline` scenario; shown by `a_container_gets_an_owner_and_drains_when_cuts_have_used_up_the_reserve`. Earlier tests had filled the room for data, but not the reserve.
+- A cluster could be stuck for good once long-term storage had been down long enough for ordinary control records to use up their share of the reserve. The record that gives a container an owner then had no room, and only an owner can free room. Placement may now use the whole reserve. Found by the `pipeline` scenario; shown by `a_container_gets_an_owner_and_drains_when_cuts_have_used_up_the_reserve`. Earlier tests had filled the room for data, but not the reserve.
 - Snapshots used up the last of the reserve without freeing anything, and the logs that could have freed room then found none. A cramped log took one at the highest urgency after every few entries, and each let in all that waited ahead of it. Also, a snapshot that waited for room kept back the one that a server had asked for. Now only a snapshot that is asked for may use the reserve. Found by the `pipeline` scenario, where many logs share a server (the `ledger` scenario has three); shown by `snapshots_that_free_nothing_stay_out_of_the_reserve`.
 - Retention never reached the last streams if the first ones' cuts filled a container's queue, because each round began with the same streams. Found by the `pipeline` scenario, as objects that were never deleted; shown by `retention_reaches_the_last_stream_though_the_first_ones_fill_the_queues`. It takes a small limit, which no test had combined with retention.
 - The benchmark counted an event as verified when a second copy of it came from another transaction. The run still failed, with the right violation, but `events_verified` was too high. Found by running it against a host whose duplicate detection had been broken on purpose; the checker's tests had looked at that count only in a correct history.
@@ -26,3 +26,4 @@ What it was, what found it, and why earlier tests had not.
 - With storage slow and 30 eager clients, hosts given 200 MB took 475 MB, and one that then took over the others' containers took 720 MB. A client answered each append that a host accepted by sending its whole backlog again; the host queued a sliver of each 1 MB request, turned the rest away, and the sliver kept the whole buffer alive. Now a client comes back from a failure through a window that doubles, oldest lane first; a crowded queue copies what it keeps; and uploads and the log's window come out of the cache's share. Found by watching real processes' memory, and shown by `many_eager_clients_all_get_on_while_storage_is_slow_and_memory_stays_within_budget`. The simulator does not see memory, and earlier tests had one client.
 - A container remembered 400,000 writers whatever `--memory` was: a host given 200 MB took 513 MB with three containers of short-lived writers. The default now shrinks with the memory. Found the same way; `a_million_short_lived_writers_stay_within_the_memory_budget` guards it.
 - The throttle's rate only approached zero, so with storage stopped a trickle went on eating the log's last room. It now stops at a 64th. The simulator's test of stopped storage had passed because no round of writes happened to end in the ten seconds that it watched, and failed when an unrelated change moved the timing.
+- A small budget's reserve could be too small to get out of a full log. It was a tenth of the budget, but what it must hold does not shrink with that: a snapshot of each log, and a few entries for each takeover. The smallest default budget left 12.8 MB for them, less than one controller may have in flight. A small budget now keeps up to a quarter, and three quarters of the reserve are only for freeing room. Found by the `pipeline` scenario (2 seeds in 15,000, and 1 in 300 once some storms lasted a minute). The reserve is still finite: see `simulator.md`.

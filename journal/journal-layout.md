@@ -35,7 +35,7 @@ Only the chosen design was built. The figures for the others are estimates, and 
 | Where does it go on after a restart? | Over the torn batch | In a new file | A full server has no new file, and it is when full that it must take a takeover's writes. |
 | How are heads read? | 16 reads at once, merged across gaps of up to 32 KiB | A cache of heads | It is fast enough without a second copy, and as fast after a restart. |
 | Does a write fit? | Rehearse its layout, which is only arithmetic | Charge a worst case | The worst case for 1,000 small entries is about 16 MB, which is more than a simulated budget. |
-| What if the file system fills first? | A tenth of the *existing* files is in reserve too | Allocate the whole reserve at the start | An idle server would take 1.6 GB. |
+| What if the file system fills first? | The same share of the *existing* files is in reserve too | Allocate the whole reserve at the start | An idle server would take 1.6 GB. |
 | How does `end` survive truncation and a restart? | It is never below the log's start, from the registry | Each ledger's end in the manifest | The manifest's size stays fixed. |
 
 ## Measured

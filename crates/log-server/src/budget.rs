@@ -1,6 +1,6 @@
 //! Who may use how much of the disk.
 //!
-//! A tenth is kept in reserve, both of the budget and of the files that exist so far. So when the file system
+//! A tenth or more is kept in reserve, both of the budget and of the files that exist so far. So when the file system
 //! fills before the budget does, there is still room for the writes that let logs be truncated.
 
 use anabranch_model::{LogId, Lsn};
@@ -9,6 +9,12 @@ use anabranch_wire::calls::log_server::{Room, Urgency};
 use crate::journal::{File, Journal, Usage};
 
 const RESERVE_SHARE: u64 = 10;
+/// What it takes to free room does not shrink with the budget: a snapshot of each log, and some takeovers. So a
+/// small budget gives up to one part in `SMALL_RESERVE_SHARE`, for a reserve of this much.
+const WANTED_RESERVE_BYTES: u64 = 128 << 20;
+const SMALL_RESERVE_SHARE: u64 = 4;
+/// Entries that only order things may use one part in this many of the reserve.
+const CONTROL_SHARE: u64 = 4;
 /// A file is nearly empty when less than one part in this many is still needed.
 const NEARLY_EMPTY_SHARE: u64 = 8;
 /// A log may keep an eighth of the budget's files nearly empty, within these limits, before it is asked not to.
@@ -85,10 +91,12 @@ impl Budget {
 /// What `usage` leaves of so many files for writes of this urgency, or `None` if it is more than they may have.
 fn room_bytes(journal: &Journal, files: usize, usage: Usage, urgency: Urgency) -> Option<u64> {
     let file_bytes = journal.geometry().file_bytes;
-    let reserve_bytes = files as u64 * file_bytes / RESERVE_SHARE;
+    let all_bytes = files as u64 * file_bytes;
+    let reserve_bytes =
+        WANTED_RESERVE_BYTES.clamp(all_bytes / RESERVE_SHARE, all_bytes / SMALL_RESERVE_SHARE);
     let withheld_bytes = match urgency {
         Urgency::Data => reserve_bytes,
-        Urgency::Control => reserve_bytes / 2,
+        Urgency::Control => reserve_bytes - reserve_bytes / CONTROL_SHARE,
         Urgency::Relief => 0,
     };
     (files.checked_sub(usage.files)? as u64 * file_bytes + usage.free_bytes).checked_sub(withheld_bytes)

@@ -84,7 +84,7 @@ fn appends_go_on_after_all_earlier_entries_were_truncated_and_their_files_used_a
 #[test]
 fn the_largest_entry_and_an_empty_one_fit_whatever_the_size_of_a_file() {
     with_server(6, async |rig| {
-        rig.settings.budget_bytes = 16 << 20;
+        rig.settings.budget_bytes = 20 << 20;
         rig.start().await;
         let body = Bytes::from_iter((0..MAX_ENTRY_BYTES).map(|at| (at % 251) as u8));
         let entries = [

@@ -31,7 +31,7 @@ fn each_urgency_goes_deeper_into_the_reserve_and_truncation_frees_it_all() {
                     start + 15 < data && data < control && control < relief,
                     "{start} {data} {control} {relief}"
                 );
-                assert!(relief - data < (data - start) / 4);
+                assert!(relief - data < (data - start) / 2);
                 assert_eq!(rig.read(PEN, start..relief).await, PEN.entries(start..relief));
                 start = relief;
                 rig.truncate(PEN, start).await;
@@ -45,7 +45,7 @@ fn room_counts_writes_that_are_still_queued() {
     with_server(2, async |rig| {
         let empty = rig.survey(PEN, 0).await.room;
         assert_eq!(empty.free_bytes, empty.total_bytes);
-        assert!((BUDGET_BYTES * 8 / 10..BUDGET_BYTES * 9 / 10).contains(&empty.total_bytes));
+        assert!((BUDGET_BYTES * 65 / 100..BUDGET_BYTES * 75 / 100).contains(&empty.total_bytes));
         rig.disk.stall(true);
         let queued: Vec<_> = (0..100).map(|lsn| rig.append(PEN, lsn)).collect();
         let taken_bytes = empty.free_bytes - rig.survey(PEN, 0).await.room.free_bytes;
@@ -152,7 +152,7 @@ fn tiny_entries_fill_the_budget_before_their_index_fills_memory() {
     with_server(9, async |rig| {
         rig.node.crash();
         rig.disk.wipe();
-        (rig.settings.budget_bytes, rig.settings.file_bytes) = (21 << 20, Some(4 << 20));
+        (rig.settings.budget_bytes, rig.settings.file_bytes) = (25 << 20, Some(4 << 20));
         rig.start().await;
         let replies = futures::future::join_all((0..6000).map(|lsn| rig.append(QUIET, lsn))).await;
         let stored = replies.iter().take_while(|stored| matches!(stored, Stored::Durable(_))).count();

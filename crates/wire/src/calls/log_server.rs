@@ -85,7 +85,7 @@ impl Entry {
 pub enum Urgency {
     /// Events, and repairs. These stay out of the reserve.
     Data,
-    /// Merges, seals and the controller's records. These may use half of the reserve.
+    /// Merges, seals and the controller's records. These may use a quarter of the reserve.
     Control,
     /// What lets a log be truncated: tiering's records, snapshots and a takeover's copies. These may use it all.
     Relief,
