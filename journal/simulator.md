@@ -4,7 +4,7 @@ The failures in the brief need several things to go wrong within milliseconds of
 such a moment rarely, and never twice. So whole clusters run on one thread, where one seed decides everything.
 
 ```
-make soak                                                              # 10,000 seeds
+make soak                                                              # 100,000 seeds of each scenario
 make mutants                                                           # can the checks fail?
 WORLD_LOG=debug cargo run --profile sim -p anabranch-sim -- ledger --seed 7    # watch one
 ```
@@ -80,3 +80,66 @@ Wrong turns:
 
 A known limit: a journal that ends before its mark cannot be told from one whose last header is damaged. An owner set
 never to believe waits on such a server, if another member has restarted too, until that server is restarted once more.
+
+## The `pipeline` scenario
+
+The same storms, on the whole store: three controllers, 1 to 4 hosts (and sometimes one more that joins), a file store that
+slows and fails, and 1 to 3 machines of real clients, which are struck too. The clients run up to three stages, and
+beside them terminals, named terminals, transactions, readers, cuts, scales and deletions. `paths.rs` lists the uncommon
+paths that must be reached.
+
+**How to judge it.** The benchmark's checker works from a generator and its workload. Here the actors do arbitrary things,
+so each event instead carries its own number, and the history holds one fact for each: who made it and when, what they were
+told, and where anyone saw it. One last reading, after the hosts have restarted, is the truth. Every other reading must
+equal the truth between its two positions, key by key. A stage is exactly-once if, for each key, the inputs that its
+outputs name are that key's events, in order. Any refusal that no fault explains is a failure as well.
+
+Retention would make "lost" mean nothing, so it runs on one stream, where an event may be missing only if it lies before
+the head and the limit allowed that. Garbage is judged without knowing how objects are laid out: at the end every stream is
+deleted or told to keep nothing, and the file store must become empty.
+
+**Crash points are enumerated, not sampled.** `Node::pause_after` freezes a node after its k-th poll. For a commit, a
+scale, and both in either order, each host and the leader is crashed, restarted or frozen at k = 1, 2, … until the
+operation ends first. That was 22 to 95 points for each victim, and 2,595 runs, all from one seed. None failed.
+
+**Speed.** About 150 ms of CPU a seed (1,404 s for 9,000, on a machine busy with builds), for 20 simulated seconds and 88,000 polls.
+
+### What it found
+
+No lost, doubled, reordered or half-applied event. Seven ways to stop making progress, each in `bugs.md`. Four are about a
+full log, and the later ones showed only once the first were fixed: such failures fell from about 1 seed in 400 to 1 in 7,500.
+The rule that they all broke is the design's own: nothing that frees room may wait for room. It had been applied to tiering
+and to snapshots, but not to what gives a container its owner.
+
+The reserve is still finite. With storage down and the log full, every takeover writes a few entries and frees none, and a
+server cannot tell the takeover that will help from those that will not. In one run, 16 takeovers of the controller and up to 11
+of each of 8 containers used up 25 KB. That is stated in the guarantees, and the reserve of small budgets was raised.
+
+Wrong turns:
+
+- "A replaced worker committed" was the scenario's mistake. The worker was repeating a commit that had won before it was replaced.
+- Three tests, written for known bugs, passed with those bugs put back. One took a cut that did retention's work for it. In one the
+  old owner heard of its fence before it could list any object. In one the new leader had nothing to write. Every regression test of
+  the whole store has since been seen to fail.
+- A test required that nothing at all be acknowledged after a restart with storage stopped. The throttle only promises to stay within
+  the room that is left, so that is what it requires now.
+
+### Mutants
+
+| planted bug | first seed that catches it | how |
+| --- | --- | --- |
+| marks not restored at takeover | 0 | an event is stored twice |
+| a merge applied twice | 0 | the same |
+| a retry too old to check is stored | 0 | the same |
+| no carry | 0 | a stage never catches up |
+| pieces in the wrong order | 0 | a key is out of order |
+| a successor read early | 0 | an acknowledged event is never read |
+| a replaced worker not fenced | 0 | a stage's output does not match its input |
+| truncation before tiering | 0 | a read is refused |
+| "not applied" said of an unknown outcome | 0 | the event appears |
+| a merge skipped | 1 | a committed event is lost |
+| an open transaction's object deleted | 9 | a read is refused |
+| answering before the log | 12 | an acknowledged event is lost |
+| an order obeyed twice | 25 | the container's own assertion |
+| orphaned objects kept | 31 | the file store never empties |
+| positions not checked | | a named test, since the client almost never offers a wrong position |
