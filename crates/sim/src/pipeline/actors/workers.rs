@@ -53,7 +53,6 @@ impl Actor {
                 2 => return Ok(()),
                 3 => {
                     self.commit_work(&mut worker).await?;
-                    worker.transaction().inspect(|it| self.play.history.ask_to_commit(it.id()));
                     return worker.leave().await;
                 }
                 _ => {
@@ -91,6 +90,8 @@ impl Actor {
         let (history, txn) = (self.play.history.clone(), worker.transaction().map(Transaction::id));
         txn.inspect(|&txn| history.ask_to_commit(txn));
         let answer = worker.commit().await;
+        // One that only moves a position is begun by the commit, and is still held if its outcome is unknown.
+        worker.transaction().inspect(|held| history.ask_to_commit(held.id()));
         if let (Some(txn), Some(answer)) = (txn, answer.clone().transpose()) {
             history.end(txn, &answer);
         }
