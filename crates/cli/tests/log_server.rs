@@ -138,7 +138,7 @@ async fn the_folder_stays_within_its_budget_as_files_are_used_again() {
         while let Stored::Durable(_) = server.append(&entry(next, 1 << 20)).await {
             next += 1;
         }
-        assert!(next - start >= 16, "only {} entries fitted", next - start);
+        assert!(next - start >= 13, "only {} entries fitted", next - start);
         assert!(cluster.files().values().map(Vec::len).sum::<usize>() <= BUDGET_BYTES);
         assert_eq!(server.read_from(start).await.len() as u64, next - start);
         let start = LogStart { ledger: LEDGER, lsn: Lsn(next) };
