@@ -172,9 +172,12 @@ impl Candidate {
             if !is_own {
                 self.follow(owner).await;
             }
-            self.post.take_up(Duty::Seeking);
-            if (is_own || env.now() - began >= self.restraint()) && reaches_log_servers(&self.around).await {
+            if !is_own && env.now() - began < self.restraint() {
+                self.post.take_up(Duty::Seeking);
+            } else if reaches_log_servers(&self.around).await {
                 return;
+            } else {
+                self.post.take_up(Duty::TakingOver(Some("the registry and a quorum of log servers".into())));
             }
             env.sleep(patience / 4).await;
         }
