@@ -64,5 +64,5 @@ bench-takeover:
 
 # Installs what the tests need beyond Rust, a C compiler and make, or says how to.
 tools:
-	@scripts/require rustfmt clippy etcd
+	@scripts/require rustfmt clippy etcd curl jq prometheus chromium chromedriver
 	@scripts/require ip nft faketime || echo "The audit will leave out the faults that need it."

@@ -44,13 +44,18 @@ pub async fn demo(anabranch: &Path, pace: Pace) -> Result<()> {
 }
 
 async fn run(plan: Plan, pace: Pace) -> Result<()> {
-    let cluster = plan.flag(Role::LogServer, "--budget=512MiB").start()?;
+    let mut cluster =
+        Plan { http: Some([].into()), ..plan }.flag(Role::LogServer, "--budget=512MiB").start()?;
     let hosts = cluster.hosts();
     println!(
         "Started {} processes: 3 hosts, 3 log servers, 3 controllers, a registry and a file store.",
         cluster.nodes.len()
     );
     println!("To look around meanwhile: {} status --connect {hosts}", cluster.launcher.binary.display());
+    println!(
+        "Or watch its status page: http://{}",
+        cluster.node(Role::Controller, 0).http.as_ref().context("no HTTP")?
+    );
     println!(
         "{TERMINALS} terminals feed three stages. Each commits one transaction every {:?}.\n",
         pace.commit_every

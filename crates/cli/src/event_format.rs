@@ -1,16 +1,11 @@
 //! Events in a pipe. With the same options, `write` takes what `read` gives.
 
-use std::borrow::Cow;
-
 use anabranch_client::StoredEvent;
-use anabranch_model::{MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, Sequence, Timestamp};
-use anyhow::{Context, Result, bail, ensure};
-use base64::prelude::{BASE64_STANDARD, Engine};
+use anabranch_http::json::{self, Given};
+use anabranch_model::{MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
-use serde::Deserialize;
-use serde::de::IgnoredAny;
-use serde_json::value::RawValue;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 
 /// Room for the largest event, even if JSON escapes every byte of it.
@@ -35,29 +30,6 @@ pub struct Format<'a> {
     json: bool,
     key_separator: Option<&'a [u8]>,
     terminator: Option<u8>,
-}
-
-/// An event as it was given. What is missing is left to the command.
-#[derive(Debug, Default, PartialEq)]
-pub struct Given<'a> {
-    pub key: Option<Cow<'a, [u8]>>,
-    pub payload: Cow<'a, [u8]>,
-    pub time: Option<Timestamp>,
-    pub sequence: Option<Sequence>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = r#"an object such as {"key": "k", "data": "text"}"#)]
-struct JsonEvent<'a> {
-    key: Option<String>,
-    key_base64: Option<String>,
-    #[serde(borrow)]
-    data: Option<&'a RawValue>,
-    data_base64: Option<String>,
-    time_us: Option<Timestamp>,
-    sequence: Option<Sequence>,
-    #[serde(default, rename = "stored")]
-    _stored: IgnoredAny,
 }
 
 impl FormatArgs {
@@ -86,7 +58,7 @@ impl Format<'_> {
 
     pub fn parse<'r>(&self, record: &'r [u8]) -> Result<Given<'r>> {
         match self.key_separator {
-            _ if self.json => parse_json(record),
+            _ if self.json => Ok(json::parse_event(record)?),
             None => Ok(Given { payload: record.into(), ..Given::default() }),
             Some(separator) => {
                 let at = record.windows(separator.len()).position(|window| window == separator);
@@ -102,11 +74,7 @@ impl Format<'_> {
 
     pub fn append(&self, event: &StoredEvent, out: &mut Vec<u8>) -> Result<()> {
         if self.json {
-            let stored = serde_json::json!({ "segment": event.segment, "offset": event.offset, "commit": event.commit });
-            let (key, data) = (json_field("key", event.key())?, json_field("data", event.payload())?);
-            out.extend(
-                format!(r#"{{{key},{data},"time_us":{},"stored":{stored}}}"#, event.time().0).as_bytes(),
-            );
+            out.extend(json::event(event).as_bytes());
         } else {
             if let Some(separator) = self.key_separator {
                 out.extend(event.key().iter().chain(separator));
@@ -115,37 +83,5 @@ impl Format<'_> {
         }
         out.extend(self.terminator);
         Ok(())
-    }
-}
-
-fn json_field(name: &str, bytes: &[u8]) -> Result<String> {
-    Ok(match str::from_utf8(bytes) {
-        Ok(text) => format!(r#""{name}":{}"#, serde_json::to_string(text)?),
-        Err(_) => format!(r#""{name}_base64":"{}""#, BASE64_STANDARD.encode(bytes)),
-    })
-}
-
-fn parse_json(record: &[u8]) -> Result<Given<'static>> {
-    let event: JsonEvent = serde_json::from_slice(record)?;
-    let text = |data: &RawValue| match data.get().starts_with('"') {
-        true => serde_json::from_str(data.get()),
-        false => Ok(data.get().to_owned()),
-    };
-    let payload = either("data", event.data.map(text).transpose()?, event.data_base64)?;
-    Ok(Given {
-        key: either("key", event.key, event.key_base64)?.map(Cow::Owned),
-        payload: payload.context("it has neither `data` nor `data_base64`")?.into(),
-        time: event.time_us,
-        sequence: event.sequence,
-    })
-}
-
-fn either(name: &str, text: Option<String>, base64: Option<String>) -> Result<Option<Vec<u8>>> {
-    match (text, base64) {
-        (Some(_), Some(_)) => bail!("it has both `{name}` and `{name}_base64`"),
-        (_, Some(base64)) => {
-            BASE64_STANDARD.decode(base64).map(Some).with_context(|| format!("bad `{name}_base64`"))
-        }
-        (text, None) => Ok(text.map(String::into_bytes)),
     }
 }

@@ -4,6 +4,7 @@ use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
 use anabranch_cli::commands::Command;
+use anabranch_cli::output::LogFormat;
 use anabranch_cli::{output, settings};
 use anyhow::{Context, Result};
 use clap::Parser;
@@ -29,6 +30,16 @@ struct Cli {
     )]
     log: String,
 
+    /// How to write each line of the log
+    #[arg(
+        long,
+        global = true,
+        default_value = "text",
+        value_name = "FORMAT",
+        help_heading = "Common options"
+    )]
+    log_format: LogFormat,
+
     #[command(subcommand)]
     command: Command,
 }
@@ -48,11 +59,11 @@ fn main() -> ExitCode {
 fn run() -> Result<()> {
     let cli: Cli = settings::parse()?;
     let filter = EnvFilter::try_new(&cli.log).context("--log is not a valid filter")?;
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(stderr)
-        .with_ansi(stderr().is_terminal())
-        .init();
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    match cli.log_format {
+        LogFormat::Text => log.with_ansi(stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
     cli.command.run()
 }
 

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::IpAddr;
 use std::num::NonZeroUsize;
 
+use anabranch_http::{Guard, Router};
 use anabranch_model::Address;
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::{Location, Registry};
@@ -22,6 +23,10 @@ pub struct NodeArgs {
     /// Where other nodes reach this one, if not where it listens. Port 0 stands for the port that it listens on
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<Address>,
+
+    /// Where to serve HTTP: /healthz, /readyz and /metrics, and also a host's API or a controller's status page
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<Address>,
 
     /// This machine's folder from `anabranch certs`. With it, all traffic is TLS, and clients need tokens
     #[arg(long, value_name = "FOLDER", value_parser = |folder: &str| NodeCerts::load(folder.as_ref()))]
@@ -75,6 +80,18 @@ impl NodeArgs {
             env.listen(&self.listen).await.with_context(|| format!("cannot listen on {}", self.listen))?;
         self.require_safe(&listener.address())?;
         Ok(listener)
+    }
+
+    /// Serves `routes` for as long as the process runs, if --http is given.
+    pub async fn serve_http(&self, env: &Env, registry: Option<&Registry>, routes: Router) -> Result<()> {
+        let Some(address) = &self.http else { return Ok(()) };
+        let listener =
+            env.listen(address).await.with_context(|| format!("cannot serve HTTP on {address}"))?;
+        self.require_safe(&listener.address())?;
+        let guard = self.certs().map(|certs| Guard::new(env, certs, registry));
+        tracing::info!(address = %listener.address(), "serving HTTP");
+        env.spawn(anabranch_http::serve(env.clone(), listener, guard, routes)).detach();
+        Ok(())
     }
 
     /// The address to give other nodes.

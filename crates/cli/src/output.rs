@@ -68,3 +68,9 @@ pub fn size(bytes: u64) -> impl Display {
 pub fn time(Timestamp(micros): Timestamp) -> impl Display {
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_micros(micros))
 }
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}

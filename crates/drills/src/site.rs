@@ -8,6 +8,7 @@ use anabranch_client::{Client, Settings, Status, Stream, StreamSettings};
 use anabranch_platform::Env;
 use anabranch_processes::{Cluster, Node, Plan, Process, Role, wait_for};
 use anabranch_storage::file_store::{Conditions, FileStore};
+use anabranch_tls::NodeCerts;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anyhow::{Context, Result};
 use tempfile::TempDir;
@@ -33,7 +34,9 @@ impl Site {
         let cluster = adjust(Plan::new(binary, folder.path())).start()?;
         let runtime = Builder::new_multi_thread().worker_threads(CLIENT_THREADS).enable_all().build()?;
         let env = runtime.block_on(async { Env::real() });
-        let settings = Settings { call_deadline: Some(HUNG_AFTER), ..Settings::default() };
+        let credentials =
+            cluster.certs.as_deref().map(NodeCerts::load).transpose()?.map(|it| it.credentials());
+        let settings = Settings { credentials, call_deadline: Some(HUNG_AFTER), ..Settings::default() };
         let client =
             runtime.block_on(Client::connect_with(&env, &cluster.addresses(Role::Host), settings))?;
         let site = Self { client, cluster, env, runtime, _folder: folder };

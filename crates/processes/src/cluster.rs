@@ -1,5 +1,6 @@
 //! A whole cluster on this machine, with every node a process of its own.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anabranch_model::Address;
@@ -28,6 +29,8 @@ pub struct Plan {
     pub secure: bool,
     /// Where the first host listens. Every other port is a free one.
     pub first_host: Option<Address>,
+    /// Makes every node serve HTTP: the first of a role where this says, and all others on free ports.
+    pub http: Option<BTreeMap<Role, Address>>,
     pub flags: Flags,
 }
 
@@ -42,6 +45,7 @@ impl Plan {
             etcd: false,
             secure: false,
             first_host: None,
+            http: None,
             flags: Flags::new(),
         }
     }
@@ -76,8 +80,11 @@ impl Plan {
         };
         let mut nodes = Vec::new();
         for wave in places.chunk_by(|(a, ..), (b, ..)| a == b) {
-            let started =
-                wave.iter().map(|(role, index, address)| launcher.start(*role, *index, address.clone()));
+            let started = wave.iter().map(|(role, index, address)| {
+                let given = |http: &BTreeMap<_, Address>| http.get(role).filter(|_| *index == 0).cloned();
+                let http = self.http.as_ref().map(|http| given(http).map_or_else(|| reserve(&mut ports), Ok));
+                launcher.start_with_http(*role, *index, address.clone(), http.transpose()?)
+            });
             let mut started = started.collect::<Result<Vec<_>>>()?;
             started.iter_mut().try_for_each(Node::wait_until_serving)?;
             nodes.extend(started);

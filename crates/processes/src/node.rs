@@ -63,6 +63,16 @@ pub struct Launcher {
 impl Launcher {
     /// Returns at once. Follow it with [`Node::wait_until_serving`].
     pub fn start(&self, role: Role, index: usize, address: Address) -> Result<Node> {
+        self.start_with_http(role, index, address, None)
+    }
+
+    pub fn start_with_http(
+        &self,
+        role: Role,
+        index: usize,
+        address: Address,
+        http: Option<Address>,
+    ) -> Result<Node> {
         let name = role.node_name(index);
         let (folder, logs) = (self.folder.join(&name), self.folder.join("logs"));
         fs::create_dir_all(&logs).with_context(|| format!("cannot create {}", logs.display()))?;
@@ -86,10 +96,11 @@ impl Launcher {
         if role == Role::Host {
             command.args(["--long-term", &self.long_term]);
         }
+        command.args(http.iter().map(|http| format!("--http={http}")));
         command.args(self.flags.get(&role).into_iter().flatten());
         // In a group of its own, so that Ctrl-C reaches only whoever started it.
         command.process_group(0).stderr(File::options().create(true).append(true).open(&log)?);
-        Ok(Node { role, index, name, address, folder, log, process: Process::start_node(command)? })
+        Ok(Node { role, index, name, address, http, folder, log, process: Process::start_node(command)? })
     }
 }
 
@@ -100,6 +111,8 @@ pub struct Node {
     pub name: String,
     /// The same after a restart.
     pub address: Address,
+    /// Where it serves HTTP, if it does.
+    pub http: Option<Address>,
     /// Its data. Hosts and controllers have none.
     pub folder: PathBuf,
     pub log: PathBuf,

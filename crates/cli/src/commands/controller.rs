@@ -3,6 +3,8 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use anabranch_http::monitor;
+use anabranch_http::page::{self, Lookout};
 use anyhow::Result;
 use clap::Args;
 
@@ -51,9 +53,17 @@ pub fn run(settings: &Settings) -> Result<()> {
     settings.node.run(async |env| -> Result<Infallible> {
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
+        let registry = settings.registry.connect(&env);
+        let lookout = Lookout::new(&env, registry.clone());
+        settings
+            .node
+            .serve_http(
+                &env,
+                Some(&registry),
+                page::routes(lookout.clone()).merge(monitor::routes(&env, Some(lookout))),
+            )
+            .await?;
         announce(&listener.address());
-        Err(anabranch_controller::run(&env, settings.registry.connect(&env), listener, node, chosen)
-            .await
-            .into())
+        Err(anabranch_controller::run(&env, registry, listener, node, chosen).await.into())
     })
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anabranch_http::monitor;
 use anabranch_model::Address;
 use anabranch_storage::file_store::{self, Conditions, DiskShelf, FileStore};
 use anyhow::{Context, Result};
@@ -70,6 +71,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         let folder = settings.data_dir.as_ref().context("--data-dir is needed")?;
         let shelf = DiskShelf::open(folder).with_context(|| format!("cannot use {}", folder.display()))?;
         let listener = settings.node.listen(&env).await?;
+        settings.node.serve_http(&env, None, monitor::plain_routes(&env)).await?;
         announce(&listener.address());
         match file_store::serve(&env, shelf, settings.conditions.get(), listener).await {}
     })

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anabranch_http::{api, monitor};
 use anabranch_storage::Location;
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
@@ -74,8 +75,10 @@ pub fn run(settings: &Settings) -> Result<()> {
         let storage = settings.long_term.connect(&env)?;
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
+        let routes = api::routes(&env, node.address.clone()).merge(monitor::routes(&env, None));
+        let registry = settings.registry.connect(&env);
+        settings.node.serve_http(&env, Some(&registry), routes).await?;
         announce(&listener.address());
-        Ok(anabranch_host::run(&env, node, settings.registry.connect(&env), storage, listener, chosen)
-            .await?)
+        Ok(anabranch_host::run(&env, node, registry, storage, listener, chosen).await?)
     })
 }

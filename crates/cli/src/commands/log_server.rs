@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anabranch_http::monitor;
 use anabranch_log_server::LogServer;
 use anabranch_model::{Machine, NodeName};
 use anabranch_platform::RealDisk;
@@ -56,6 +57,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             file_bytes: settings.journal_file_size,
         };
         let registry = settings.registry.connect(&env);
+        settings.node.serve_http(&env, Some(&registry), monitor::routes(&env, None)).await?;
         let server = LogServer::start(&env, Arc::new(disk), registry, chosen).await.with_context(context)?;
         announce(&listener.address());
         Err(server.serve(listener).await.into())

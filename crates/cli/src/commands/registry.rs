@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anabranch_http::monitor;
 use anabranch_registry::embedded::{self, DiskStore};
 use anyhow::Result;
 use clap::Args;
@@ -22,6 +23,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let store = DiskStore::open(&settings.data_dir)?;
     settings.node.run(async |env| {
         let listener = settings.node.listen(&env).await?;
+        settings.node.serve_http(&env, None, monitor::plain_routes(&env)).await?;
         announce(&listener.address());
         Ok(embedded::serve(&env, store, listener).await?)
     })

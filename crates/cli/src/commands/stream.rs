@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anabranch_client::{Client, ScalePlan, SegmentDescription, StreamDescription, StreamSummary};
+use anabranch_http::json::{description, summary};
 use anabranch_model::{Autoscale, Epoch, KeyRange, SegmentId, StreamName, StreamSettings};
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::connection::ClientArgs;
 use crate::output::{Output, joined, size, table, time};
@@ -129,7 +130,7 @@ pub fn run(settings: &Settings) -> Result<()> {
 async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
     let open = async |name: &StreamName| client.stream(name.as_str()).await;
     let changed = match action {
-        Action::List => return output.list(&client.streams().await?, summary_json, HEADING, summary_row),
+        Action::List => return output.list(&client.streams().await?, summary, HEADING, summary_row),
         Action::Describe { stream } => return describe(&open(stream).await?.describe().await?, output),
         Action::Epochs { stream } => return epochs(&open(stream).await?.describe().await?, output),
         Action::Delete { stream } => {
@@ -157,7 +158,7 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
             stream
         }
     };
-    output.list(&[changed.describe().await?.summary], summary_json, HEADING, summary_row)
+    output.list(&[changed.describe().await?.summary], summary, HEADING, summary_row)
 }
 
 fn describe(stream: &StreamDescription, output: Output) -> Result<()> {
@@ -167,9 +168,7 @@ fn describe(stream: &StreamDescription, output: Output) -> Result<()> {
         format!("{}\t{}\t{}\t{created}\t{}", segment.id, segment.range, segment.container, size(length.0))
     });
     let rows = table("SEGMENT\tKEYS\tCONTAINER\tSINCE EPOCH\tLENGTH", rows);
-    let mut json = summary_json(&stream.summary);
-    json["active"] = segments.iter().map(|segment| segment_json(segment)).collect();
-    output.show(&json, format!("{}\n\n{rows}", table(HEADING, [summary_row(&stream.summary)])))
+    output.show(&description(stream), format!("{}\n\n{rows}", table(HEADING, [summary_row(&stream.summary)])))
 }
 
 fn epochs(stream: &StreamDescription, output: Output) -> Result<()> {
@@ -212,22 +211,4 @@ fn summary_row(stream: &StreamSummary) -> String {
             format!("{min_segments}..{max_segments} at {events_per_s}/s")
         });
     format!("{name}\t{segments}\t{epoch}\t{}\t{events_per_s:.0}\t{retains}\t{autoscale}", size(*bytes))
-}
-
-fn summary_json(stream: &StreamSummary) -> Value {
-    let StreamSettings { retention, autoscale } = stream.settings;
-    json!({
-        "name": stream.name,
-        "segments": stream.segments,
-        "epoch": stream.epoch,
-        "bytes": stream.bytes,
-        "events_per_s": stream.events_per_s,
-        "retain_for_s": retention.age.map(|age| age.as_secs_f64()),
-        "retain_bytes": retention.bytes,
-        "autoscale": autoscale,
-    })
-}
-
-fn segment_json(SegmentDescription { segment, created, length, .. }: &SegmentDescription) -> Value {
-    json!({ "id": segment.id, "keys": segment.range.to_string(), "container": segment.container, "since_epoch": created, "length": length })
 }

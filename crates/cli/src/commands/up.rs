@@ -19,14 +19,17 @@ use tokio::runtime::Builder;
 
 use crate::connection::DEFAULT_ADDRESS;
 use crate::node::run_until_stopped;
+use crate::output::LogFormat;
 
 /// Also keeps a node that cannot start from being restarted in a tight loop.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const ADMIN_TOKEN_FILE: &str = "admin.token";
+/// The API and the status page are here when the first host is at its usual address, unless these are taken.
+const USUAL_HTTP: [(Role, &str); 2] = [(Role::Host, "127.0.0.1:7480"), (Role::Controller, "127.0.0.1:7481")];
 
 #[derive(Args)]
 #[command(
-    after_help = "Every node is a process of its own, and gets the same --config and --log as this command."
+    after_help = "Every node is a process of its own, and gets the same --config and logging as this command."
 )]
 pub struct Settings {
     /// How many hosts to run. Each has a log server beside it, and there are always at least three of those
@@ -54,6 +57,9 @@ pub struct Settings {
 
     #[arg(from_global)]
     log: String,
+
+    #[arg(from_global)]
+    log_format: LogFormat,
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
@@ -71,6 +77,9 @@ pub fn run(settings: &Settings) -> Result<()> {
     let mut cluster = settings.plan(address.to_string().parse()?)?.start()?;
 
     let (hosts, certs) = (cluster.addresses(Role::Host), cluster.certs.clone());
+    let scheme = if settings.secure { "https" } else { "http" };
+    let urls = [Role::Host, Role::Controller].map(|role| cluster.node(role, 0).http.clone());
+    let urls = urls.map(|address| format!("{scheme}://{}", address.expect("the plan has HTTP")));
     let greet = async |env| {
         let credentials = certs.as_deref().map(NodeCerts::load).transpose()?.map(|it| it.credentials());
         let client = wait_until_ready(env, &hosts, credentials).await?;
@@ -80,7 +89,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         };
         drop(client);
         // No one need be reading.
-        stdout().write_all(settings.greeting(&hosts[0], &exports).as_bytes()).ok();
+        stdout().write_all(settings.greeting(&hosts[0], &urls, &exports).as_bytes()).ok();
         std::future::pending::<Result<Infallible>>().await
     };
     run_until_stopped(Builder::new_current_thread(), async |env| {
@@ -97,26 +106,32 @@ pub fn run(settings: &Settings) -> Result<()> {
 
 impl Settings {
     fn plan(&self, first_host: Address) -> Result<Plan> {
-        let mut flags = vec![format!("--log={}", self.log)];
+        let mut flags =
+            vec![format!("--log={}", self.log), format!("--log-format={:?}", self.log_format).to_lowercase()];
+        let is_usable =
+            |address| self.listen.as_str() == DEFAULT_ADDRESS && TcpListener::bind(address).is_ok();
+        let http = USUAL_HTTP.into_iter().filter(|(_, address)| is_usable(*address));
         flags.extend(self.config.iter().map(|path| format!("--config={}", path.display())));
         flags.extend(self.insecure.then(|| "--insecure".into()));
         Ok(Plan {
             secure: self.secure,
             hosts: self.hosts.get(),
             first_host: Some(first_host),
+            http: Some(http.map(|(role, address)| Ok((role, address.parse()?))).collect::<Result<_>>()?),
             flags: Role::ALL.map(|role| (role, flags.clone())).into(),
             ..Plan::new(std::env::current_exe()?, &self.data_dir)
         })
     }
 
-    fn greeting(&self, first_host: &Address, exports: &str) -> String {
+    fn greeting(&self, first_host: &Address, [api, page]: &[String; 2], exports: &str) -> String {
         let (address, export) = match self.listen.as_str() {
             DEFAULT_ADDRESS => (&self.listen, String::new()),
             _ => (first_host, format!("  export ANABRANCH_CONNECT={first_host}\n")),
         };
         let program = std::env::args().next().unwrap_or_else(|| "anabranch".into());
         format!(
-            "Anabranch is ready at {address}\nIts data and logs are in {}. Ctrl-C stops it. In another terminal, try:\n\n\
+            "Anabranch is ready at {address}\nIts HTTP API is at {api}/v1/streams, and its status page at {page}\n\
+             Its data and logs are in {}. Ctrl-C stops it. In another terminal, try:\n\n\
              {export}{exports}  {program} stream create greetings\n  echo hello | {program} write greetings\n  \
              {program} read greetings\n  {program} status\n\n",
             self.data_dir.display()

@@ -1,0 +1,173 @@
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use anabranch_client::{MAX_PAYLOAD_BYTES, ReadOptions};
+use anabranch_processes::Role;
+use serde_json::Value;
+
+use crate::openapi::Api;
+use crate::site;
+
+fn data(page: &Value) -> Vec<String> {
+    page["events"].as_array().unwrap().iter().map(|event| event["data"].as_str().unwrap().into()).collect()
+}
+
+/// Events that hold their own numbers, over seven keys.
+fn batch(numbers: std::ops::Range<u32>) -> String {
+    numbers.map(|number| format!("{{\"key\": \"{}\", \"data\": {number}}}\n", number % 7)).collect()
+}
+
+#[track_caller]
+fn assert_each_once_in_key_order(read: &[String], numbers: std::ops::Range<u32>) {
+    let by_key = |numbers: &mut dyn Iterator<Item = u32>| {
+        let mut keys: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        numbers.for_each(|number| keys.entry(number % 7).or_default().push(number));
+        keys
+    };
+    assert_eq!(by_key(&mut read.iter().map(|text| text.parse().unwrap())), by_key(&mut numbers.into_iter()));
+}
+
+#[test]
+fn repeats_through_any_host_are_stored_once_across_scales_and_a_crash() {
+    let mut site = site();
+    let hosts = [0, 1, 2].map(|host| Api::at(&site, host));
+    hosts[0].succeeds("POST", r#"{"name": "s"}"#);
+    for round in 0..12 {
+        match round {
+            3 | 9 => drop(hosts[1].succeeds("POST /s/scale", format!("{{\"segments\": {}}}", 11 - round))),
+            6 => site.host(0).kill().unwrap(),
+            _ => {}
+        }
+        // Each round repeats half of the one before, and goes to several hosts at once.
+        let (first, alive) = (1 + 10 * round, &hosts[usize::from(round >= 6)..]);
+        let request = format!("POST /s/batch?writer=till&sequence={first}");
+        let send = |host: &Api| {
+            crate::wait_until("a 200", || host.call(&request, batch(first..first + 20)).status == 200)
+        };
+        std::thread::scope(|scope| alive.iter().for_each(|host| drop(scope.spawn(|| send(host)))));
+    }
+    // And these go on from where each host's writer stopped, though another has written in between.
+    for number in 131..141 {
+        let request = format!("POST /s/batch?writer=till&sequence={number}");
+        hosts[1 + number as usize % 2].succeeds(&request, batch(number..number + 1));
+    }
+    assert_each_once_in_key_order(&data(&hosts[2].succeeds("GET /s/events", "")), 1..141);
+}
+
+#[test]
+fn pages_from_any_host_join_up_exactly_across_a_scale() {
+    let site = site();
+    let hosts = [0, 1, 2].map(|host| Api::at(&site, host));
+    hosts[0].succeeds("POST", r#"{"name": "s"}"#);
+    hosts[0].succeeds("POST /s/batch", batch(0..100));
+    hosts[0].succeeds("POST /s/scale", r#"{"segments": 256}"#);
+    hosts[0].succeeds("POST /s/batch", batch(100..200));
+    let (mut read, mut from) = (Vec::new(), "head".to_owned());
+    for host in hosts.iter().cycle() {
+        let page = host.succeeds(&format!("GET /s/events?limit=23&from={from}"), "");
+        assert!(data(&page).len() <= 23);
+        read.extend(data(&page));
+        from = page["position"].as_str().unwrap().into();
+        if page["done"] == true {
+            break;
+        }
+    }
+    assert_each_once_in_key_order(&read, 0..200);
+}
+
+#[test]
+fn a_follower_gets_new_events_and_goes_on_elsewhere_when_its_host_dies() {
+    let mut site = site();
+    let (dying, other) = (Api::at(&site, 0), Api::at(&site, 1));
+    other.succeeds("POST", r#"{"name": "s"}"#);
+    other.succeeds("POST /s/batch", batch(0..10));
+    let url = format!("{}/v1/streams/s/follow?from=tail&limit=5", dying.url);
+    let mut curl =
+        Command::new("curl").args(["-sN", "-m", "120", &url]).stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(curl.stdout.take().unwrap()).lines();
+    let mut pages = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    assert!(data(&pages.next().unwrap()).is_empty());
+
+    other.succeeds("POST /s/batch", batch(10..50));
+    let page = pages.find(|page| !data(page).is_empty()).unwrap();
+    site.host(0).kill().unwrap();
+    curl.wait().unwrap();
+    site.wait_until_replaced(0).unwrap();
+    let rest = other.succeeds(&format!("GET /s/events?from={}", page["position"].as_str().unwrap()), "");
+    assert_each_once_in_key_order(&[data(&page), data(&rest)].concat(), 10..50);
+}
+
+#[test]
+fn the_largest_payload_of_any_bytes_arrives_unchanged() {
+    let site = site();
+    let (api, stream) = (Api::at(&site, 0), site.create_stream("s", Default::default()).unwrap());
+    let payload: Vec<_> = (0..MAX_PAYLOAD_BYTES).map(|at| (at % 256) as u8).collect();
+    api.succeeds("POST /s/events?key_base64=%2FwA%3D", &payload);
+    let page = api.succeeds("GET /s/events", "");
+    api.succeeds("POST /s/batch", page["events"][0].to_string());
+
+    let mut reader = site.run(stream.reader(ReadOptions::default())).unwrap();
+    for _ in ["raw", "through JSON"] {
+        let event = site.run(reader.next_event()).unwrap().unwrap();
+        assert!(event.key() == b"\xff\0" && event.payload() == payload);
+    }
+}
+
+#[test]
+fn a_bad_request_is_refused_and_stores_nothing() {
+    let site = site();
+    let api = Api::at(&site, 0);
+    api.succeeds("POST", r#"{"name": "s"}"#);
+    let (large, many) = ("x".repeat(MAX_PAYLOAD_BYTES + 1), batch(0..10_001));
+    for (request, body, status) in [
+        ("POST", r#"{"name": "s"}"#, 409),
+        ("POST", r#"{"name": "t", "segments": 0}"#, 400),
+        ("POST", r#"{"name": "t", "settings": {"retain_for_s": -1}}"#, 400),
+        ("POST /t/events", "x", 404),
+        ("POST /%ff/events", "x", 400),
+        ("POST /s/events?writer=w", "x", 400),
+        ("POST /s/events?sequence=1", "x", 400),
+        ("POST /s/events?writer=w&sequence=0", "x", 400),
+        ("POST /s/events?writter=w", "x", 400),
+        ("POST /s/events", &large, 413),
+        ("POST /s/batch", "", 400),
+        ("POST /s/batch", "{\"data\": 1}\nnot JSON", 400),
+        ("POST /s/batch?writer=w&sequence=5", "{\"data\": 1}\n{\"data\": 2, \"sequence\": 5}", 400),
+        ("POST /s/batch", &many, 400),
+        ("GET /s/events?from=nowhere", "", 400),
+        ("GET /s/nothing", "", 404),
+        ("PUT /s/events", "", 405),
+    ] {
+        api.fails(request, body, status, "refused");
+    }
+    assert!(data(&api.succeeds("GET /s/events", "")).is_empty());
+}
+
+#[test]
+fn an_append_finds_the_new_stream_that_has_taken_a_name() {
+    let site = site();
+    let (writing, administering) = (Api::at(&site, 0), Api::at(&site, 1));
+    for (sequence, life) in [(1, "first"), (2, "second")] {
+        administering.succeeds("POST", r#"{"name": "s"}"#);
+        writing.succeeds(&format!("POST /s/events?writer=w&sequence={sequence}"), life);
+        assert_eq!(data(&administering.succeeds("GET /s/events", "")), [life]);
+        administering.succeeds("DELETE /s", "");
+    }
+}
+
+#[test]
+fn without_a_quorum_an_append_is_not_acknowledged_and_its_repeat_is_stored_once() {
+    let mut site = site();
+    let api = Api::at(&site, 0);
+    api.succeeds("POST", r#"{"name": "s"}"#);
+    api.succeeds("POST /s/events?writer=w&sequence=1", "1");
+    (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.freeze().unwrap());
+    std::thread::scope(|scope| {
+        scope.spawn(|| api.fails("GET /s/events", "", 503, "not_applied"));
+        api.fails("POST /s/events?writer=w&sequence=2", "2", 504, "unknown");
+    });
+    (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.resume().unwrap());
+    crate::wait_until("a 200", || api.call("POST /s/events?writer=w&sequence=2", "2").status == 200);
+    assert_eq!(data(&api.succeeds("GET /s/events", "")), ["1", "2"]);
+}

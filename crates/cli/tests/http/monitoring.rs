@@ -1,0 +1,106 @@
+//! Readiness and metrics must be true, and not merely there.
+
+use std::time::Duration;
+
+use anabranch_client::WorkerOptions;
+use anabranch_drills::Site;
+use anabranch_processes::Role;
+use anabranch_storage::file_store::Conditions;
+use serde_json::Value;
+
+use crate::curl::get;
+use crate::{site, site_with, url, wait_until};
+
+/// Over all nodes of `role`, of the samples whose name and labels begin with `prefix`.
+fn total(site: &Site, role: Role, prefix: &str) -> f64 {
+    let texts = (0..site.nodes(role).count()).map(|index| get(&(url(site, role, index) + "/metrics")).text);
+    let (text, prefix) = (texts.collect::<String>(), format!("anabranch_{prefix}"));
+    let samples = text.lines().filter(|line| line.starts_with(&prefix));
+    samples.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
+}
+
+fn all_are_ready(site: &Site) -> bool {
+    let mut nodes = site.cluster.nodes.iter();
+    nodes.all(|node| get(&format!("http://{}/readyz", node.http.as_ref().unwrap())).status == 200)
+}
+
+/// Leaves stream `s` with 1,000 events of 100 bytes, group `g` behind by all of them, and a transaction open.
+pub fn exercise(site: &Site) {
+    let stream = site.create_stream("s", Default::default()).unwrap();
+    let work = async {
+        stream.worker("g", WorkerOptions::default()).await?.leave().await?;
+        let (mut writer, mut transaction) =
+            (stream.writer(), site.client.begin(Duration::from_secs(600)).await?);
+        for number in 0..500 {
+            writer.write(format!("{number:03}"), [0; 75]).await?;
+            transaction.write(&stream, format!("{number:03}"), [0; 75]).await?;
+        }
+        writer.flush().await?;
+        transaction.commit().await?;
+        site.client.begin(Duration::from_secs(600)).await.map(std::mem::forget)
+    };
+    site.run(work).unwrap();
+}
+
+#[test]
+fn metrics_count_what_was_done_even_after_its_segments_are_sealed() {
+    let site = site();
+    site.set_storage(Conditions { outage: true, ..Conditions::default() }).unwrap();
+    exercise(&site);
+    let scale = async { site.client.stream("s").await?.scale(anabranch_client::ScalePlan::To(12)).await };
+    site.run(scale).unwrap();
+    for (role, metric, expected) in [
+        (Role::Host, "appended_events_total", 1000.0),
+        (Role::Host, "appended_bytes_total", 100_000.0),
+        (Role::Host, "tiering_backlog_bytes", 100_000.0),
+        (Role::Host, "container_serving", 3.0),
+        (Role::Controller, "controller_leading", 1.0),
+        (Role::Controller, "commit_seconds_count", 1.0),
+        (Role::Controller, "open_transactions", 1.0),
+        (Role::Controller, r#"group_lag_bytes{group="g"}"#, 100_000.0),
+        (Role::Controller, r#"stream_segments{stream="s"}"#, 12.0),
+        (Role::Controller, "host_up", 3.0),
+        (Role::Controller, "log_server_up", 3.0),
+    ] {
+        wait_until(&format!("{metric} to be {expected}"), || total(&site, role, metric) == expected);
+    }
+    assert!(total(&site, Role::Host, "acknowledgement_seconds_sum") > 0.0);
+    assert!(total(&site, Role::LogServer, "log_sync_seconds_count") > 0.0);
+    assert!(
+        total(&site, Role::LogServer, "log_free_bytes") < total(&site, Role::LogServer, "log_room_bytes")
+    );
+    site.set_storage(Conditions::default()).unwrap();
+    wait_until("the backlog to drain", || total(&site, Role::Host, "tiering_backlog_bytes") == 0.0);
+    assert!(total(&site, Role::Host, r#"occurrences_total{what="object_tiered"}"#) > 0.0);
+}
+
+#[test]
+fn nodes_without_log_servers_are_alive_but_not_ready_and_say_why() {
+    let mut site = site();
+    wait_until("every role to be ready", || all_are_ready(&site));
+    (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.kill().unwrap());
+    let host = url(&site, Role::Host, 0);
+    wait_until("the host to own up", || {
+        let reply = get(&format!("{host}/readyz"));
+        reply.status == 503 && reply.text.contains("log servers")
+    });
+    assert_eq!(get(&format!("{host}/healthz")).status, 200);
+
+    site.restart(&[Role::Controller]).unwrap();
+    wait_until("a recovery that waits", || total(&site, Role::Controller, "recovery_waiting") >= 1.0);
+    (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).restart().unwrap());
+    wait_until("every role to be ready again", || all_are_ready(&site));
+    wait_until("no recovery to wait", || total(&site, Role::Controller, "recovery_waiting") == 0.0);
+}
+
+#[test]
+fn logs_can_be_json() {
+    let mut site = site_with(|plan| plan.flag(Role::Host, "--log-format=json"));
+    site.host(0).kill().unwrap();
+    let log = std::fs::read_to_string(&site.cluster.node(Role::Host, 0).log).unwrap();
+    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let takeover = lines.iter().find(|line| line["message"] == "took over").unwrap();
+    assert!(
+        takeover["level"] == "INFO" && takeover["timestamp"].is_string() && takeover["container"].is_string()
+    );
+}

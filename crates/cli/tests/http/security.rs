@@ -1,0 +1,89 @@
+//! On a secure cluster, a request has its token's rights and no others.
+
+use anabranch_drills::Site;
+use anabranch_model::{Grant, Principal, Right, Secret};
+use anabranch_processes::{Plan, Role};
+
+use crate::browser::Browser;
+use crate::curl::{curl, get};
+use crate::openapi::{Api, TOUR};
+use crate::{address, site_with, url, wait_until};
+
+fn secure_site() -> Site {
+    site_with(|plan| Plan { secure: true, ..plan })
+}
+
+pub fn token(site: &Site, client: &str, right: Right, prefix: &str) -> Secret {
+    let principal =
+        Principal { client: client.parse().unwrap(), grants: vec![Grant { right, prefix: prefix.into() }] };
+    site.run(site.client.create_token(principal)).unwrap()
+}
+
+fn showing(site: &Site, role: Role, token: Option<&str>) -> Api {
+    let ca = site.cluster.certs.as_ref().unwrap().join("ca.pem");
+    let mut flags = vec!["--cacert".into(), ca.display().to_string()];
+    flags.extend(token.into_iter().flat_map(|token| ["--oauth2-bearer".into(), token.into()]));
+    Api { url: format!("https://{}", address(site, role, 0)), flags }
+}
+
+fn status(api: &Api, path: &str) -> u16 {
+    let url = format!("{}{path}", api.url);
+    curl(&api.flags.iter().chain([&url]).map(String::as_str).collect::<Vec<_>>(), b"").status
+}
+
+#[test]
+fn every_call_is_refused_with_a_missing_wrong_revoked_or_too_weak_token() {
+    let site = secure_site();
+    let with = |token: &Secret| showing(&site, Role::Host, Some(&token.reveal()));
+    let calls = || TOUR.into_iter().chain([("GET /s/follow?until=x", "")]);
+    site.create_stream("s", Default::default()).unwrap();
+    let revoked = token(&site, "gone", Right::Admin, "");
+    with(&revoked).succeeds("POST /s/events", "before");
+    site.run(site.client.revoke_token(revoked.hash().id())).unwrap();
+    wait_until("the revocation", || with(&revoked).call("GET", "").status == 401);
+
+    let strangers = [None, Some("nonsense")].map(|token| showing(&site, Role::Host, token));
+    for api in strangers.into_iter().chain([with(&Secret::draw()), with(&revoked)]) {
+        calls().for_each(|(request, body)| api.fails(request, body, 401, "refused"));
+    }
+    let outsider = with(&token(&site, "outsider", Right::Admin, "other"));
+    calls()
+        .filter(|(request, _)| *request != "GET")
+        .for_each(|(it, body)| outsider.fails(it, body, 403, "refused"));
+    assert_eq!(outsider.succeeds("GET", "")["streams"], serde_json::json!([]));
+
+    let [reader, writer] = [Right::Read, Right::Write].map(|right| with(&token(&site, "weak", right, "s")));
+    for request in ["POST /s/events", "POST /s/events?writer=w&sequence=1"] {
+        reader.fails(request, "x", 403, "refused");
+        writer.succeeds(request, "x");
+    }
+    writer.fails("GET /s/events", "", 403, "refused");
+    writer.fails("DELETE /s", "", 403, "refused");
+    assert_eq!(reader.succeeds("GET /s/events", "")["events"].as_array().unwrap().len(), 3);
+    assert_eq!(get(&format!("{}/v1/streams", url(&site, Role::Host, 0))).status, 0, "plain HTTP");
+}
+
+#[test]
+fn metrics_and_the_status_page_are_for_administrators() {
+    let site = secure_site();
+    site.create_stream("payments", Default::default()).unwrap();
+    let [weak, admin] = [Right::Read, Right::Admin].map(|right| token(&site, "someone", right, "").reveal());
+    for (role, path) in [
+        (Role::Host, "/metrics"),
+        (Role::LogServer, "/metrics"),
+        (Role::Controller, "/metrics"),
+        (Role::Controller, "/overview"),
+        (Role::Controller, "/epochs/payments"),
+    ] {
+        let apis = [None, Some(weak.as_str()), Some(admin.as_str())].map(|token| showing(&site, role, token));
+        assert_eq!(apis.each_ref().map(|api| status(api, path)), [401, 403, 200], "{role:?} {path}");
+        assert_eq!(status(&apis[0], "/healthz"), 200);
+    }
+
+    let browser = Browser::open(&showing(&site, Role::Controller, None).url);
+    browser.sees("#sign-in:not([hidden])", "token");
+    browser.evaluate(&format!(
+        "(form => (form.token.value = '{admin}', form.requestSubmit()))(document.forms[0])"
+    ));
+    browser.sees("#streams", "payments");
+}

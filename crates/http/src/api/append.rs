@@ -1,0 +1,164 @@
+//! Appends. A request is checked whole before any of it is written, and answered once all of it is saved.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use anabranch_client::{Ack, Stream};
+use anabranch_model::{Error, ErrorKind, Event, Result, Sequence};
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use bytes::BytesMut;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::body::Received;
+use super::caller::Target;
+use super::{Gateway, Parameters};
+use crate::failure::Answer;
+use crate::json::{self, Given, invalid};
+
+const MAX_BATCH_EVENTS: usize = 10_000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Options {
+    key: Option<String>,
+    key_base64: Option<String>,
+    writer: Option<String>,
+    sequence: Option<NonZeroU64>,
+}
+
+struct Batch {
+    writer: Option<String>,
+    /// Of events that bring none.
+    key: Vec<u8>,
+    next: Option<Sequence>,
+    /// An anonymous writer numbers its events itself, so theirs are all 0 here.
+    events: Vec<(Sequence, Event)>,
+}
+
+/// The body is one event's payload.
+pub async fn event(
+    State(gateway): State<Arc<Gateway>>,
+    target: Target,
+    Parameters(options): Parameters<Options>,
+    Received { bytes, room: _room }: Received,
+) -> Answer {
+    let mut batch = Batch::new(options)?;
+    batch.push(&gateway, Given { payload: bytes.into(), ..Given::default() })?;
+    batch.store(&target).await
+}
+
+/// Each line of the body is an event.
+pub async fn batch(
+    State(gateway): State<Arc<Gateway>>,
+    target: Target,
+    Parameters(options): Parameters<Options>,
+    Received { bytes, room: _room }: Received,
+) -> Answer {
+    let mut batch = Batch::new(options)?;
+    for (number, line) in (1..).zip(bytes.trim_ascii_end().split(|&byte| byte == b'\n')) {
+        let pushed = json::parse_event(line).and_then(|given| batch.push(&gateway, given));
+        pushed.map_err(|error| match error {
+            Error::Invalid(reason) => invalid(format!("line {number}: {reason}")),
+            error => error,
+        })?;
+        // The host's own work shares this thread.
+        tokio::task::consume_budget().await;
+    }
+    drop(bytes);
+    batch.store(&target).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Named {
+    writer: String,
+}
+
+pub async fn forget_writer(
+    target: Target,
+    Parameters(Named { writer }): Parameters<Named>,
+) -> Answer<StatusCode> {
+    target.open().await?.forget_writer(&writer).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+impl Batch {
+    fn new(Options { key, key_base64, writer, sequence }: Options) -> Result<Self> {
+        if writer.as_deref() == Some("") {
+            return Err(invalid("`writer` is empty"));
+        }
+        let key = json::either("key", key, key_base64)?.unwrap_or_default();
+        Ok(Self { writer, key, next: sequence.map(|first| Sequence(first.get())), events: Vec::new() })
+    }
+
+    fn push(&mut self, gateway: &Gateway, given: Given) -> Result<()> {
+        let last = self.events.last().map_or(Sequence(0), |(sequence, _)| *sequence);
+        let sequence = match (&self.writer, given.sequence.or(self.next)) {
+            _ if self.events.len() == MAX_BATCH_EVENTS => {
+                return Err(invalid(format!("a batch has at most {MAX_BATCH_EVENTS} events")));
+            }
+            (None, None) => Sequence(0),
+            (Some(_), Some(sequence)) if sequence > last => sequence,
+            (Some(_), Some(sequence)) => {
+                return Err(invalid(format!("`sequence` {sequence} must be over {last}")));
+            }
+            (Some(_), None) | (None, Some(_)) => return Err(invalid("`writer` and `sequence` go together")),
+        };
+        let key = given.key.as_deref().unwrap_or(&self.key);
+        let time = given.time.unwrap_or_else(|| gateway.env.wall_clock());
+        self.events.push((sequence, Event::encode(&mut BytesMut::new(), key, &given.payload, time)?));
+        self.next = self.writer.as_ref().map(|_| Sequence(sequence.0.saturating_add(1)));
+        Ok(())
+    }
+
+    /// A refusal stores nothing, and may only mean that the name has passed to a new stream.
+    async fn store(&self, target: &Target) -> Answer {
+        if let Some(stream) = target.remembered() {
+            match self.write(target, &stream).await {
+                Err(failure) if failure.is_refusal() => {}
+                answer => return answer,
+            }
+        }
+        self.write(target, &target.open().await?).await
+    }
+
+    async fn write(&self, target: &Target, stream: &Stream) -> Answer {
+        let mut acks = Vec::new();
+        if let Some(name) = &self.writer {
+            let (first, last) = (self.events[0].0, self.events[self.events.len() - 1].0);
+            let mut writer = target.take_writer(stream, name, first).await?;
+            for (sequence, event) in &self.events {
+                acks.push(writer.write_event(*sequence, event.clone()).await);
+            }
+            outcome(acks).await?;
+            target.keep_writer(stream, name, writer, last);
+        } else {
+            let mut writer = stream.writer();
+            for (_, event) in &self.events {
+                acks.push(writer.write_event(event.clone()).await);
+            }
+            outcome(acks).await?;
+        }
+        Ok(Json(json!({ "saved": self.events.len() })))
+    }
+}
+
+/// A failure has an unknown outcome unless it is certain that not one event was stored.
+async fn outcome(acks: Vec<Result<Ack>>) -> Result<()> {
+    let (mut first_error, mut any_stored) = (None, false);
+    for ack in acks {
+        let saved = async { ack?.await }.await;
+        any_stored |= saved.as_ref().err().is_none_or(|error| error.kind() == ErrorKind::Unknown);
+        first_error = first_error.or(saved.err());
+    }
+    match first_error {
+        None => Ok(()),
+        Some(error) if any_stored && error.kind() != ErrorKind::Unknown => {
+            Err(Error::Interrupted(format!("not every event was saved ({error})")))
+        }
+        Some(error) => Err(error),
+    }
+}

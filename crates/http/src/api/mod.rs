@@ -1,0 +1,66 @@
+//! The HTTP API: a gateway over the Rust client. It keeps nothing that matters, so any host can take any request.
+
+mod append;
+mod body;
+mod caller;
+mod read;
+mod streams;
+
+use std::sync::Arc;
+
+use anabranch_model::Address;
+use anabranch_platform::Env;
+use axum::Router;
+use axum::extract::{FromRequestParts, Query};
+use axum::http::header;
+use axum::http::request::Parts;
+use axum::routing::{delete, get, post, put};
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
+
+use crate::failure::{Answer, Failure};
+use crate::json::invalid;
+
+const OPENAPI: &str = include_str!("../../openapi.json");
+
+struct Gateway {
+    env: Env,
+    host: Address,
+    callers: caller::Callers,
+    body_room: Arc<Semaphore>,
+    reader_room: Arc<Semaphore>,
+}
+
+/// `host` is where this host takes clients.
+pub fn routes(env: &Env, host: Address) -> Router {
+    let gateway = Gateway {
+        env: env.clone(),
+        host,
+        callers: caller::Callers::default(),
+        body_room: Arc::new(Semaphore::new(body::ROOM_BYTES)),
+        reader_room: Arc::new(Semaphore::new(read::MAX_READERS)),
+    };
+    Router::new()
+        .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
+        .route("/v1/streams", get(streams::list).post(streams::create))
+        .route("/v1/streams/{stream}", get(streams::describe).delete(streams::delete))
+        .route("/v1/streams/{stream}/settings", put(streams::configure))
+        .route("/v1/streams/{stream}/scale", post(streams::scale))
+        .route("/v1/streams/{stream}/cut", post(streams::cut))
+        .route("/v1/streams/{stream}/events", get(read::page).post(append::event))
+        .route("/v1/streams/{stream}/batch", post(append::batch))
+        .route("/v1/streams/{stream}/follow", get(read::follow))
+        .route("/v1/streams/{stream}/writer", delete(append::forget_writer))
+        .with_state(Arc::new(gateway))
+}
+
+/// A request's query. One that is misspelt is refused, since a lost `writer` would mean duplicates.
+struct Parameters<T>(T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
+        Ok(Self(Query::try_from_uri(&parts.uri).map_err(|error| invalid(error.body_text()))?.0))
+    }
+}

@@ -1,0 +1,90 @@
+//! Stream administration.
+
+use std::time::Duration;
+
+use anabranch_client::ScalePlan;
+use anabranch_model::{Autoscale, Result, Retention, StreamName, StreamSettings};
+use axum::Json;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::body::Received;
+use super::caller::{Caller, Target};
+use super::read::token;
+use crate::failure::{Answer, Failure};
+use crate::json::{self, invalid};
+
+const DEFAULT_SEGMENTS: u32 = 4;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Creation {
+    name: StreamName,
+    segments: Option<u32>,
+    #[serde(default)]
+    settings: Settings,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Settings {
+    retain_for_s: Option<f64>,
+    retain_bytes: Option<u64>,
+    autoscale: Option<Autoscale>,
+}
+
+impl Settings {
+    fn get(&self) -> Result<StreamSettings> {
+        let age = self.retain_for_s.map(Duration::try_from_secs_f64).transpose().map_err(invalid)?;
+        Ok(StreamSettings {
+            retention: Retention { age, bytes: self.retain_bytes },
+            autoscale: self.autoscale,
+        })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Scale {
+    segments: u32,
+}
+
+pub async fn list(caller: Caller) -> Answer {
+    let streams = caller.client.streams().await.map_err(Failure::harmless)?;
+    Ok(Json(json!({ "streams": streams.iter().map(json::summary).collect::<Value>() })))
+}
+
+pub async fn create(caller: Caller, body: Received) -> Answer<(StatusCode, Json<Value>)> {
+    let Creation { name, segments, settings } = body.json()?;
+    let segments = segments.or(settings.autoscale.map(|it| it.min_segments)).unwrap_or(DEFAULT_SEGMENTS);
+    caller.client.create_stream(name.as_str(), segments, settings.get()?).await?;
+    Ok((StatusCode::CREATED, Json(json!({ "name": name, "segments": segments }))))
+}
+
+pub async fn describe(target: Target) -> Answer {
+    let description = target.open().await?.describe().await.map_err(Failure::harmless)?;
+    Ok(Json(json::description(&description)))
+}
+
+pub async fn configure(target: Target, body: Received) -> Answer<StatusCode> {
+    let settings = body.json::<Settings>()?.get()?;
+    target.open().await?.configure(settings).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn scale(target: Target, body: Received) -> Answer {
+    let Scale { segments } = body.json()?;
+    let map = target.open().await?.scale(ScalePlan::To(segments)).await?;
+    Ok(Json(json!({ "epoch": map.epoch, "segments": map.segments.len() })))
+}
+
+pub async fn cut(target: Target) -> Answer {
+    let tail = target.open().await?.tail().await.map_err(Failure::harmless)?;
+    Ok(Json(json!({ "cut": token(tail).to_string() })))
+}
+
+pub async fn delete(target: Target) -> Answer<StatusCode> {
+    target.open().await?.delete().await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,75 @@
+//! An error as an answer. Its status follows its kind: 503 if nothing was applied, 504 if that is unknown, and
+//! otherwise the refusal that fits best.
+
+use anabranch_model::{Error, ErrorKind};
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde_json::{Value, json};
+
+pub type Answer<T = Json<Value>> = Result<T, Failure>;
+
+pub struct Failure {
+    status: StatusCode,
+    kind: ErrorKind,
+    message: String,
+}
+
+impl Failure {
+    pub fn refusal(status: StatusCode, message: impl ToString) -> Self {
+        Self { status, kind: ErrorKind::Refused, message: message.to_string() }
+    }
+
+    /// For a request that only reads, which can have changed nothing.
+    pub fn harmless(error: Error) -> Self {
+        match error.kind() {
+            ErrorKind::Unknown => {
+                Self::from(Error::Unavailable(format!("the cluster did not answer ({error})")))
+            }
+            ErrorKind::NotApplied | ErrorKind::Refused => error.into(),
+        }
+    }
+
+    pub fn is_refusal(&self) -> bool {
+        self.kind == ErrorKind::Refused
+    }
+
+    pub fn json(&self) -> Value {
+        let kind = match self.kind {
+            ErrorKind::NotApplied => "not_applied",
+            ErrorKind::Refused => "refused",
+            ErrorKind::Unknown => "unknown",
+        };
+        json!({ "error": self.message, "kind": kind })
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let status = match (&error, error.kind()) {
+            (_, ErrorKind::NotApplied) => StatusCode::SERVICE_UNAVAILABLE,
+            (_, ErrorKind::Unknown) => StatusCode::GATEWAY_TIMEOUT,
+            (Error::Invalid(_) | Error::Malformed(_), _) => StatusCode::BAD_REQUEST,
+            (Error::Denied(_), _) => StatusCode::FORBIDDEN,
+            (Error::NotFound(_) | Error::UnknownStream(_), _) => StatusCode::NOT_FOUND,
+            (Error::StreamExists(_), _) => StatusCode::CONFLICT,
+            (Error::Truncated { .. }, _) => StatusCode::GONE,
+            (Error::TooLarge { .. }, _) => StatusCode::PAYLOAD_TOO_LARGE,
+            (_, ErrorKind::Refused) => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        Self { status, kind: error.kind(), message: error.to_string() }
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(self.json())).into_response();
+        if self.kind == ErrorKind::NotApplied {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
+        }
+        if self.status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}

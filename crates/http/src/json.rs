@@ -1,0 +1,105 @@
+//! Events and streams as JSON, the same over HTTP as from the command line.
+
+use std::borrow::Cow;
+
+use anabranch_client::{SegmentDescription, StoredEvent, StreamDescription, StreamSummary};
+use anabranch_model::{Error, Result, Sequence, StreamSettings, Timestamp};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+/// An event as it was given. What is missing is left to whoever writes it.
+#[derive(Debug, Default, PartialEq)]
+pub struct Given<'a> {
+    pub key: Option<Cow<'a, [u8]>>,
+    pub payload: Cow<'a, [u8]>,
+    pub time: Option<Timestamp>,
+    pub sequence: Option<Sequence>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = r#"an object such as {"key": "k", "data": "text"}"#)]
+struct JsonEvent<'a> {
+    key: Option<String>,
+    key_base64: Option<String>,
+    #[serde(borrow)]
+    data: Option<&'a RawValue>,
+    data_base64: Option<String>,
+    time_us: Option<Timestamp>,
+    sequence: Option<Sequence>,
+    #[serde(default, rename = "stored")]
+    _stored: IgnoredAny,
+}
+
+/// Takes what [`event`] gives, too.
+pub fn parse_event(record: &[u8]) -> Result<Given<'static>> {
+    let event: JsonEvent = serde_json::from_slice(record).map_err(invalid)?;
+    let text = |data: &RawValue| match data.get().starts_with('"') {
+        true => serde_json::from_str(data.get()).map_err(invalid),
+        false => Ok(data.get().to_owned()),
+    };
+    let payload = either("data", event.data.map(text).transpose()?, event.data_base64)?;
+    Ok(Given {
+        key: either("key", event.key, event.key_base64)?.map(Cow::Owned),
+        payload: payload.ok_or_else(|| invalid("it has neither `data` nor `data_base64`"))?.into(),
+        time: event.time_us,
+        sequence: event.sequence,
+    })
+}
+
+pub(crate) fn either(name: &str, text: Option<String>, base64: Option<String>) -> Result<Option<Vec<u8>>> {
+    match (text, base64) {
+        (Some(_), Some(_)) => Err(invalid(format!("it has both `{name}` and `{name}_base64`"))),
+        (_, Some(base64)) => BASE64_STANDARD
+            .decode(base64)
+            .map(Some)
+            .map_err(|error| invalid(format!("bad `{name}_base64`: {error}"))),
+        (text, None) => Ok(text.map(String::into_bytes)),
+    }
+}
+
+pub(crate) fn invalid(reason: impl ToString) -> Error {
+    Error::Invalid(reason.to_string())
+}
+
+pub fn event(event: &StoredEvent) -> String {
+    let stored = json!({ "segment": event.segment, "offset": event.offset, "commit": event.commit });
+    let (key, data) = (field("key", event.key()), field("data", event.payload()));
+    format!(r#"{{{key},{data},"time_us":{},"stored":{stored}}}"#, event.time().0)
+}
+
+fn field(name: &str, bytes: &[u8]) -> String {
+    match str::from_utf8(bytes) {
+        Ok(text) => format!(r#""{name}":{}"#, Value::from(text)),
+        Err(_) => format!(r#""{name}_base64":"{}""#, BASE64_STANDARD.encode(bytes)),
+    }
+}
+
+pub fn summary(stream: &StreamSummary) -> Value {
+    let StreamSettings { retention, autoscale } = stream.settings;
+    json!({
+        "name": stream.name,
+        "segments": stream.segments,
+        "epoch": stream.epoch,
+        "bytes": stream.bytes,
+        "events_per_s": stream.events_per_s,
+        "retain_for_s": retention.age.map(|age| age.as_secs_f64()),
+        "retain_bytes": retention.bytes,
+        "autoscale": autoscale,
+    })
+}
+
+/// The summary, and the present segments in key order.
+pub fn description(stream: &StreamDescription) -> Value {
+    let mut active: Vec<_> = stream.segments.iter().filter(|segment| segment.sealed.is_none()).collect();
+    active.sort_by_key(|described| described.segment.range);
+    let mut json = summary(&stream.summary);
+    json["active"] = active.into_iter().map(segment).collect();
+    json
+}
+
+fn segment(SegmentDescription { segment, created, length, .. }: &SegmentDescription) -> Value {
+    json!({ "id": segment.id, "keys": segment.range.to_string(), "container": segment.container, "since_epoch": created, "length": length })
+}

@@ -1,0 +1,17 @@
+//! All that a node serves over HTTP.
+//!
+//! Every role has [`monitor`]: health, readiness and metrics. A host adds the [`api`], and a controller the status
+//! [`page`]. None of it is part of any protocol: the API is a client like any other, and the rest only looks. So it
+//! runs on real machines alone, and not in the simulator.
+
+pub mod api;
+mod failure;
+mod guard;
+pub mod json;
+pub mod monitor;
+pub mod page;
+mod server;
+
+pub use axum::Router;
+pub use guard::Guard;
+pub use server::serve;

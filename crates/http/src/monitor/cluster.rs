@@ -1,0 +1,33 @@
+//! The metrics of the cluster as a whole. Only the leader gives them, so nothing is counted twice.
+
+use anabranch_platform::{Metric, Reading};
+
+use crate::page::View;
+
+const HOST_UP: Metric = Metric::new("host_up", "1 if the leader hears from the host");
+const LOG_SERVER_UP: Metric = Metric::new("log_server_up", "1 if the log server answers the leader");
+const OPEN: Metric = Metric::new("open_transactions", "Transactions that are open or committing");
+const OLDEST: Metric = Metric::new("oldest_transaction_age_seconds", "Of the oldest open transaction, or 0");
+const SEGMENTS: Metric = Metric::new("stream_segments", "Segments in the stream's latest epoch");
+const STREAM_BYTES: Metric = Metric::new("stream_bytes", "What the stream retains");
+const LAG: Metric = Metric::new("group_lag_bytes", "What lies past the group's committed position");
+const MEMBERS: Metric = Metric::new("group_members", "Members of the group");
+
+pub fn readings(View { status, contents, taken }: &View) -> Vec<Reading> {
+    let mut readings = vec![OPEN.is(status.open_transactions)];
+    readings.extend(status.hosts.iter().map(|host| HOST_UP.is(host.up).of("host", &host.name)));
+    let log_servers = status.log_servers.iter();
+    readings.extend(log_servers.map(|it| LOG_SERVER_UP.is(it.room.is_some()).of("log_server", &it.name)));
+    let Ok(contents) = contents else { return readings };
+    let ages_us = contents.transactions.iter().map(|transaction| taken.0.saturating_sub(transaction.began.0));
+    readings.push(OLDEST.is(ages_us.max().unwrap_or(0) / 1_000_000));
+    for stream in &contents.streams {
+        let both = [SEGMENTS.is(stream.segments), STREAM_BYTES.is(stream.bytes)];
+        readings.extend(both.map(|reading| reading.of("stream", &stream.name)));
+    }
+    for group in &contents.groups {
+        let both = [LAG.is(group.lag_bytes), MEMBERS.is(group.members.len() as u64)];
+        readings.extend(both.map(|reading| reading.of("group", &group.name)));
+    }
+    readings
+}

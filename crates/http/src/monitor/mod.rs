@@ -1,0 +1,88 @@
+//! What every role serves: `/healthz`, `/readyz` and `/metrics`.
+
+mod cluster;
+mod exposition;
+
+use std::sync::Arc;
+
+use anabranch_platform::{Checkup, Env, Metric, Timing};
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+
+use crate::guard::Admin;
+use crate::page::Lookout;
+use exposition::Exposition;
+
+const READY: Metric = Metric::new("ready", "1 if the node can do its job, as /readyz says");
+const OCCURRENCES: Metric =
+    Metric::new("occurrences_total", "Uncommon things that have happened, such as ledger_rolled");
+
+/// Prometheus cannot see a rise in a counter that it has not seen before, so those that alerts need start at 0.
+const ALARMING: [&str; 5] = [
+    "container_lost_quorum",
+    "controller_took_over",
+    "log_server_disk_full",
+    "log_server_lineage_broken",
+    "log_server_read_damaged_entry",
+];
+
+const TIMINGS: [(Timing, Metric); 3] = [
+    (Timing::Acknowledgement, Metric::new("acknowledgement_seconds", "From a write's arrival to its answer")),
+    (Timing::Commit, Metric::new("commit_seconds", "From a commit request's arrival to its outcome")),
+    (Timing::Sync, Metric::new("log_sync_seconds", "One synced write of the journal")),
+];
+
+#[derive(Clone)]
+struct Monitor {
+    env: Env,
+    lookout: Option<Arc<Lookout>>,
+}
+
+/// A controller gives its `lookout`, and then tells of the whole cluster while it leads.
+pub fn routes(env: &Env, lookout: Option<Arc<Lookout>>) -> Router {
+    checks()
+        .route("/metrics", get(async |_: Admin, monitor| metrics(monitor).await))
+        .with_state(Monitor { env: env.clone(), lookout })
+}
+
+/// For a role that is ready once it listens, and whose metrics name nothing, so that they need no token.
+pub fn plain_routes(env: &Env) -> Router {
+    env.vitals().examine_with(|| Some(Checkup::default()));
+    checks().route("/metrics", get(metrics)).with_state(Monitor { env: env.clone(), lookout: None })
+}
+
+fn checks() -> Router<Monitor> {
+    Router::new()
+        // It is answered on the node's own threads, so it fails when they are stuck.
+        .route("/healthz", get(async || "alive\n"))
+        .route("/readyz", get(readiness))
+}
+
+async fn readiness(State(monitor): State<Monitor>) -> (StatusCode, String) {
+    match monitor.env.vitals().examine().obstacles.as_slice() {
+        [] => (StatusCode::OK, "ready\n".into()),
+        obstacles => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {}\n", obstacles.join("; "))),
+    }
+}
+
+async fn metrics(State(Monitor { env, lookout }): State<Monitor>) -> impl IntoResponse {
+    let (checkup, mut counts) = (env.vitals().examine(), env.vitals().counts());
+    let leads = checkup.readings.iter().any(|it| it.metric == Metric::LEADING && it.value == 1);
+    let mut exposition = Exposition::default();
+    exposition.extend([READY.is(checkup.obstacles.is_empty())]);
+    exposition.extend(checkup.readings);
+    ALARMING.into_iter().for_each(|event| *counts.entry(event).or_default() += 0);
+    exposition.extend(counts.into_iter().map(|(event, count)| OCCURRENCES.is(count).of("what", event)));
+    for (timing, metric) in TIMINGS {
+        exposition.add_histogram(metric, &env.vitals().latencies(timing));
+    }
+    if let Some(lookout) = lookout.filter(|_| leads)
+        && let Ok(view) = lookout.view().await
+    {
+        exposition.extend(cluster::readings(&view));
+    }
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], exposition.to_string())
+}

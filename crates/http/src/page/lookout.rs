@@ -1,0 +1,83 @@
+//! Asks the leader how the cluster is, whichever controller this is.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Error, LogId, Result, StreamName, Timestamp};
+use anabranch_platform::Env;
+use anabranch_registry::Registry;
+use anabranch_registry::records::LogRecord;
+use anabranch_wire::calls::control::{
+    DescribeStream, GetStatus, GroupDescription, ListGroups, ListStreams, ListTxns, Status,
+    StreamDescription, StreamSummary, TxnSummary,
+};
+use anabranch_wire::rpc::{Call, PeerSettings, Peers};
+use tokio::sync::{Mutex, OnceCell};
+
+/// However many are watching, the leader is asked no more often than this.
+const FRESH_FOR: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct View {
+    pub taken: Timestamp,
+    pub status: Status,
+    /// These need the controller's log, and the status does not. So that is shown even when they cannot be.
+    pub contents: Result<Contents>,
+}
+
+pub struct Contents {
+    pub streams: Vec<StreamSummary>,
+    pub groups: Vec<GroupDescription>,
+    pub transactions: Vec<TxnSummary>,
+}
+
+pub struct Lookout {
+    env: Env,
+    registry: Registry,
+    peers: OnceCell<Peers>,
+    latest: Mutex<Option<(Instant, Result<Arc<View>>)>>,
+}
+
+impl Lookout {
+    pub fn new(env: &Env, registry: Registry) -> Arc<Self> {
+        Arc::new(Self { env: env.clone(), registry, peers: OnceCell::new(), latest: Mutex::default() })
+    }
+
+    pub(crate) async fn view(&self) -> Result<Arc<View>> {
+        let mut latest = self.latest.lock().await;
+        if let Some((_, view)) = latest.as_ref().filter(|(at, _)| self.env.now() - *at < FRESH_FOR) {
+            return view.clone();
+        }
+        let contents = async {
+            let (streams, groups, transactions) = tokio::try_join!(
+                self.ask(ListStreams),
+                self.ask(ListGroups { only: None }),
+                self.ask(ListTxns)
+            )?;
+            Ok(Contents { streams, groups, transactions })
+        };
+        let taken = self.env.wall_clock();
+        let (status, contents) = tokio::join!(self.ask(GetStatus), contents);
+        let view = status.map(|status| Arc::new(View { taken, status, contents }));
+        latest.insert((self.env.now(), view)).1.clone()
+    }
+
+    pub(crate) async fn describe(&self, name: StreamName) -> Result<StreamDescription> {
+        self.ask(DescribeStream { name }).await
+    }
+
+    async fn ask<C: Call>(&self, request: C) -> Result<C::Reply> {
+        let connect = async || {
+            let settings = PeerSettings { cluster: Some(self.registry.cluster().await?), patience: PATIENCE };
+            Ok::<_, Error>(Peers::new(&self.env, settings))
+        };
+        let ask = async move {
+            let log = self.registry.get::<LogRecord>(&LogId::Controller).await?;
+            let leader = log.ok_or_else(|| Error::Unavailable("no controller leads yet".into()))?.value.owner;
+            let reply = self.peers.get_or_try_init(connect).await?.get(&leader.address).call(&request);
+            reply.await
+        };
+        let silence = || Err(Error::Unavailable("the leader, or the registry, does not answer".into()));
+        self.env.timeout(PATIENCE, ask).await.unwrap_or_else(silence)
+    }
+}

@@ -1,0 +1,55 @@
+//! The status page. Its files are in the binary, and it fetches nothing but the two reports here.
+
+mod lookout;
+mod overview;
+
+use std::sync::Arc;
+
+use anabranch_client::SegmentDescription;
+use axum::extract::{Path, State};
+use axum::http::header;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::{Value, json};
+
+use crate::failure::{Answer, Failure};
+use crate::guard::Admin;
+pub use lookout::Lookout;
+pub(crate) use lookout::View;
+
+const FILES: [(&str, &str, &str); 6] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
+    ("/page.css", "text/css", include_str!("../../page/page.css")),
+    ("/page.js", "text/javascript", include_str!("../../page/page.js")),
+    ("/draw.js", "text/javascript", include_str!("../../page/draw.js")),
+    ("/trends.js", "text/javascript", include_str!("../../page/trends.js")),
+    ("/river.js", "text/javascript", include_str!("../../page/river.js")),
+];
+/// Any more would be too narrow to see.
+const EPOCHS_SHOWN: usize = 24;
+
+pub fn routes(lookout: Arc<Lookout>) -> Router {
+    let files = FILES.into_iter().fold(Router::new(), |routes, (path, kind, text)| {
+        let policy = "default-src 'self'; img-src data:";
+        let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, policy)];
+        routes.route(path, get((headers, text)))
+    });
+    files.route("/overview", get(overview)).route("/epochs/{stream}", get(epochs)).with_state(lookout)
+}
+
+async fn overview(_: Admin, State(lookout): State<Arc<Lookout>>) -> Answer {
+    Ok(Json(overview::overview(&*lookout.view().await.map_err(Failure::harmless)?)))
+}
+
+/// A stream's latest epochs, and every segment that was in one of them.
+async fn epochs(_: Admin, State(lookout): State<Arc<Lookout>>, Path(name): Path<String>) -> Answer {
+    let stream = lookout.describe(name.parse()?).await.map_err(Failure::harmless)?;
+    let first = stream.epochs.len().saturating_sub(EPOCHS_SHOWN);
+    let shown = stream.segments.iter().filter(|it| it.sealed.is_none_or(|sealed| sealed.0 as usize > first));
+    let segments = shown.map(|SegmentDescription { segment, created, sealed, length }| {
+        json!({ "id": segment.id, "keys": segment.range, "created": created, "sealed": sealed, "bytes": length })
+    });
+    Ok(Json(
+        json!({ "first": first, "began_us": stream.epochs[first..], "segments": segments.collect::<Value>() }),
+    ))
+}

@@ -1,0 +1,74 @@
+//! Takes connections, and bounds what they can hold: their number, their buffers, and how long they may dawdle.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_platform::{Backoff, Env, Listener, Socket};
+use axum::http::StatusCode;
+use axum::{Extension, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::sync::Semaphore;
+use tokio_io_timeout::TimeoutWriter;
+
+use crate::Guard;
+use crate::failure::Failure;
+
+/// Further ones wait to be accepted.
+const MAX_CONNECTIONS: usize = 2048;
+/// Also the most that a request's head may take, with the positions in its address.
+const BUFFER_BYTES: usize = 64 << 10;
+/// How long a client may take to send a head or a body, or go without reading any of an answer.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+pub async fn serve(
+    env: Env,
+    mut listener: Box<dyn Listener>,
+    guard: Option<Arc<Guard>>,
+    routes: Router,
+) -> Infallible {
+    let routes = routes
+        .fallback(async || Failure::refusal(StatusCode::NOT_FOUND, "this node has nothing at that path"))
+        .method_not_allowed_fallback(async || {
+            Failure::refusal(StatusCode::METHOD_NOT_ALLOWED, "that path does not take this method")
+        });
+    let routes = guard.iter().fold(routes, |routes, guard| routes.layer(Extension(guard.clone())));
+    let (places, mut backoff) = (Arc::new(Semaphore::new(MAX_CONNECTIONS)), Backoff::default());
+    loop {
+        let place = places.clone().acquire_owned().await;
+        match listener.accept().await {
+            Ok(socket) => {
+                backoff.reset();
+                let conversation = converse(env.clone(), socket, guard.clone(), routes.clone());
+                env.spawn(async move { (conversation.await, place) }).detach();
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an HTTP connection");
+                backoff.wait(&env).await;
+            }
+        }
+    }
+}
+
+async fn converse(env: Env, socket: Socket, guard: Option<Arc<Guard>>, routes: Router) {
+    let socket = match guard {
+        Some(guard) => env.timeout(PATIENCE, guard.accept(socket)).await,
+        None => Some(Ok(socket)),
+    };
+    let Some(Ok(Socket { reader, writer })) = socket else { return };
+    let mut writer = TimeoutWriter::new(writer);
+    writer.set_timeout(Some(PATIENCE));
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(PATIENCE)
+        .max_buf_size(BUFFER_BYTES)
+        .serve_connection(
+            TokioIo::new(tokio::io::join(reader, Box::pin(writer))),
+            TowerToHyperService::new(routes),
+        );
+    if let Err(error) = connection.await {
+        tracing::debug!(%error, "an HTTP connection failed");
+    }
+}

@@ -1,0 +1,120 @@
+# `page` means that writers or commits are waiting, or soon will be. `ticket` means that the store is coping.
+groups:
+  - name: anabranch
+    rules:
+      - alert: AnabranchNoLeader
+        expr: absent(anabranch_controller_leading == 1 and on (instance) anabranch_ready == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No controller leads, so nothing can commit or fail over. Each controller's /readyz says why."
+      - alert: AnabranchRecoveryWaits
+        expr: anabranch_recovery_waiting == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The takeover of {{ $labels.log }} is waiting. /readyz on {{ $labels.instance }} says for what."
+      - alert: AnabranchContainerNotServed
+        expr: max by (log) (anabranch_container_serving) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No host serves {{ $labels.log }}, so its segments' writers are waiting."
+      - alert: AnabranchLostQuorum
+        expr: increase(anabranch_occurrences_total{what="container_lost_quorum"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A container on {{ $labels.instance }} has been without a quorum of log servers."
+      - alert: AnabranchNodeDown
+        expr: up{job="anabranch"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The {{ $labels.role }} at {{ $labels.instance }} cannot be scraped."
+      - alert: AnabranchNodeNotReady
+        expr: anabranch_ready == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The {{ $labels.role }} at {{ $labels.instance }} is not ready. Its /readyz says why."
+      - alert: AnabranchHostDown
+        expr: anabranch_host_up == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The leader does not hear from {{ $labels.host }}."
+      - alert: AnabranchLogServerDown
+        expr: anabranch_log_server_up == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.log_server }} does not answer the leader."
+      - alert: AnabranchLeaderChanging
+        expr: sum(increase(anabranch_occurrences_total{what="controller_took_over"}[10m])) > 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "The controllers keep taking over from each other. Look at the network between them."
+      - alert: AnabranchDiskTrouble
+        expr: increase(anabranch_occurrences_total{what=~"log_server_disk_full|log_server_read_damaged_entry"}[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has had {{ $labels.what }}. Look at its disk."
+      - alert: AnabranchDiskLostData
+        expr: >-
+          anabranch_occurrences_total{what="log_server_lineage_broken"} > 0
+          unless anabranch_occurrences_total{what="log_server_lineage_broken"} offset 1h > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} started with a disk that is empty, old or damaged."
+      - alert: AnabranchSlowSyncs
+        expr: histogram_quantile(0.99, rate(anabranch_log_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is slow."
+      - alert: AnabranchLogFilling
+        expr: anabranch_log_free_bytes / anabranch_log_room_bytes < 0.25
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is short of room. Long-term storage is probably slow or away."
+      - alert: AnabranchBacklogGrowing
+        expr: anabranch_tiering_backlog_bytes > 1e9 and deriv(anabranch_tiering_backlog_bytes[5m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Long-term storage is falling behind {{ $labels.log }}."
+      - alert: AnabranchThrottling
+        expr: avg_over_time(anabranch_throttled[2m]) > 0.5
+        labels: { severity: page }
+        annotations:
+          summary: "Writers to {{ $labels.log }} are being slowed for lack of room."
+      - alert: AnabranchSlowAcknowledgements
+        expr: histogram_quantile(0.99, sum by (le) (rate(anabranch_acknowledgement_seconds_bucket[5m]))) > 0.2
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One write in a hundred takes over 200 ms."
+      - alert: AnabranchSlowCommits
+        expr: histogram_quantile(0.99, sum by (le) (rate(anabranch_commit_seconds_bucket[5m]))) > 3
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One commit in a hundred takes over 3 s."
+      - alert: AnabranchOldTransaction
+        expr: anabranch_oldest_transaction_age_seconds > 900
+        labels: { severity: ticket }
+        annotations:
+          summary: "A transaction has been open for over 15 minutes. `anabranch txn list` shows it."
+      - alert: AnabranchGroupFallingBehind
+        expr: anabranch_group_lag_bytes > 1e9 and deriv(anabranch_group_lag_bytes[10m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Group {{ $labels.group }} reads more slowly than its stream is written."
+      - alert: AnabranchGroupAbandoned
+        expr: anabranch_group_members == 0 and anabranch_group_lag_bytes > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Group {{ $labels.group }} has events to read, and no members."
