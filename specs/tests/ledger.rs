@@ -133,6 +133,16 @@ fn belief_that_overrules_a_copy_loses_an_entry_to_two_failures_of_five() {
 }
 
 #[test]
+fn a_copy_that_is_given_up_early_loses_an_entry_to_one_failure() {
+    without(Rule::WholeWaitForEach, BAD_DISKS).breaks(KEEPS_ACKNOWLEDGED);
+}
+
+#[test]
+fn waiting_though_all_have_answered_lets_one_bad_disk_block_an_owner_that_never_believes() {
+    without(Rule::NoWaitOnceAllAnswer, BAD_DISKS).breaks(CAN_RECOVER);
+}
+
+#[test]
 fn without_the_mark_an_old_disk_is_believed() {
     without(Rule::Mark, BAD_DISKS).breaks(LOSS_IS_EXPLAINED);
 }

@@ -6,7 +6,8 @@
 //! | --- | --- |
 //! | a quorum lacks it, all unrestarted or unbound | never |
 //! | every member lacks it, and none has found damage | a quorum has lost its copies |
-//! | after a wait: a quorum lacks it, all unrestarted, unbound or of unbroken lineage, and nobody who still answers has it | a quorum has lost its copies or stayed away |
+//! | every member has answered, nobody has it, and a quorum is unrestarted, unbound or of unbroken lineage | a quorum has lost its copies |
+//! | the same, but for members that have been away for the whole wait (`vigil`) | a quorum has lost its copies or stayed away |
 //!
 //! In each case so many servers are fenced, or restarted, that the old owner has no quorum left. A server that has
 //! not answered says nothing.
@@ -55,14 +56,11 @@ impl<'a> Evidence<'a> {
         self.tails.insert(server, tail);
     }
 
-    /// What a server lacked still counts, but it may never deliver what it had. Tells whether the ledger would now
-    /// be believed to end earlier.
-    pub fn note_away(&mut self, server: &NodeName) -> bool {
-        let before = self.believed_end();
+    /// For a server that has stayed away. What it lacked still counts, but it may never deliver what it had.
+    pub fn give_up_on(&mut self, server: &NodeName) {
         if let Some(tail) = self.tails.get_mut(server) {
             tail.held.clear();
         }
-        self.believed_end() < before
     }
 
     pub fn tail(&self, server: &NodeName) -> Option<&Tail> {
@@ -70,10 +68,11 @@ impl<'a> Evidence<'a> {
     }
 
     /// The entries that belong to the ledger but may lack a quorum. The ledger ends where they do.
-    pub fn unsettled(&self, believe: bool) -> Option<Range<Lsn>> {
+    pub fn unsettled(&self, has_waited: bool) -> Option<Range<Lsn>> {
         let certain = self.lacked_by(quorum(self.ledger.copies), Standing::Unrestarted);
         let unanimous = self.lacked_by(self.ledger.copies, Standing::Doubtful);
-        let believed = self.believed_end().filter(|_| believe);
+        let all_answered = self.tails.len() == self.ledger.members.len();
+        let believed = self.believed_end().filter(|_| has_waited || all_answered);
         [certain, unanimous, believed].into_iter().flatten().min().map(|end| self.acknowledged..end)
     }
 

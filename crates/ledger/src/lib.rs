@@ -19,6 +19,7 @@ mod selection;
 mod settings;
 mod takeover;
 mod upkeep;
+mod vigil;
 mod window;
 
 pub use anabranch_wire::calls::log_server::{Entry, Parts, Room, Urgency};

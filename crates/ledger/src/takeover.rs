@@ -22,6 +22,7 @@ use crate::repair::Copier;
 use crate::roll::candidates;
 use crate::selection::{choose, on_distinct_machines};
 use crate::settings::quorum;
+use crate::vigil::Vigil;
 use crate::{LogClient, Stopped};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -81,26 +82,25 @@ impl Takeover<'_> {
             |server: NodeName, delay| async move { (self.fence(ledger, &server, delay).await, server) };
         let mut fences: FuturesUnordered<_> =
             ledger.members.iter().map(|member| fence(member.server.clone(), None)).collect();
-        let mut believable_since = None;
+        let mut vigil = Vigil::new(settings, env.now());
         loop {
             let (answer, server) = fences.next().await.expect("every member is asked again and again");
             match answer {
-                Ok(Ok(tail)) => evidence.add(server.clone(), tail),
+                Ok(Ok(tail)) => {
+                    vigil.note_answer(&server, env.now());
+                    evidence.add(server.clone(), tail);
+                }
                 Ok(Err(Superseded)) => return Err(Stopped::Superseded(self.epoch.next())),
                 Err(error) => {
                     tracing::debug!(log = %self.log, %server, %error, "cannot fence");
-                    // The last server with an entry gets the whole wait in which to come back.
-                    if evidence.note_away(&server) {
-                        believable_since = None;
+                    if vigil.note_failure(&server, env.now()) {
+                        evidence.give_up_on(&server);
                     }
                 }
             }
             fences.push(fence(server, Some(RETRY_AFTER)));
 
-            believable_since = evidence.believed_end().map(|_| believable_since.unwrap_or(env.now()));
-            let believe = believable_since
-                .zip(settings.believe_after)
-                .is_some_and(|(since, wait)| env.now() >= since + wait);
+            let believe = vigil.note_believable(evidence.believed_end().is_some());
             let Some(unsettled) = evidence.unsettled(believe) else {
                 (self.waiting)(format!("proof of where the log ends: {}", evidence.describe()));
                 continue;

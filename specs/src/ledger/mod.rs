@@ -55,8 +55,12 @@ pub enum Rule {
     DamageIsNotAbsence,
     /// After a wait, what a restarted server of the same lineage lacks counts.
     Belief,
-    /// Belief never overrules a member that answered with the entry.
+    /// If every member has answered, there is nobody to wait for.
+    NoWaitOnceAllAnswer,
+    /// Belief never overrules a member that answered with the entry…
     BeliefYieldsToACopy,
+    /// …unless that member has itself been away since, for the whole wait.
+    WholeWaitForEach,
     /// A disk that is behind its mark loses its lineage.
     Mark,
     /// A disk that once failed the test of the mark stays in doubt, however it fares at later starts.
@@ -129,6 +133,7 @@ pub enum Action {
     LearnOfRoll { owner: Epoch },
     RaiseEpoch,
     Fence { owner: Epoch, server: ServerId },
+    GiveUpOn { owner: Epoch, server: ServerId },
     ChooseEnd { owner: Epoch, out_of_patience: bool },
     WriteBack { owner: Epoch, server: ServerId, lsn: Lsn },
     CloseAndOpen { owner: Epoch, members: Set },
@@ -231,6 +236,7 @@ impl Model for Ledgers {
             Action::LearnOfRoll { owner } => state.learn_of_roll(owner)?,
             Action::RaiseEpoch => state.raise_epoch()?,
             Action::Fence { owner, server } => self.fence(state, owner, server)?,
+            Action::GiveUpOn { owner, server } => self.give_up_on(state, owner, server)?,
             Action::ChooseEnd { owner, out_of_patience } => self.choose_end(state, owner, out_of_patience)?,
             Action::WriteBack { owner, server, lsn } => self.write_back(state, owner, server, lsn)?,
             Action::CloseAndOpen { owner, members } => self.close_and_open(state, owner, members)?,

@@ -98,7 +98,7 @@ fn on_a_quorum(model: &Ledgers, state: &State) -> bool {
 }
 
 /// Were a takeover to start now, with any minority gone for good that includes the failed disks, it would find
-/// an end and every entry that it must write back. The same holds if the failed disks do answer.
+/// an end and every entry that it must write back. If the failed disks do answer, that takes no wait.
 fn can_recover(model: &Ledgers, state: &State) -> bool {
     let (id, ledger) = state.listed().last().expect("a log has an open ledger");
     let servers = || (0..).zip(&state.servers);
@@ -109,7 +109,7 @@ fn can_recover(model: &Ledgers, state: &State) -> bool {
         let present = servers().filter(|(index, _)| gone & 1 << index == 0);
         let tails = present.filter_map(|(_, it)| Some(it.tail(ledger.number, it.standing[id]?)));
         let answers = model.answers(state, id, tails);
-        let end = model.end(&answers, ledger.first, true);
+        let end = model.end(&answers, ledger.first, gone != 0);
         end.is_some_and(|end| (answers.hint().max(ledger.first)..end).all(|lsn| answers.hold(lsn)))
     })
 }

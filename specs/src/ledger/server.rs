@@ -14,7 +14,7 @@ pub(super) struct Server {
     pub fence: u8,
     /// For each ledger, the reply that waits for the next sync.
     pub unconfirmed: [Lsn; MAX_LEDGERS],
-    /// At this start it found damage, or that it was behind its mark.
+    /// At this start it found damage, or a journal that ends before its mark. An empty disk is neither.
     damaged: bool,
 
     /// For each ledger of which it is a member, how its identity compares with the one in the ledger.
@@ -62,7 +62,7 @@ pub(super) struct Tail {
 pub(super) struct History {
     /// It was wiped, rolled back or damaged.
     pub disk_failed: bool,
-    /// It has since started without noticing that. A second start never does.
+    /// It has since started without reporting damage. An empty disk, or a second start, never does.
     pub unaware: bool,
     /// It was rolled back, but not to before its mark.
     pub slipped: bool,
@@ -176,8 +176,9 @@ impl Ledgers {
         server.history.slipped |= forgot && !behind_mark;
 
         server.journal.truncate(length as usize);
-        server.damaged =
+        let is_broken =
             server.journal.iter().any(|record| !record.intact) || behind_mark && self.has(Rule::Mark);
+        server.damaged = is_broken && disk != Disk::Wiped;
         server.history.unaware |= server.history.disk_failed && !server.damaged;
         server.journal.retain(|record| record.intact);
         server.fence = 0;
@@ -187,7 +188,7 @@ impl Ledgers {
 
         for standing in server.standing.iter_mut().flatten() {
             let still_in_doubt = *standing == Standing::Doubted && self.has(Rule::Lineage);
-            *standing = if server.damaged || still_in_doubt { Standing::Doubted } else { Standing::Believed };
+            *standing = if is_broken || still_in_doubt { Standing::Doubted } else { Standing::Believed };
         }
         if state.left.restarts == 0 || state.left.disk_faults == 0 {
             // No disk can fall behind any more, so states need not differ by their marks.

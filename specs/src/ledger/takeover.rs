@@ -40,7 +40,8 @@ impl Ledgers {
             let unrestarted = answers.lacking(lsn, |tail| tail.standing == Standing::Unrestarted);
             let undamaged = answers.lacking(lsn, |tail| !tail.damaged || !self.has(Rule::DamageIsNotAbsence));
             let believed = answers.lacking(lsn, |tail| tail.standing != Standing::Doubted);
-            let may_believe = out_of_patience
+            let may_believe = (out_of_patience
+                || answers.0.len() == self.copies && self.has(Rule::NoWaitOnceAllAnswer))
                 && self.has(Rule::Belief)
                 && !(answers.hold(lsn) && self.has(Rule::BeliefYieldsToACopy));
             unrestarted >= self.quorum() || undamaged >= all || may_believe && believed >= self.quorum()
@@ -54,6 +55,7 @@ impl Ledgers {
             match *role {
                 Owner::Fencing { .. } => {
                     actions.extend(servers.clone().map(|server| Action::Fence { owner, server }));
+                    actions.extend(servers.clone().map(|server| Action::GiveUpOn { owner, server }));
                     actions.extend(
                         [false, true].map(|out_of_patience| Action::ChooseEnd { owner, out_of_patience }),
                     );
@@ -82,6 +84,16 @@ impl Ledgers {
             server.sync();
         }
         server.tails[owner] = Some(server.tail(state.ledgers[ledger].number, standing));
+        Some(())
+    }
+
+    /// A server answered, and then went away. What it had no longer stands in the way of belief.
+    pub(super) fn give_up_on(&self, state: &mut State, owner: Epoch, server: ServerId) -> Option<()> {
+        // Unless someone has restarted there is nothing to believe, and the states need not be searched.
+        require(state.left.restarts < self.restarts)?;
+        let server = &mut state.servers[server];
+        server.tails[owner].as_mut().filter(|tail| tail.held != Set(0))?.held = Set(0);
+        server.history.stayed_away |= self.has(Rule::WholeWaitForEach);
         Some(())
     }
 

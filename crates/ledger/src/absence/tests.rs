@@ -56,6 +56,12 @@ fn damage_is_not_taken_for_the_end() {
 }
 
 #[test]
+fn one_damaged_disk_holds_up_no_takeover_that_every_member_has_answered() {
+    assert_eq!(ends(3, 3, &[(Unrestarted, 4), (Believable, 4), (Damaged, 2)]), [Some(4); 2]);
+    assert_eq!(ends(3, 3, &[(Believable, 4), (Believable, 4), (Damaged, 6)]), [Some(6); 2]);
+}
+
+#[test]
 fn restarted_servers_are_believed_only_after_the_wait_and_never_against_a_copy() {
     assert_eq!(ends(3, 3, &[(Believable, 4), (Believable, 5)]), [None, Some(5)]);
     assert_eq!(
@@ -69,8 +75,8 @@ fn a_sole_copy_whose_server_answers_and_then_dies_is_not_waited_for_for_ever() {
     let ledger = ledger(5, 5);
     let mut evidence =
         evidence(&ledger, &[(Believable, 3), (Believable, 2), (Believable, 2), (Believable, 2)]);
-    assert!(!evidence.note_away(&name(1)));
+    evidence.give_up_on(&name(1));
     assert_eq!(evidence.believed_end(), Some(Lsn(3)));
-    assert!(evidence.note_away(&name(0)));
+    evidence.give_up_on(&name(0));
     assert_eq!(evidence.believed_end(), Some(Lsn(2)));
 }

@@ -5,8 +5,7 @@
 //! - A restarted server may be believed wrongly if it has lost something *unnoticeably* while another stays away
 //!   for `believe_after`. That is two failures, so where a storm is long enough for it, every loss is one that the
 //!   server's mark gives away.
-//! - An owner that never believes may wait for ever for a machine that is gone or a disk that is damaged. A journal
-//!   that ends before its mark counts as damaged.
+//! - An owner that never believes may wait for ever for a machine that is gone.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,7 +80,7 @@ pub async fn wipe(mut strike: Strike) {
 }
 
 pub async fn old_copy(mut strike: Strike) {
-    let Some(victim) = strike.losses.believes.then(|| strike.claim_victim()).flatten() else { return };
+    let Some(victim) = strike.claim_victim() else { return };
     let copy = victim.node.disk().copy();
     let event = if strike.losses.may_go_unnoticed {
         strike.cluster.world.sleep(strike.rng.span(Duration::from_secs(4))).await;
@@ -97,8 +96,9 @@ pub async fn old_copy(mut strike: Strike) {
 /// A flip in the last batch looks like a torn write. One in a header stays hidden until the next start, and marks
 /// every later one as damaged, so the disk counts as failed until it has been replaced.
 pub async fn flipped_bits(mut strike: Strike) {
-    let allowed = strike.losses.may_go_unnoticed && strike.losses.believes;
-    let Some(victim) = allowed.then(|| strike.claim_victim()).flatten() else { return };
+    let Some(victim) = strike.losses.may_go_unnoticed.then(|| strike.claim_victim()).flatten() else {
+        return;
+    };
     for _ in 0..strike.rng.up_to(64, 6) {
         victim.node.disk().flip_any_bit();
         strike.count("loss_by_flipped_bit");
