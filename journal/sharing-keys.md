@@ -15,15 +15,19 @@ These are the hand-overs when 1,000 members join one at a time, and 100 at rando
 | widest share, in means | for each join | for each departure |
 | --- | --- | --- |
 | 1: always cut evenly | 500 | 948 |
-| **1.25** | 5.8 | 34 |
-| 1.5 | 1.3 | 15 |
-| 2 | 1.0 | 2.5 |
+| **1.25** | 4.6 | 3.8 |
+| 1.25, leaving slack | 5.8 | 34 |
+| 1.5, leaving slack | 1.3 | 15 |
+| 2, leaving slack | 1.0 | 2.5 |
 
 The limit is 1.25. An unequal share costs at every commit, whereas members seldom change, and a worker that restarts under its name
 takes over its old share and disturbs no one.
 
-The guess had been under 10 for a departure, and the test first asked for that. It was wrong, probably because the shares that
-single joins leave near the limit lie side by side, so the nearest slack is far away. The test now asks for under a twentieth of the group.
+At first a share over the limit was evened out to 1.125 means, to leave slack for the next change. The test asked for under 10
+hand-overs, failed, and was loosened to 50. An independent check put the 10 back, and found that the slack was the cause. Single joins
+leave long rows of shares between 1.125 and 1.25, so a departure there evened out the whole row in search of an average that low.
+Evening out only to the limit is cheaper for joins too. In a throwaway model it cost 3.2 to 5.1 for a departure from groups of 200 to 1,000,
+against 20 to 140 with slack.
 
 When the members divide the segments evenly, shares are cut exactly, whatever that disturbs, so that no read is filtered.
 

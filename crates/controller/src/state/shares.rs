@@ -14,8 +14,6 @@ use super::position::{key_range, span};
 
 /// In means. A share wider than this is evened out with its neighbours.
 const MAX_WIDTH: f64 = 1.25;
-/// In means. They are evened out to less than the limit, so that the next change does not disturb them again.
-const EVENED_WIDTH: f64 = 1.125;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Dues(RangeMap<u64, MemberName>);
@@ -85,7 +83,7 @@ fn narrow_the_wide(shares: &mut Shares) {
     for at in 0..shares.len() {
         if in_means(&shares[at..=at]) > MAX_WIDTH {
             let runs = (1..).map(|reach| at.saturating_sub(reach)..shares.len().min(at + reach + 1));
-            let run = { runs }.find(|run| in_means(&shares[run.clone()]) <= EVENED_WIDTH);
+            let run = { runs }.find(|run| in_means(&shares[run.clone()]) <= MAX_WIDTH);
             even_out(&mut shares[run.expect("all the shares together are of the mean width")]);
         }
     }

@@ -65,10 +65,7 @@ fn members_joining_and_leaving_one_by_one_disturb_few_others() {
     let joining = std::mem::take(&mut crowd.releases);
     (0..100).for_each(|_| crowd.leave(rng.usize(..crowd.members.len())));
     println!("releases: {joining} for 1000 joins, {} for 100 departures", crowd.releases);
-    assert!(
-        joining / 1000 < 50 && crowd.releases / 100 < 50,
-        "a change disturbs under a twentieth of the group"
-    );
+    assert!(joining / 1000 < 10 && crowd.releases / 100 < 10);
 }
 
 #[test]
