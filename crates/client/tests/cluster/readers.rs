@@ -91,11 +91,11 @@ fn a_reader_of_256_segments_reads_ahead_within_bounds_and_takes_them_in_turn() {
         env.sleep(SECOND * 5).await;
         assert!(meter.received_bytes() < 9 << 20, "{} bytes were read ahead", meter.received_bytes());
         let mut segments = std::collections::BTreeSet::new();
-        // The first to deliver did not have to wait in line, so it may be in line again ahead of the last.
-        for _ in 0..=256 {
-            segments.insert(reader.next_batch().await.unwrap().unwrap()[0].segment);
+        // The first to deliver did not have to wait in line, so the turns begin after it.
+        reader.next_batch().await.unwrap();
+        for _ in 0..256 {
+            assert!(segments.insert(reader.next_batch().await.unwrap().unwrap()[0].segment));
         }
-        assert_eq!(segments.len(), 256);
     });
 }
 
