@@ -1,4 +1,4 @@
-.PHONY: build build-kafka demo test test-python audit soak mutants lint tools bench-log bench-python bench-takeover
+.PHONY: build build-kafka demo test test-python audit soak mutants fuzz lint tools bench-log bench-python bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -66,3 +66,16 @@ bench-takeover:
 tools:
 	@scripts/require rustfmt clippy etcd curl jq prometheus chromium chromedriver
 	@scripts/require ip nft faketime || echo "The audit will leave out the faults that need it."
+
+# Each fuzz target in turn, guided by coverage, for FUZZ_SECONDS. FUZZ names some to run only those. It needs a C++ compiler.
+FUZZ = batches client-calls file-store-calls frames journal log-server-calls objects registry-calls values
+FUZZ_SECONDS = 300
+HOST = $(shell rustc --print host-tuple)
+COVERAGE = level=4 inline-8bit-counters pc-table trace-compares
+fuzz:
+	cp Cargo.lock crates/fuzz/guided/
+	RUSTFLAGS="-Cpasses=sancov-module $(COVERAGE:%=-Cllvm-args=-sanitizer-coverage-%)" cargo build --release \
+		--manifest-path crates/fuzz/guided/Cargo.toml --target $(HOST) --target-dir target/fuzz
+	cd target/fuzz && for target in $(FUZZ); do mkdir -p corpus/$$target && FUZZ_TARGET=$$target \
+		$(HOST)/release/guided-fuzz corpus/$$target -artifact_prefix=$$target- -max_total_time=$(FUZZ_SECONDS) \
+		-max_len=2000 -len_control=0 -timeout=120 -close_fd_mask=1 || exit; done

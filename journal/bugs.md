@@ -27,3 +27,7 @@ What it was, what found it, and why earlier tests had not.
 - A container remembered 400,000 writers whatever `--memory` was: a host given 200 MB took 513 MB with three containers of short-lived writers. The default now shrinks with the memory. Found the same way; `a_million_short_lived_writers_stay_within_the_memory_budget` guards it.
 - The throttle's rate only approached zero, so with storage stopped a trickle went on eating the log's last room. It now stops at a 64th. The simulator's test of stopped storage had passed because no round of writes happened to end in the ten seconds that it watched, and failed when an unrelated change moved the timing.
 - A small budget's reserve could be too small to get out of a full log. It was a tenth of the budget, but what it must hold does not shrink with that: a snapshot of each log, and a few entries for each takeover. The smallest default budget left 12.8 MB for them, less than one controller may have in flight. A small budget now keeps up to a quarter, and three quarters of the reserve are only for freeing room. Found by the `pipeline` scenario (2 seeds in 15,000, and 1 in 300 once some storms lasted a minute). The reserve is still finite: see `simulator.md`.
+- A takeover could believe restarted servers without having waited for the one with the entry. The wait ran on the owner's clock, so a pause of the owner used it up; and it began again only if a failed call lowered the believed end, not if the last other copy proved damaged just after its neighbour went. With a disk rolled back unnoticed, either would lose an acknowledged entry to a minority of failures. Each server now gets a whole wait, counted only while it is being asked. Found by an independent check that read the rule against the guarantees; the model had no step for withdrawing an answer, and the simulator allows unnoticed roll-backs only in storms shorter than the wait. `an_owner_that_was_paused_has_not_waited`, `a_server_that_goes_late_in_the_wait_gets_a_whole_wait_of_its_own`.
+- With `--believe-after never`, one old or damaged disk and one restart blocked a takeover for ever, though every member had answered. The simulator had met this, and had been made to skip those faults. Now nobody is waited for once all have answered, and the faults are back. `one_damaged_disk_holds_up_no_takeover_that_every_member_has_answered`.
+- A member that left a group of 1,000 made 34 others commit early, where 4 will do. `members_joining_and_leaving_one_by_one_disturb_few_others` had shown it, and had been loosened; see `sharing-keys.md`.
+- Setting a huge latency made the file store panic at its next call, and a log entry whose records claimed over 4 GB of bodies made its replay overflow. Found by the first runs of `no_call_harms_the_file_store` and `no_entry_makes_a_replay_panic`; earlier tests had sent only sensible values.

@@ -124,11 +124,13 @@ impl<M: Machine> Replicated<M> {
                 self.snapshots.last_bytes = batch.len() as u64;
             }
             Contents::Records => {
-                let mut offset = 0;
+                let mut offset = 0_u32;
                 while !batch.is_empty() {
                     let (bytes, record): (u32, M::Record) = codec::decode_next(&mut batch)?;
                     self.state.apply(record, BodyPlace { lsn, offset, bytes });
-                    offset += bytes;
+                    offset = offset
+                        .checked_add(bytes)
+                        .ok_or_else(|| Error::Malformed(format!("entry {lsn} has too long a body")))?;
                 }
             }
         }

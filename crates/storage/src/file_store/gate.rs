@@ -35,7 +35,7 @@ impl Gate {
     /// Waits out the latency.
     pub async fn pass(&self) -> Result<()> {
         let start = self.env.now();
-        self.wait(|conditions| Some(start + conditions.latency)).await.map(drop)
+        self.wait(|conditions| start.checked_add(conditions.latency)).await.map(drop)
     }
 
     /// Waits until the cap allows `bytes` more to be written.

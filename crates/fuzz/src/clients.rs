@@ -1,0 +1,254 @@
+//! Every call that a client can make, and the positions that it can be given, against a whole cluster.
+//!
+//! Such a client may ruin its own transactions and groups. But every stream must stay fit to use, also once the logs
+//! have been replayed.
+
+use std::time::Duration;
+
+use anabranch_client::{Client, ReadOptions, Start, Stream};
+use anabranch_model::*;
+use anabranch_sim::pipeline::{Deployment, Tuning};
+use anabranch_wire::calls::control::*;
+use anabranch_wire::calls::events::*;
+use anabranch_world::World;
+use bytes::{Bytes, BytesMut};
+
+use crate::caller::Caller;
+use crate::objects::{read_all, restart};
+use crate::{Dice, SECOND};
+
+/// What a well-behaved client would know, so that its calls get far before they are bent.
+struct Scene<'a> {
+    caller: Caller<'a>,
+    stream: Stream,
+    map: StreamMap,
+    /// Every segment that the stream has had.
+    segments: Vec<Segment>,
+    positions: Vec<Position>,
+    member: Membership,
+    share: Share,
+    txn: TxnId,
+    receipt: Receipt,
+    calls: u64,
+}
+
+pub fn calls(dice: Dice) {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 2, ..Tuning::default() };
+        (tuning.host.tier_after, tuning.host.page_extents) = (SECOND, 2);
+        tuning.controller.retention_interval = SECOND;
+        let deployment = Deployment::start(&world, tuning).await;
+        let client = deployment.client().await;
+        let mut scene = Scene::new(Caller::new(&world, "host-0", dice), &client).await;
+        while scene.caller.dice.has_more() {
+            scene.calls += 1;
+            match scene.caller.dice.below(16) {
+                0..5 => scene.write().await,
+                5..7 => scene.read(&world).await,
+                7..11 => scene.transact().await,
+                11..13 => scene.share().await,
+                13..15 => scene.administer().await,
+                _ => Some(world.sleep(SECOND / 2).await),
+            };
+        }
+        world.sleep(2 * SECOND).await;
+        for open in deployment.finish("a listing", client.transactions()).await {
+            if open.status == TxnStatus::Open || open.receipts < open.participants {
+                client.abort(open.txn).await.ok();
+            }
+        }
+        scene.caller.require_answers().await;
+        restart(deployment.hosts().iter().chain(&deployment.controllers));
+        deployment.finish("using the streams", use_every_stream(&client)).await;
+    });
+}
+
+async fn use_every_stream(client: &Client) -> Result<()> {
+    client.create_stream("afterwards", 2, Default::default()).await?;
+    for summary in client.streams().await? {
+        let stream = client.stream(summary.name.as_str()).await?;
+        stream.configure(Default::default()).await?;
+        stream.writer().write("key", "last").await?.await?;
+        let events = read_all(&stream).await?;
+        assert_eq!(events.iter().filter(|it| it.event.payload() == b"last").count(), 1);
+    }
+    client.groups().await?;
+    let stream = client.stream("afterwards").await?;
+    let mut transaction = client.begin(60 * SECOND).await?;
+    transaction.write(&stream, "key", "committed").await?;
+    transaction.commit().await.map(drop)
+}
+
+fn name<T: std::str::FromStr<Err = Error>>(text: &str) -> T {
+    text.parse().expect("it is a valid name")
+}
+
+fn event_in(range: KeyRange) -> Bytes {
+    let key = (0..10_000_u32).map(u32::to_le_bytes).find(|key| range.contains(KeyHash::of(key)));
+    let event = Event::encode(&mut BytesMut::new(), &key.unwrap_or_default(), &[7; 30], Timestamp(1));
+    event.expect("it is small").encoded().clone()
+}
+
+impl<'a> Scene<'a> {
+    async fn new(caller: Caller<'a>, client: &Client) -> Self {
+        let stream = client.create_stream("events", 2, Default::default()).await.expect("it is new");
+        let (map, position) = futures::try_join!(stream.map(), stream.tail()).expect("nothing has failed");
+        Self {
+            caller,
+            stream,
+            segments: map.segments.clone(),
+            map: StreamMap::clone(&map),
+            positions: vec![position.clone()],
+            member: Membership { group: name("group"), member: name("a"), generation: Generation(1) },
+            share: Share { version: 0, position, wanted: Vec::new() },
+            txn: TxnId(0),
+            receipt: Receipt { participant: Participant(0), shadows: Vec::new(), advances: Vec::new() },
+            calls: 0,
+        }
+    }
+
+    async fn write(&mut self) -> Option<()> {
+        let Segment { id: segment, container, range } = self.caller.dice.pick(&self.segments);
+        let (events, dice) = (event_in(range), &mut self.caller.dice);
+        let (txn, participant, bytes) = (self.txn, self.receipt.participant, events.len() as u32);
+        let written = self.receipt.shadows.iter().find(|it| it.0 == segment);
+        let (offset, origin) = (written.map_or(Offset(0), |it| it.1), dice.pick(&self.segments).id);
+        let writer = dice.pick(&[WriterId::Named([1; 16]), WriterId::Anonymous([1; 16])]);
+        let source = match dice.below(5) {
+            0 | 1 => Source::Shadow { txn, participant, offset },
+            2 => Source::Carried {
+                shadow: ShadowId { txn, origin, participant },
+                from: Offset(0),
+                to: Offset(bytes.into()),
+            },
+            _ => Source::Writer(Sequenced {
+                writer,
+                previous: Sequence(0),
+                first: Sequence(self.calls),
+                last: Sequence(self.calls),
+                acknowledged: Sequence(0),
+                oldest_stamp: Timestamp(self.calls),
+                newest_stamp: Timestamp(self.calls),
+            }),
+        };
+        let write = Write { relayed: false, appends: vec![Append { container, segment, bytes, source }; 2] };
+        let written = self.caller.call_with(write, events.repeat(2).into()).await?;
+        if let (Source::Shadow { .. }, Outcome::Shadow { length, .. }) = (source, written.outcomes.first()?) {
+            self.receipt.shadows.retain(|it| it.0 != segment);
+            self.receipt.shadows.push((segment, *length));
+        }
+        Some(())
+    }
+
+    async fn read(&mut self, world: &World) -> Option<()> {
+        let Self { caller, positions, .. } = self;
+        let Segment { id: segment, container, range } = caller.dice.pick(&self.segments);
+        let (relayed, writer, segments) = (false, WriterId::Named([1; 16]), vec![segment; 2]);
+        match caller.dice.below(8) {
+            0 => caller.call(GetMarks { relayed, container, writer, segments }).await.map(drop),
+            1 => caller.call(ForgetWriter { relayed, container, writer, segments }).await,
+            2 => caller.call(GetRoutes).await.map(drop),
+            3 | 4 => {
+                let (from, until) = (Offset(0), caller.dice.pick(&[None, Some(Offset(56))]));
+                let request = Subscribe { relayed, container, segment, range, from, until, linger_ms: 0 };
+                caller.subscribe(request).await.map(drop)
+            }
+            _ => {
+                let ends = [(); 2].map(|()| caller.dice.pick(positions));
+                let [from, until] = ends.map(|position| caller.dice.bend(position));
+                println!("reading from {from:?} until {until:?}");
+                let options = ReadOptions { from: Start::At(from), until: Some(until), ..Default::default() };
+                let mut reader = self.stream.reader(options).await.ok()?;
+                while let Some(Ok(Some(_))) = world.env().timeout(SECOND / 10, reader.next_batch()).await {}
+                positions.push(reader.position());
+                Some(())
+            }
+        }
+    }
+
+    async fn transact(&mut self) -> Option<()> {
+        let Self { caller, receipt, .. } = self;
+        let (attempt, txn, timeout) = (Attempt(self.calls), self.txn, 10 * SECOND);
+        let (member, round) = caller.dice.pick(&[(false, None), (true, None), (true, Some(1))]);
+        let member = member.then(|| self.member.clone());
+        let (from, to) = (self.share.position.clone(), caller.dice.pick(&self.positions));
+        receipt.advances = Vec::from_iter(member.clone().map(|member| Advance { member, from, to }));
+        let enlisted = match caller.dice.below(12) {
+            0 => return caller.call(Renew { txn, timeout }).await,
+            1 => return caller.call(HandIn { txn, receipt: receipt.clone() }).await,
+            2 => return caller.call(Abort { txn }).await,
+            3 => return caller.call(GetOutcome { txn }).await.map(drop),
+            4 => return caller.call(ListTxns).await.map(drop),
+            5 => caller.call(JoinTxn { attempt, txn, member }).await?,
+            _ => {
+                caller.call(Commit { txn, receipt: Some(receipt.clone()) }).await;
+                caller.call(Begin { attempt, timeout, member, round }).await?
+            }
+        };
+        (self.txn, receipt.participant, receipt.shadows) = (enlisted.txn, enlisted.participant, Vec::new());
+        Some(())
+    }
+
+    async fn share(&mut self) -> Option<()> {
+        let Self { caller, share, .. } = self;
+        let (member, group, version) = (self.member.clone(), name("group"), share.version);
+        match caller.dice.below(9) {
+            0 => caller.call(LeaveGroup { member }).await?,
+            1 => caller.call(DeleteGroup { group }).await?,
+            2 => drop(caller.call(ListGroups { only: Some(group) }).await),
+            3 => *share = caller.subscribe(Poll { member, seen: Some(version) }).await?,
+            4 => {
+                let ranges = share.position.places.iter().map(|place| place.range).collect();
+                *share = caller.call(Release { member, version, ranges }).await?;
+            }
+            _ => {
+                let (attempt, stream, timeout) = (Attempt(self.calls), self.map.stream, 10 * SECOND);
+                let start = (!caller.dice.one_in(2)).then(|| caller.dice.pick(&self.positions));
+                let member = name(caller.dice.pick(&["a", "a", "b"]));
+                self.member =
+                    caller.call(JoinGroup { attempt, group, stream, member, start, timeout }).await?;
+                *share = caller.subscribe(Poll { member: self.member.clone(), seen: None }).await?;
+            }
+        }
+        Some(())
+    }
+
+    async fn administer(&mut self) -> Option<()> {
+        let Self { caller, map, positions, .. } = self;
+        let (attempt, stream, epoch) = (Attempt(self.calls), map.stream, map.epoch);
+        let (settings, first) = (draw_settings(&mut caller.dice), map.segments[0]);
+        let name = name(caller.dice.pick(&["events", "other"]));
+        match caller.dice.below(20) {
+            0 => drop(caller.call(CreateStream { attempt, name, segments: 2, settings }).await),
+            1 => drop(caller.call(OpenStream { name }).await),
+            2 => drop(caller.call(GetMap { stream, after: epoch }).await),
+            3 => drop(caller.call(ListStreams).await),
+            4 => drop(caller.call(DescribeStream { name }).await),
+            5 => drop(caller.call(GetSegments { stream, through: epoch }).await),
+            6 => drop(caller.call(GetStatus).await),
+            7 => positions.push(caller.call(GetHead { stream }).await?),
+            8 if caller.dice.one_in(4) => caller.call(DeleteStream { stream }).await?,
+            8..11 => caller.call(ConfigureStream { stream, settings }).await?,
+            11..14 => {
+                let streams = vec![stream; caller.dice.pick(&[1, 1, 0, 2])];
+                positions.extend(caller.call(TakeCut { streams }).await?.positions);
+            }
+            _ => {
+                let split =
+                    ScalePlan::Replace { seal: vec![first.id], ranges: first.range.divide(2).collect() };
+                let plan = caller.dice.pick(&[ScalePlan::To(1), ScalePlan::To(3), split]);
+                *map = caller.call(Scale { attempt, stream, plan }).await?;
+                self.segments.extend(map.segments.iter().take(3));
+            }
+        }
+        Some(())
+    }
+}
+
+fn draw_settings(dice: &mut Dice) -> StreamSettings {
+    let age = dice.pick(&[None, Some(Duration::ZERO), Some(SECOND), Some(Duration::MAX)]);
+    let retention = Retention { age, bytes: dice.pick(&[None, Some(0), Some(u64::MAX)]) };
+    let events_per_s = dice.pick(&[100.0, 0.0, -1.0, f64::MIN_POSITIVE, f64::MAX, f64::INFINITY, f64::NAN]);
+    let autoscale = dice.pick(&[None, Some(Autoscale { min_segments: 1, max_segments: 4, events_per_s })]);
+    StreamSettings { retention, autoscale }
+}

@@ -1,0 +1,37 @@
+//! Hostile bytes for everything that reads from a socket or a disk.
+//!
+//! A target turns any input into one attack on the real code, and panics if that code panics, hangs, delivers wrong
+//! bytes or cannot go on afterwards. `make test` gives each target seeded random inputs, and `make fuzz` lets coverage
+//! choose them. Random bytes would stop at the first checksum, so most targets start from something valid and bend it.
+
+mod caller;
+mod clients;
+mod dice;
+mod frames;
+mod journal;
+mod objects;
+mod servers;
+mod values;
+
+pub use dice::Dice;
+
+pub type Target = fn(Dice);
+
+pub const TARGETS: &[(&str, Target)] = &[
+    ("batches", journal::batches),
+    ("client-calls", clients::calls),
+    ("file-store-calls", servers::file_store_calls),
+    ("frames", frames::frames),
+    ("journal", journal::files),
+    ("log-server-calls", servers::log_server_calls),
+    ("objects", objects::blocks_and_pages),
+    ("registry-calls", servers::registry_calls),
+    ("values", values::values),
+];
+
+pub fn target(name: &str) -> Target {
+    TARGETS.iter().find(|target| target.0 == name).expect("no target has that name").1
+}
+
+const PORT: u16 = 7400;
+const SECOND: std::time::Duration = std::time::Duration::from_secs(1);

@@ -1,0 +1,59 @@
+//! Each target on random inputs. `SEEDS=from..to` tries others.
+
+use anabranch_fuzz::{Dice, target};
+
+fn attack(name: &str, seeds: u64) {
+    let asked = std::env::var("SEEDS").unwrap_or(format!("0..{seeds}"));
+    let (from, to) = asked.split_once("..").expect("SEEDS is from..to");
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        println!("seed {seed}");
+        let mut input = [0; 1500];
+        fastrand::Rng::with_seed(seed).fill(&mut input);
+        target(name)(Dice(&input));
+    }
+}
+
+#[test]
+fn no_call_or_position_from_a_client_harms_the_cluster() {
+    attack("client-calls", 100);
+}
+
+#[test]
+fn no_call_harms_a_log_server() {
+    attack("log-server-calls", 100);
+}
+
+#[test]
+fn no_call_harms_the_registry() {
+    attack("registry-calls", 50);
+}
+
+#[test]
+fn no_call_harms_the_file_store() {
+    attack("file-store-calls", 200);
+}
+
+#[test]
+fn no_hello_or_frame_harms_either_side() {
+    attack("frames", 500);
+}
+
+#[test]
+fn no_damage_to_one_journal_loses_an_entry() {
+    attack("journal", 200);
+}
+
+#[test]
+fn no_entry_makes_a_replay_panic() {
+    attack("batches", 300);
+}
+
+#[test]
+fn no_damage_to_objects_reaches_a_reader() {
+    attack("objects", 50);
+}
+
+#[test]
+fn no_event_token_or_record_is_misread() {
+    attack("values", 20_000);
+}
