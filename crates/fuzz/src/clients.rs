@@ -171,8 +171,15 @@ impl<'a> Scene<'a> {
         let (attempt, txn, timeout) = (Attempt(self.calls), self.txn, 10 * SECOND);
         let (member, round) = caller.dice.pick(&[(false, None), (true, None), (true, Some(1))]);
         let member = member.then(|| self.member.clone());
-        let (from, to) = (self.share.position.clone(), caller.dice.pick(&self.positions));
-        receipt.advances = Vec::from_iter(member.clone().map(|member| Advance { member, from, to }));
+        let from = self.share.position.clone();
+        let further = from
+            .places
+            .iter()
+            .map(|place| Place { offset: Offset(place.offset.0.saturating_add(56)), ..*place });
+        let further = Position { stream: from.stream, places: further.collect() };
+        let to = if caller.dice.one_in(4) { caller.dice.pick(&self.positions) } else { further };
+        let advancing = member.clone().filter(|_| caller.dice.one_in(2));
+        receipt.advances = Vec::from_iter(advancing.map(|member| Advance { member, from, to }));
         let enlisted = match caller.dice.below(12) {
             0 => return caller.call(Renew { txn, timeout }).await,
             1 => return caller.call(HandIn { txn, receipt: receipt.clone() }).await,
