@@ -33,13 +33,17 @@ window is real. It is as wide as the mark lags.
   second start is at that mark. Hence the lineage.
 - Without belief, one restart and one dead machine can block every takeover (9 steps). With it, a takeover finishes
   after a power cut that one machine does not survive.
+- A member that answered with the entry may be given up only after a whole wait of its own (`WholeWaitForEach`).
+- Once every member has answered, belief needs no wait. Otherwise one bad disk blocks an owner that never believes.
 - With five copies, "four of five lack it" loses an entry to two bad disks (13 steps).
 
 One limit stays. A server reports damage, or a disk behind its mark, for one boot only. If a quorum of disks fail, those
 servers each start twice, and the rest never had the entry, then all members lack it and the log is closed short. No
-copy exists by then.
+copy exists by then. An empty disk reports no damage even once, so the same follows if a quorum of disks are wiped.
 
 ## Sizes
+
+These were counted before the model could give up on a server that had answered, which adds states wherever there are restarts.
 
 | copies | entries | rolls | takeovers | restarts | disk faults | also | states |
 | --- | --- | --- | --- | --- | --- | --- | --- |
