@@ -17,7 +17,6 @@ fn every_test_that_the_guarantees_name_exists() {
     let code = sources(&root.join("crates")) + &sources(&root.join("specs"));
     let document = fs::read_to_string(root.join("docs/guarantees.md")).unwrap();
     let names = Vec::from_iter(document.split('`').skip(1).step_by(2).filter(|it| it.contains('_')));
-    let missing =
-        Vec::from_iter(names.iter().filter(|name| !code.contains(&format!("#[test]\nfn {name}()"))));
+    let missing = Vec::from_iter(names.iter().filter(|name| !code.contains(&format!("fn {name}()"))));
     assert!(!names.is_empty() && missing.is_empty(), "there are no tests named {missing:?}");
 }

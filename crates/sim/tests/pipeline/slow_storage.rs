@@ -205,3 +205,25 @@ fn snapshots_that_free_nothing_stay_out_of_the_reserve() {
         load.require_recovery().await;
     });
 }
+
+/// A takeover's copies may use the whole reserve, so data that each new owner let in would end up there.
+#[test]
+fn a_hundred_new_owners_of_a_full_log_let_no_data_into_the_reserve() {
+    World::run(0, async |world| {
+        let load = Load::start(&world, Tuning::default()).await;
+        load.stop_storage().await;
+        let backlog_bytes =
+            async || load.rig.containers().await.iter().map(|it| it.backlog_bytes).sum::<u64>();
+        let before_bytes = backlog_bytes().await;
+        for _ in 0..100 {
+            for host in load.rig.deployment.hosts() {
+                host.crash();
+                host.start();
+            }
+            world.sleep(2 * SECOND).await;
+        }
+        world.sleep(10 * SECOND).await;
+        assert_eq!(backlog_bytes().await, before_bytes);
+        load.require_recovery().await;
+    });
+}
