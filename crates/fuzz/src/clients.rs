@@ -12,6 +12,7 @@ use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::*;
 use anabranch_world::World;
 use bytes::{Bytes, BytesMut};
+use futures::FutureExt;
 
 use crate::caller::Caller;
 use crate::objects::{read_all, restart};
@@ -48,7 +49,7 @@ pub fn calls(dice: Dice) {
                 7..11 => scene.transact().await,
                 11..13 => scene.share().await,
                 13..15 => scene.administer().await,
-                _ => Some(world.sleep(SECOND / 2).await),
+                _ => world.sleep(SECOND / 2).map(Some).await,
             };
         }
         world.sleep(2 * SECOND).await;
