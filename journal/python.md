@@ -57,3 +57,4 @@ acks=all, idempotence, 1 MB batches, and no reports of successful deliveries. An
 
 The lead over Kafka with fsync is clear. The 1.09 over its best without fsync is within the noise: the same ratio was 0.81
 before these changes and 0.85 after the first, and in that run Kafka once reached 497,000.
+A later run of three rounds gave 1.12.
