@@ -19,6 +19,7 @@ use crate::workload::Workload;
 
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(60);
 const LOOK_WITHIN: Duration = Duration::from_secs(1);
+const ENDS_WITHIN: Duration = Duration::from_secs(5);
 const WARM_UP: &str = "warm-up";
 
 pub struct Cluster {
@@ -134,15 +135,20 @@ impl Topics {
     pub fn wait_until_stable(&self) -> Result<()> {
         let connect =
             |level| self.config(&["consumer"]).set("isolation.level", level).create::<BaseConsumer>();
-        let consumers = [connect("read_uncommitted")?, connect("read_committed")?];
+        let connect_both = || anyhow::Ok([connect("read_uncommitted")?, connect("read_committed")?]);
+        let mut consumers = connect_both()?;
         for stream in self.workload.streams() {
+            let name = self.name(stream);
             for partition in 0..self.partitions(stream) {
-                let ends = |consumer: &BaseConsumer| {
-                    consumer.fetch_watermarks(&self.name(stream), partition, LOOK_WITHIN)
-                };
-                wait_for("a partition's transactions to end", || {
-                    let [written, readable] = consumers.each_ref().map(|consumer| ends(consumer).ok());
-                    Ok((written.is_some() && written <= readable).then_some(()))
+                wait_for(&format!("partition {partition} of {name}"), || {
+                    match consumers.each_ref().map(|it| it.fetch_watermarks(&name, partition, ENDS_WITHIN)) {
+                        [Ok(written), Ok(readable)] => return Ok((written <= readable).then_some(())),
+                        [Err(error), _] | [_, Err(error)] => eprintln!("waiting for {name}: {error}"),
+                    }
+                    // A client may go on believing a broker that had not yet heard of the topic.
+                    std::thread::sleep(LOOK_WITHIN);
+                    consumers = connect_both()?;
+                    Ok(None)
                 })?;
             }
         }
