@@ -115,9 +115,14 @@ The reserve is still finite. With storage down and the log full, every takeover 
 server cannot tell the takeover that will help from those that will not. In one run, 16 takeovers of the controller and up to 11
 of each of 8 containers used up 25 KB. That is stated in the guarantees, and the reserve of small budgets was raised.
 
+**One failure is open.** The longest run so far is seeds 0 to 19,999, and seed 8573 stops for good, with nothing lost. A minute of
+storm had grown the controller's snapshot past 37 KB. In entries of 128 bytes it needs more than the whole reserve of a 512 KB
+budget, so the snapshot that a server asks for uses up the reserve and never finishes. Nothing checks that a snapshot fits, and the
+controller never forgets a stream's old segments. Until one of those changes, expect `make soak` to meet such a seed.
+
 Wrong turns:
 
-- "A replaced worker committed" was the scenario's mistake. The worker was repeating a commit that had won before it was replaced.
+- "A replaced worker committed" was the scenario's mistake, twice. The worker was repeating a commit that had won before it was replaced.
 - Three tests, written for known bugs, passed with those bugs put back. One took a cut that did retention's work for it. In one the
   old owner heard of its fence before it could list any object. In one the new leader had nothing to write. Every regression test of
   the whole store has since been seen to fail.

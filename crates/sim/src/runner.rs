@@ -9,7 +9,7 @@ use anabranch_world::World;
 use futures::future::LocalBoxFuture;
 use parking_lot::Mutex;
 
-const SEEDS_IN_A_SOAK: u64 = 20_000;
+const SEEDS_IN_A_SOAK: u64 = 100_000;
 
 /// A workload with its faults and its checks. It panics when a promise is broken.
 pub struct Scenario {
@@ -17,7 +17,7 @@ pub struct Scenario {
     pub run: fn(World) -> LocalBoxFuture<'static, ()>,
     /// Events of `Env::count` that a few hundred seeds must reach, or the scenario has gone soft.
     pub must_reach: &'static [&'static str],
-    /// The same, for tens of thousands.
+    /// The same, for a whole soak. The rarest comes once in about 7,000 seeds.
     pub must_reach_in_a_soak: &'static [&'static str],
 }
 
