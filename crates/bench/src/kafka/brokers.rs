@@ -59,7 +59,16 @@ fn start_one(index: usize, port: &Port, voters: &[Port], settings: &Settings, ru
     );
     let mut serve = java(&settings.java, "kafka.Kafka", &log)?;
     serve.arg(&properties);
-    Ok(Node { role: Role::LogServer, index, name, address, folder, log, process: Process::start(serve)? })
+    Ok(Node {
+        role: Role::LogServer,
+        index,
+        name,
+        address,
+        http: None,
+        folder,
+        log,
+        process: Process::start(serve)?,
+    })
 }
 
 fn java(options: &[String], class: &str, log: &Path) -> Result<Command> {
