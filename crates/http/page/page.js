@@ -2,7 +2,7 @@
 
 import { byId, clock, count, fillTable, html, size, span, svg } from "./draw.js";
 import { drawRiver } from "./river.js";
-import { noteOverview } from "./trends.js";
+import { growth, noteOverview } from "./trends.js";
 
 const REFRESH_MS = 2000;
 const PATIENCE_MS = 8000;
@@ -58,11 +58,13 @@ function show(overview) {
     [it.id, it.committing ? "committing" : "open", `${it.receipts} of ${it.participants}`, span(overview.taken_us - it.began_us)]));
 }
 
+const byTone = (a, b) => (b.tone === "bad") - (a.tone === "bad");
+
 function showTroubles(troubles) {
   const tone = ["bad", "warn"].find((wanted) => troubles.some((it) => it.tone === wanted)) ?? "good";
   byId("verdict").className = tone;
   byId("verdict").textContent = { good: "All is well", warn: "Under strain", bad: "Needs attention" }[tone];
-  byId("troubles").replaceChildren(...troubles.map((it) => html("li", { class: it.tone }, it.text)));
+  byId("troubles").replaceChildren(...troubles.toSorted(byTone).map((it) => html("li", { class: it.tone }, it.text)));
 }
 
 function hostTile({ name, address, up, containers }, rate, busiest) {
@@ -96,8 +98,8 @@ function showNodes(id, tiles) {
 async function showStreams() {
   const shown = streams.find((it) => `#${it.name}` === location.hash) ?? streams.toSorted((a, b) => b.epoch - a.epoch)[0];
   const link = (it) => html("a", { href: `#${it.name}`, "aria-current": it === shown }, it.name);
-  fillTable("streams", ["Stream", "Segments", "Events/s", "Size"],
-    streams.map((it) => [link(it), it.segments, count(it.events_per_s), size(it.bytes)]));
+  fillTable("streams", ["Stream", "Segments", "Growth", "Size"],
+    streams.map((it) => [link(it), it.segments, `${size(growth(it.name))}/s`, size(it.bytes)]));
   const wanted = shown && `${shown.name} ${shown.epoch} ${innerWidth} ${new Date().getMinutes()}`;
   if (wanted === drawn) return;
   shown ? drawRiver(await ask(`epochs/${shown.name}`)) : byId("river").replaceChildren();

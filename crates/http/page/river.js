@@ -6,9 +6,9 @@ import { byId, clock, size, svg } from "./draw.js";
 
 const KEYS = 2 ** 32;
 const TOP = 22, BOTTOM = 20;
-const MIN_DEPTH = 260, MAX_DEPTH = 520;
+const MIN_DEPTH = 256, MAX_DEPTH = 512;
 /** The share of its keys' room that a ribbon fills. */
-const FILL = 0.6;
+const FILL = 0.5;
 const TIME_LABEL_WIDTH = 60;
 
 export function drawRiver({ first, began_us, segments }) {

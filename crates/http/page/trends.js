@@ -37,6 +37,13 @@ export function noteOverview(now) {
   return new Map(now.hosts.map((host) => [host.name, rate(host.containers, "events")]));
 }
 
+/** In bytes a second. It adds up each step, so that what retention takes away spoils only one. */
+export function growth(name) {
+  const sizes = recent.map((overview) => overview.streams?.find((it) => it.name === name)?.bytes).filter((it) => it >= 0);
+  const grown = sum(sizes.map((bytes, at) => rise(bytes, sizes[at - 1])), (it) => it);
+  return grown / ((recent.at(-1).taken_us - recent[0].taken_us) / 1e6) || 0;
+}
+
 function measure(now, before, rate) {
   const earlier = new Map(before.hosts.map((host) => [host.name, host.acknowledgements]));
   const acknowledged = (bucket) => (host) => rise(host.acknowledgements[bucket], earlier.get(host.name)?.[bucket]);
