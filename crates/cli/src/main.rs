@@ -47,7 +47,7 @@ struct Cli {
 fn main() -> ExitCode {
     abort_on_panic();
     match run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(code) => code,
         Err(error) if error.is::<output::Closed>() => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -56,7 +56,7 @@ fn main() -> ExitCode {
     }
 }
 
-fn run() -> Result<()> {
+fn run() -> Result<ExitCode> {
     let cli: Cli = settings::parse()?;
     let filter = EnvFilter::try_new(&cli.log).context("--log is not a valid filter")?;
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
@@ -64,7 +64,14 @@ fn run() -> Result<()> {
         LogFormat::Text => log.with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
-    cli.command.run()
+    match (cli.command.run(), cli.log_format) {
+        // Why a node stopped is the line of its log that matters most.
+        (Err(error), LogFormat::Json) if !error.is::<output::Closed>() => {
+            tracing::error!(error = format!("{error:#}"), "stopped");
+            Ok(ExitCode::FAILURE)
+        }
+        (outcome, _) => outcome.map(|()| ExitCode::SUCCESS),
+    }
 }
 
 /// A panic is a broken invariant. A node that limped on without the task might break a promise.

@@ -44,7 +44,8 @@ pub fn exercise(site: &Site) {
 
 #[test]
 fn metrics_count_what_was_done_even_after_its_segments_are_sealed() {
-    let site = site();
+    // A takeover would start the counts again, and a busy machine must not cause one.
+    let site = site_with(|plan| plan.flag(Role::Controller, "--patience=60s"));
     site.set_storage(Conditions { outage: true, ..Conditions::default() }).unwrap();
     exercise(&site);
     let scale = async { site.client.stream("s").await?.scale(anabranch_client::ScalePlan::To(12)).await };
@@ -103,4 +104,12 @@ fn logs_can_be_json() {
     assert!(
         takeover["level"] == "INFO" && takeover["timestamp"].is_string() && takeover["container"].is_string()
     );
+}
+
+#[test]
+fn a_json_log_says_why_the_node_stopped() {
+    let flags = ["registry", "--log-format=json", "--data-dir=/dev/null/registry"];
+    let output = std::process::Command::new(crate::BINARY).args(flags).output().unwrap();
+    let line: Value = serde_json::from_slice(&output.stderr).unwrap();
+    assert!(!output.status.success() && line["error"].as_str().unwrap().contains("/dev/null/registry"));
 }
