@@ -10,8 +10,16 @@ use crate::shell::{Running, Shell, numbers};
 fn up(shell: &Shell, hosts: usize) -> Running {
     fs::write(shell.folder.path().join("small.toml"), "[log-server]\nbudget = '512MiB'").unwrap();
     let mut up = shell.start(&format!("up --config small.toml --hosts {hosts} --listen {}", shell.hosts));
-    let greeting = up.lines().next().unwrap_or_else(|| up.complaints().collect());
+    let mut lines = up.lines();
+    let greeting = lines.next().unwrap_or_else(|| up.complaints().collect());
     assert_eq!(greeting, format!("Anabranch is ready at {}", shell.hosts));
+    let offered = lines.next().unwrap();
+    let urls: Vec<_> = offered.split([' ', ',']).filter(|word| word.starts_with("http://")).collect();
+    let served = Command::new("curl").arg("-sf").args(&urls).output().unwrap().stdout;
+    assert!(
+        ["\"streams\"", "<html"].iter().all(|part| String::from_utf8_lossy(&served).contains(part)),
+        "{offered}"
+    );
     up
 }
 

@@ -1,5 +1,9 @@
 //! On a secure cluster, a request has its token's rights and no others.
 
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
 use anabranch_drills::Site;
 use anabranch_model::{Grant, Principal, Right, Secret};
 use anabranch_processes::{Plan, Role};
@@ -7,7 +11,7 @@ use anabranch_processes::{Plan, Role};
 use crate::browser::Browser;
 use crate::curl::{curl, get};
 use crate::openapi::{Api, TOUR};
-use crate::{address, site_with, url, wait_until};
+use crate::{address, in_repository, site_with, url, wait_until};
 
 fn secure_site() -> Site {
     site_with(|plan| Plan { secure: true, ..plan })
@@ -86,4 +90,35 @@ fn metrics_and_the_status_page_are_for_administrators() {
         "(form => (form.token.value = '{admin}', form.requestSubmit()))(document.forms[0])"
     ));
     browser.sees("#streams", "payments");
+}
+
+#[test]
+fn a_follower_is_cut_off_when_its_token_is_revoked() {
+    let site = secure_site();
+    site.create_stream("s", Default::default()).unwrap();
+    let token = token(&site, "reader", Right::Read, "s");
+    let api = showing(&site, Role::Host, Some(&token.reveal()));
+    let mut command = Command::new("curl");
+    command.args(["-sN", "-m", "120"]).args(&api.flags).arg(format!("{}/v1/streams/s/follow", api.url));
+    let mut curl = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(curl.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.next().unwrap().contains("position"));
+    site.run(site.client.revoke_token(token.hash().id())).unwrap();
+    assert!(lines.last().unwrap().contains(r#""kind":"refused""#));
+    assert!(curl.wait().unwrap().success());
+}
+
+#[test]
+fn the_documents_example_with_a_token_works() {
+    let (site, token_file) = (secure_site(), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&token_file, token(&site, "someone", Right::Read, "").reveal()).unwrap();
+    let document = fs::read_to_string(in_repository("docs/http.md")).unwrap();
+    let example = document.lines().find(|line| line.starts_with("curl --cacert")).unwrap();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &example.replace("localhost:7480", &address(&site, Role::Host, 0))]);
+    shell.env("ANABRANCH_CA", site.cluster.certs.as_ref().unwrap().join("ca.pem"));
+    assert_eq!(
+        shell.env("ANABRANCH_TOKEN_FILE", token_file.path()).output().unwrap().stdout,
+        br#"{"streams":[]}"#
+    );
 }
