@@ -21,6 +21,10 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
                     in_doubt |= error.kind() == ErrorKind::Unknown;
                     last = Some(error);
                 }
+                // Unlike other refusals, it says nothing of what became of the earlier tries.
+                Err(error @ Error::Denied(_)) if in_doubt => {
+                    return Err(Error::Interrupted(error.to_string()));
+                }
                 settled => return settled,
             }
             in_flight = false;
@@ -89,6 +93,13 @@ mod tests {
         assert_eq!(kind_after(vec![]), ErrorKind::NotApplied);
         assert_eq!(kind_after(vec![Error::Interrupted("lost".into())]), ErrorKind::Unknown);
         assert_eq!(kind_after(vec![Error::NotLeader, Error::Invalid("no".into())]), ErrorKind::Refused);
+    }
+
+    #[test]
+    fn a_denial_leaves_an_earlier_try_in_doubt() {
+        let denied = Error::Denied("revoked".into());
+        assert_eq!(kind_after(vec![Error::NotLeader, denied.clone()]), ErrorKind::Refused);
+        assert_eq!(kind_after(vec![Error::Interrupted("lost".into()), denied]), ErrorKind::Unknown);
     }
 
     #[test]
