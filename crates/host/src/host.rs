@@ -12,7 +12,7 @@ use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::{EventsCall, ForgetWriter, GetMarks};
 use anabranch_wire::calls::orders::{Obey, OrdersCall};
-use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server};
+use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server, ServerLimits};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -81,6 +81,7 @@ pub async fn run(
     env.vitals().examine_with(move || Some(checkup(&examined.upgrade()?.host_report())));
     let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
     let server = Server::new(env, Some(cluster))
+        .with_limits(ServerLimits::for_memory(host.settings.memory_bytes))
         .serve(move |call| for_events.take_events_call(call))
         .serve(move |call| for_orders.take_orders_call(call))
         .serve_unparsed::<ControlCall>(move |call| {

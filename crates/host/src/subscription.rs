@@ -6,7 +6,7 @@ use std::time::Duration;
 use anabranch_model::{Error, Result};
 use anabranch_wire::calls::events::{Delivery, Subscribe};
 use anabranch_wire::rpc::{Inbound, Peer, Responder};
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 
 use crate::container::{Container, Origin, Selection};
 use crate::host::Host;
@@ -83,13 +83,22 @@ impl Host {
     }
 }
 
+/// Leaves the owner whenever the reader has no room, so that nothing is kept here for one that never reads.
 async fn relay(owner: &Peer, request: &Subscribe, responder: &Responder<Subscribe>) -> Result<()> {
-    let mut deliveries =
-        owner.subscribe(&Subscribe { relayed: true, ..request.clone() }, DELIVERY_BYTES as u32);
-    while responder.ready().await
-        && let Some((delivery, body)) = deliveries.next().await.transpose()?
-    {
-        responder.push(&delivery, &[body])?;
+    let mut request = Subscribe { relayed: true, ..request.clone() };
+    while responder.ready().await {
+        let mut deliveries = owner.subscribe(&request, DELIVERY_BYTES as u32);
+        loop {
+            let Some((delivery, body)) = deliveries.next().await.transpose()? else { return Ok(()) };
+            responder.push(&delivery, &[body])?;
+            if delivery.successors.is_some() || request.until.is_some_and(|until| until <= delivery.next) {
+                return Ok(());
+            }
+            request.from = delivery.next;
+            if responder.ready().now_or_never() != Some(true) {
+                break;
+            }
+        }
     }
     Ok(())
 }

@@ -55,7 +55,7 @@ impl Connection {
     pub fn open(env: &Env, address: Address, settings: PeerSettings) -> (Arc<Self>, Task) {
         let hello = Hello { heartbeat: settings.patience / TICKS_PER_PATIENCE, cluster: settings.cluster };
         let connection = Arc::new(Self {
-            outbox: Outbox::starting_with(&hello.encode()),
+            outbox: Outbox::starting_with(&hello.encode(), None),
             calls: Mutex::default(),
             called: Notify::new(),
             heard: AtomicBool::new(false),
@@ -124,7 +124,7 @@ impl Connection {
     ) -> Result<Infallible, Broken> {
         let socket = env.connect(address).await?;
         connected.store(true, Relaxed);
-        let mut inbox = Inbox::new(socket.reader);
+        let mut inbox = Inbox::new(socket.reader, None);
         let read = async {
             Hello::accept(&inbox.take(Hello::BYTES).await?, settings.cluster)?;
             self.read_replies(&mut inbox).await.map_err(|broken| match broken {

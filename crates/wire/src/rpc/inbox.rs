@@ -1,15 +1,19 @@
 //! Reads frames from a socket, with a buffer that suits the traffic: small for a terminal, large for a log.
 
 use std::io;
+use std::sync::Arc;
 
 use anabranch_model::Error;
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::crowd::Seat;
 use super::frame::{Decoded, Frame};
 
 const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
+/// A buffer this small is part of what any connection costs.
+const UNCOUNTED_BYTES: usize = 8 << 10;
 
 /// Why a connection ended.
 #[derive(Debug)]
@@ -35,11 +39,21 @@ pub(super) struct Inbox {
     buffer: BytesMut,
     read_bytes: usize,
     bytes_since_yield: usize,
+    seat: Option<Arc<Seat>>,
+    /// How much of the buffer the seat has been told of.
+    counted_bytes: usize,
 }
 
 impl Inbox {
-    pub fn new(reader: Box<dyn AsyncRead + Send + Unpin>) -> Self {
-        Self { reader, buffer: BytesMut::new(), read_bytes: MIN_READ_BYTES, bytes_since_yield: 0 }
+    pub fn new(reader: Box<dyn AsyncRead + Send + Unpin>, seat: Option<Arc<Seat>>) -> Self {
+        Self {
+            reader,
+            seat,
+            counted_bytes: 0,
+            buffer: BytesMut::new(),
+            read_bytes: MIN_READ_BYTES,
+            bytes_since_yield: 0,
+        }
     }
 
     pub async fn take(&mut self, bytes: usize) -> io::Result<Bytes> {
@@ -72,6 +86,15 @@ impl Inbox {
             self.buffer.reserve(self.read_bytes);
         } else if spare_bytes < missing_bytes {
             self.buffer.reserve(missing_bytes + MIN_READ_BYTES);
+        }
+        if let Some(seat) = &self.seat {
+            let counted_bytes = self.counted_bytes;
+            if self.buffer.capacity() - self.buffer.len() > spare_bytes {
+                self.counted_bytes = self.buffer.capacity().saturating_sub(UNCOUNTED_BYTES);
+            }
+            if counted_bytes + self.counted_bytes > 0 {
+                seat.moved(counted_bytes, self.counted_bytes);
+            }
         }
         let read = self.reader.read_buf(&mut self.buffer).await?;
         if read == 0 {

@@ -8,6 +8,7 @@
 //! within the caller's patience if the server freezes or is cut off.
 
 mod connection;
+mod crowd;
 mod frame;
 mod gate;
 mod hello;
@@ -20,6 +21,7 @@ mod server;
 mod service;
 mod session;
 
+pub use crowd::ServerLimits;
 pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
 pub use gate::Gate;
 pub use hello::PROTOCOL_VERSION;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
+use std::sync::Arc;
 
 use anabranch_model::{Error, Result, codec};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -10,12 +11,15 @@ use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
+use super::crowd::Seat;
 use super::frame::{HEADER_BYTES, Header, Kind, check_sizes};
 
 /// Below this, copying a part of a body is cheaper than giving it to the kernel separately.
 const COPY_BELOW_BYTES: usize = 2048;
 const MAX_PARTS_PER_WRITE: usize = 256;
 const MAX_BYTES_BEFORE_YIELD: usize = 512 << 10;
+/// A buffer that a backlog has grown beyond this is not kept for use again.
+const MAX_KEPT_BYTES: usize = 512 << 10;
 
 /// What a frame says ahead of its body.
 pub(super) trait Head {
@@ -40,6 +44,7 @@ pub(super) struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
     drained: Notify,
+    seat: Option<Arc<Seat>>,
 }
 
 #[derive(Default)]
@@ -53,16 +58,19 @@ struct Queue {
 
 impl Queue {
     fn cut(&mut self) {
-        if !self.gathered.is_empty() {
+        if self.gathered.len() > MAX_KEPT_BYTES {
+            self.parts.push_back(std::mem::take(&mut self.gathered).freeze());
+        } else if !self.gathered.is_empty() {
             self.parts.push_back(self.gathered.split().freeze());
         }
     }
 }
 
 impl Outbox {
-    pub fn starting_with(hello: &[u8]) -> Self {
+    pub fn starting_with(hello: &[u8], seat: Option<Arc<Seat>>) -> Self {
+        seat.iter().for_each(|seat| seat.queued(hello.len()));
         let queue = Queue { gathered: hello.into(), unsent_bytes: hello.len(), ..Queue::default() };
-        Self { queue: Mutex::new(queue), ..Self::default() }
+        Self { queue: Mutex::new(queue), seat, ..Self::default() }
     }
 
     /// Queues a frame and gives its size. Fails, with nothing queued, only if it is too large.
@@ -88,6 +96,7 @@ impl Outbox {
         }
         let frame_bytes = HEADER_BYTES + head_bytes + body_bytes;
         queue.unsent_bytes += frame_bytes;
+        self.seat.iter().for_each(|seat| seat.queued(frame_bytes));
         self.filled.notify_one();
         Ok(frame_bytes)
     }
@@ -160,6 +169,7 @@ impl Outbox {
     fn note_written(&self, bytes: usize) {
         let mut queue = self.queue.lock();
         queue.unsent_bytes = queue.unsent_bytes.saturating_sub(bytes);
+        self.seat.iter().for_each(|seat| seat.moved(bytes, 0));
         self.drained.notify_waiters();
     }
 }

@@ -8,11 +8,8 @@ use bytes::Bytes;
 
 use super::frame::{CallId, Frame, Header, Kind};
 use super::outbox::Head;
-use super::session::{Credit, MAX_UNSENT_BYTES, Session};
+use super::session::{Cost, Credit, Session};
 use super::{Call, Method, Peer};
-
-/// Roughly what keeping a call costs beyond its own bytes.
-const CALL_OVERHEAD_BYTES: usize = 512;
 
 pub struct Inbound<C> {
     pub request: C,
@@ -48,7 +45,7 @@ impl<C: Call> Responder<C> {
 
     /// Waits until a stream may be sent another reply. Gives `false` if its caller has left.
     pub async fn ready(&self) -> bool {
-        self.debt.session.outbox.drained_to(MAX_UNSENT_BYTES).await;
+        self.debt.session.room_for_reply().await;
         self.credit_when(|left| left > 0).await.is_some()
     }
 
@@ -90,9 +87,9 @@ pub struct Unparsed {
 impl Unparsed {
     pub(super) fn new(session: &Arc<Session>, frame: Frame) -> Self {
         let Header { id, credit_bytes, .. } = frame.header;
-        let bytes = frame.bytes() + CALL_OVERHEAD_BYTES;
-        let credit = session.begin_call(id, bytes, credit_bytes);
-        Self { frame, debt: Debt { session: session.clone(), id, bytes, credit, settled: false } }
+        let cost = Cost::of(&frame);
+        let credit = session.begin_call(id, cost, credit_bytes);
+        Self { frame, debt: Debt { session: session.clone(), id, cost, credit, settled: false } }
     }
 
     pub fn method(&self) -> Method {
@@ -153,7 +150,7 @@ impl Unparsed {
 struct Debt {
     session: Arc<Session>,
     id: CallId,
-    bytes: usize,
+    cost: Cost,
     credit: Option<Credit>,
     settled: bool,
 }
@@ -184,6 +181,6 @@ impl Drop for Debt {
             let error = Error::Interrupted("the server gave up on the request".into());
             self.session.outbox.push_error(Header::new(Kind::Failure, self.id), &error);
         }
-        self.session.end_call(self.id, self.bytes);
+        self.session.end_call(self.id, self.cost);
     }
 }

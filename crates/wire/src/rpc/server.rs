@@ -2,7 +2,7 @@
 //!
 //! In a secure cluster, no frame is read from a caller that is neither a node nor let in by the server's [`Gate`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +13,12 @@ use futures::future::OptionFuture;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 
+use super::crowd::{Crowd, Seat};
 use super::frame::{Header, Kind};
 use super::hello::{Denial, Hello};
 use super::inbox::{Broken, Inbox};
-use super::outbox::Outbox;
 use super::session::Session;
-use super::{Gate, Service, Unparsed};
+use super::{Gate, ServerLimits, Service, Unparsed};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(30);
 const GOODBYE_WITHIN: Duration = Duration::from_secs(1);
@@ -29,6 +29,13 @@ pub struct Server {
     cluster: Option<ClusterId>,
     handlers: BTreeMap<u8, Box<dyn Fn(Unparsed) + Send + Sync>>,
     gate: Option<Arc<dyn Gate>>,
+    crowd: Arc<Crowd>,
+}
+
+enum Admitted {
+    Node,
+    /// Without security, it has no token.
+    Other(Option<Guest>),
 }
 
 /// A caller that has been let in by its token.
@@ -40,7 +47,12 @@ struct Guest {
 
 impl Server {
     pub fn new(env: &Env, cluster: Option<ClusterId>) -> Self {
-        Self { env: env.clone(), cluster, handlers: BTreeMap::new(), gate: None }
+        Self { env: env.clone(), cluster, handlers: BTreeMap::new(), gate: None, crowd: Arc::default() }
+    }
+
+    #[must_use]
+    pub fn with_limits(self, limits: ServerLimits) -> Self {
+        Self { crowd: Crowd::new(limits), ..self }
     }
 
     #[must_use]
@@ -68,11 +80,16 @@ impl Server {
         let server = Arc::new(self);
         let running = watch::Sender::new(());
         let mut backoff = Backoff::default();
+        // Only the latest arrivals may still be proving who they are, so strangers cannot fill the server.
+        let mut arrivals = VecDeque::new();
         loop {
             match listener.accept().await {
                 Ok(socket) => {
                     backoff.reset();
-                    server.env.spawn(server.clone().receive(socket, running.subscribe())).detach();
+                    if arrivals.len() > server.crowd.limits.connections / 16 {
+                        arrivals.pop_front();
+                    }
+                    arrivals.push_back(server.env.spawn(server.clone().receive(socket, running.subscribe())));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -83,22 +100,33 @@ impl Server {
     }
 
     async fn receive(self: Arc<Self>, socket: Socket, running: watch::Receiver<()>) {
-        // Boxed, so that a handshake's state is not kept for the life of the connection.
-        if let Some(Some((socket, guest))) =
-            Box::pin(self.env.timeout(HELLO_WITHIN, self.admit(socket))).await
-        {
-            self.attend(socket, guest.as_ref(), running).await;
-        }
+        let Some(Some((socket, admitted))) = self.env.timeout(HELLO_WITHIN, self.admit(socket)).await else {
+            return;
+        };
+        let (seat, guest) = match admitted {
+            Admitted::Node => (None, None),
+            Admitted::Other(guest) => match self.crowd.seat() {
+                None => return self.env.count("connection_over_limit"),
+                seat => (seat, guest),
+            },
+        };
+        self.env
+            .clone()
+            .spawn(async move { self.attend(socket, seat, guest.as_ref(), running).await })
+            .detach();
     }
 
     /// A caller that cannot be judged just now is dropped without a word, and so tries again.
-    async fn admit(&self, socket: Socket) -> Option<(Socket, Option<Guest>)> {
+    async fn admit(&self, socket: Socket) -> Option<(Socket, Admitted)> {
         let failed = |error: &std::io::Error| tracing::debug!(%error, "a handshake failed");
         let (mut socket, caller) = self.env.admit(socket).await.inspect_err(failed).ok()?;
         let denial = match (caller, self.gate.clone()) {
-            (Caller::Anyone | Caller::Node, _) => return Some((socket, None)),
+            (Caller::Node, _) => return Some((socket, Admitted::Node)),
+            (Caller::Anyone, _) => return Some((socket, Admitted::Other(None))),
             (Caller::Bearer(token), Some(gate)) => match gate.authenticate(&token).await {
-                Ok(principal) => return Some((socket, Some(Guest { gate, token, principal }))),
+                Ok(principal) => {
+                    return Some((socket, Admitted::Other(Some(Guest { gate, token, principal }))));
+                }
                 Err(Error::Denied(_)) => Denial::BadToken,
                 Err(_) => return None,
             },
@@ -114,10 +142,16 @@ impl Server {
         None
     }
 
-    async fn attend(&self, socket: Socket, guest: Option<&Guest>, mut running: watch::Receiver<()>) {
+    async fn attend(
+        &self,
+        socket: Socket,
+        seat: Option<Arc<Seat>>,
+        guest: Option<&Guest>,
+        mut running: watch::Receiver<()>,
+    ) {
         let hello = Hello { heartbeat: Duration::ZERO, cluster: self.cluster };
-        let session = Arc::new(Session::new(Outbox::starting_with(&hello.encode())));
-        let mut inbox = Inbox::new(socket.reader);
+        let session = Arc::new(Session::new(&hello.encode(), seat.clone()));
+        let mut inbox = Inbox::new(socket.reader, seat.clone());
         let read = async {
             if let Err(Broken::Protocol(error)) = self.converse(&session, guest, &mut inbox).await {
                 tracing::warn!(%error, "closing a connection");
@@ -133,6 +167,7 @@ impl Server {
         };
         tokio::select! {
             biased;
+            Some(()) = OptionFuture::from(seat.as_deref().map(Seat::evicted)) => self.env.count("connection_evicted"),
             () = read => {}
             _ = session.outbox.write_to(socket.writer, || session.note_wrote()) => {}
             _ = running.changed() => {}
@@ -178,15 +213,10 @@ impl Server {
                     last_id = id;
                     let mut call = Unparsed::new(session, frame);
                     session.note_heard();
-                    if let Some(Guest { gate, principal, .. }) = guest
-                        && let Err(error) = gate.screen(principal, &mut call).await
-                    {
-                        call.fail(&error);
-                        continue;
-                    }
-                    match self.handlers.get(&method.service) {
-                        Some(handle) => handle(call),
-                        None => call.refuse_as_unknown(),
+                    match (self.screen(session, guest, &mut call).await, self.handlers.get(&method.service)) {
+                        (Ok(()), Some(handle)) => handle(call),
+                        (Ok(()), None) => call.refuse_as_unknown(),
+                        (Err(error), _) => call.fail(&error),
                     }
                 }
                 Kind::Credit => session.add_credit(id, credit_bytes.into()),
@@ -195,6 +225,22 @@ impl Server {
                     return Err(Error::Malformed(format!("a {kind:?} frame from a caller")).into());
                 }
             }
+        }
+    }
+
+    async fn screen(
+        &self,
+        session: &Session,
+        guest: Option<&Guest>,
+        call: &mut Unparsed,
+    ) -> Result<(), Error> {
+        if session.seat.as_ref().is_some_and(|seat| seat.has_too_many_calls()) {
+            self.env.count("call_over_limit");
+            return Err(Error::Unavailable("the server has too many calls in hand".into()));
+        }
+        match guest {
+            Some(Guest { gate, principal, .. }) => gate.screen(principal, call).await,
+            None => Ok(()),
         }
     }
 }

@@ -10,18 +10,40 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 
-use super::frame::CallId;
+use super::crowd::Seat;
+use super::frame::{CallId, Frame};
 use super::outbox::Outbox;
 
 /// With this much unanswered, or unsent, a connection's further requests stay in the socket.
 const MAX_UNANSWERED_BYTES: usize = 64 << 20;
-pub(super) const MAX_UNSENT_BYTES: usize = 4 << 20;
+const MAX_UNSENT_BYTES: usize = 4 << 20;
+
+/// Roughly what keeping a call costs beyond its own bytes, and a stream beyond that.
+const CALL_OVERHEAD_BYTES: usize = 512;
+const STREAM_OVERHEAD_BYTES: usize = 4 << 10;
+/// How many times larger a head can become once it is decoded and answered.
+const HEAD_GROWTH: usize = 32;
+
+#[derive(Clone, Copy)]
+pub(super) struct Cost {
+    bytes: usize,
+    at_worst_bytes: usize,
+}
+
+impl Cost {
+    pub fn of(frame: &Frame) -> Self {
+        let bytes = frame.bytes() + CALL_OVERHEAD_BYTES;
+        let stream_bytes = if frame.header.credit_bytes > 0 { STREAM_OVERHEAD_BYTES } else { 0 };
+        Self { bytes, at_worst_bytes: bytes + stream_bytes + HEAD_GROWTH * frame.head.len() }
+    }
+}
 
 /// How many more bytes a stream may send. It may overshoot by one reply. `None` once its caller has left.
 pub(super) type Credit = Arc<watch::Sender<Option<i64>>>;
 
 pub(super) struct Session {
     pub outbox: Outbox,
+    pub seat: Option<Arc<Seat>>,
     debts: Mutex<Debts>,
     answered: Notify,
     heard: Notify,
@@ -35,9 +57,10 @@ struct Debts {
 }
 
 impl Session {
-    pub fn new(outbox: Outbox) -> Self {
+    pub fn new(hello: &[u8], seat: Option<Arc<Seat>>) -> Self {
         Self {
-            outbox,
+            outbox: Outbox::starting_with(hello, seat.clone()),
+            seat,
             debts: Mutex::default(),
             answered: Notify::new(),
             heard: Notify::new(),
@@ -46,17 +69,19 @@ impl Session {
     }
 
     /// Gives the call's credit if it is a stream.
-    pub fn begin_call(&self, id: CallId, bytes: usize, credit_bytes: u32) -> Option<Credit> {
+    pub fn begin_call(&self, id: CallId, cost: Cost, credit_bytes: u32) -> Option<Credit> {
+        self.seat.iter().for_each(|seat| seat.begin_call(cost.at_worst_bytes));
         let mut debts = self.debts.lock();
-        debts.unanswered_bytes += bytes;
+        debts.unanswered_bytes += cost.bytes;
         let credit = (credit_bytes > 0).then(|| Arc::new(watch::Sender::new(Some(credit_bytes.into()))))?;
         debts.streams.insert(id, credit.clone());
         Some(credit)
     }
 
-    pub fn end_call(&self, id: CallId, bytes: usize) {
+    pub fn end_call(&self, id: CallId, cost: Cost) {
+        self.seat.iter().for_each(|seat| seat.end_call(cost.at_worst_bytes));
         let mut debts = self.debts.lock();
-        debts.unanswered_bytes -= bytes;
+        debts.unanswered_bytes -= cost.bytes;
         debts.streams.remove(&id);
         self.answered.notify_one();
     }
@@ -75,9 +100,15 @@ impl Session {
 
     pub fn close(&self) {
         self.outbox.close();
+        self.seat.iter().for_each(|seat| seat.evict());
         for (_, credit) in self.debts.lock().streams.drain() {
             credit.send_replace(None);
         }
+    }
+
+    pub async fn room_for_reply(&self) {
+        let is_scarce = self.seat.as_ref().is_some_and(|seat| seat.buffers_are_scarce());
+        self.outbox.drained_to(if is_scarce { 0 } else { MAX_UNSENT_BYTES }).await;
     }
 
     pub async fn room_for_request(&self) {
