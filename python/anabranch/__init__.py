@@ -16,6 +16,7 @@ from .blocking import Ack, Batch, Client, NamedWriter, Reader, Stage, Transactio
 from .errors import (
     AbortedError,
     AnabranchError,
+    DeniedError,
     ForkedError,
     NotAppliedError,
     OutcomeUnknownError,
@@ -35,6 +36,7 @@ __all__ = [
     "Autoscale",
     "Batch",
     "Client",
+    "DeniedError",
     "Event",
     "ForkedError",
     "GroupInfo",

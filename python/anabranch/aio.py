@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import asyncio
 import json
 from collections.abc import AsyncIterator, Iterator
@@ -21,6 +22,8 @@ _GIVE_UP_WITHIN = 5.0
 async def connect(
     addresses: str,
     *,
+    ca: str | os.PathLike[str] | None = None,
+    token: str | None = None,
     linger: float = 0.002,
     write_buffer_bytes: int = 32 << 20,
     write_deadline: float | None = None,
@@ -29,12 +32,16 @@ async def connect(
     """Connects through any of some hosts, given as `host:port,host:port`.
 
     Args:
+        ca: A secure cluster's `ca.pem`. By default, `$ANABRANCH_CA`.
+        token: A token for it. By default, what is in `$ANABRANCH_TOKEN_FILE`, or `$ANABRANCH_TOKEN`.
         linger: How long a writer's event may wait for others to travel with.
         write_buffer_bytes: The most that all writers hold unacknowledged. Beyond it, writes wait.
         write_deadline: How long writers, transactions and stages go on trying. None is for ever.
         call_deadline: How long connecting and administration go on trying. None is for ever.
     """
     options = dict(
+        ca=ca,
+        token=token,
         linger=linger,
         write_buffer_bytes=write_buffer_bytes,
         write_deadline=write_deadline,

@@ -21,6 +21,10 @@ class AbortedError(RefusedError):
     """The transaction was aborted, and nothing of it will appear."""
 
 
+class DeniedError(RefusedError):
+    """The token is missing, unknown or revoked, or lacks the right."""
+
+
 class ForkedError(RefusedError):
     """The object belongs to the process that this one was forked from."""
 

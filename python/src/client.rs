@@ -1,6 +1,8 @@
 //! Connecting, and all that concerns the cluster rather than one stream.
 
-use anabranch_client::{Address, Result, Settings, TxnId, TxnStatus};
+use std::path::PathBuf;
+
+use anabranch_client::{Address, Credentials, Result, Settings, TxnId, TxnStatus};
 use anabranch_model::Token;
 use pyo3::prelude::*;
 use serde::Serialize;
@@ -15,6 +17,8 @@ use crate::transaction::Transaction;
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
 pub struct ConnectOptions {
+    ca: Option<PathBuf>,
+    token: Option<String>,
     linger: f64,
     write_buffer_bytes: u32,
     write_deadline: Option<f64>,
@@ -23,7 +27,9 @@ pub struct ConnectOptions {
 
 impl ConnectOptions {
     fn settings(self) -> PyResult<Settings> {
+        let token = self.token.map(|token| token.parse()).transpose().map_err(exception)?;
         Ok(Settings {
+            credentials: Credentials::find(self.ca, token).map_err(exception)?,
             linger: seconds(self.linger)?,
             write_buffer_bytes: self.write_buffer_bytes,
             write_deadline: self.write_deadline.map(seconds).transpose()?,

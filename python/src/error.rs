@@ -4,6 +4,7 @@ use anabranch_client::{Error, ErrorKind};
 use pyo3::{PyErr, import_exception};
 
 import_exception!(anabranch.errors, AbortedError);
+import_exception!(anabranch.errors, DeniedError);
 import_exception!(anabranch.errors, ForkedError);
 import_exception!(anabranch.errors, NotAppliedError);
 import_exception!(anabranch.errors, OutcomeUnknownError);
@@ -19,6 +20,7 @@ pub fn exception(error: Error) -> PyErr {
         (ErrorKind::NotApplied, _) => NotAppliedError::new_err(message),
         (ErrorKind::Unknown, _) => OutcomeUnknownError::new_err(message),
         (ErrorKind::Refused, Error::Aborted { .. }) => AbortedError::new_err(message),
+        (ErrorKind::Refused, Error::Denied(_)) => DeniedError::new_err(message),
         (ErrorKind::Refused, Error::Replaced { .. }) => ReplacedError::new_err(message),
         (ErrorKind::Refused, Error::StreamExists(_)) => StreamExistsError::new_err(message),
         (ErrorKind::Refused, Error::Truncated { .. }) => TruncatedError::new_err(message),

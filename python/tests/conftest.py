@@ -18,8 +18,8 @@ import anabranch
 Python = Callable[[str], subprocess.Popen[str]]
 
 
-def run_cluster(folder: Path) -> Iterator[Cluster]:
-    with up("debug", folder) as cluster:
+def run_cluster(folder: Path, *flags: str) -> Iterator[Cluster]:
+    with up("debug", folder, *flags) as cluster:
         yield cluster
     for logs in folder.iterdir():
         if logs.is_dir() and logs.name != "logs":
@@ -34,6 +34,11 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 @pytest.fixture
 def own_cluster(tmp_path: Path) -> Iterator[Cluster]:
     yield from run_cluster(tmp_path / "cluster")
+
+
+@pytest.fixture
+def secure_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    yield from run_cluster(tmp_path, "--secure")
 
 
 @pytest.fixture

@@ -31,10 +31,10 @@ class Cluster:
 
 
 @contextmanager
-def up(profile: str, folder: Path) -> Iterator[Cluster]:
+def up(profile: str, folder: Path, *flags: str) -> Iterator[Cluster]:
     """Runs a cluster of the `debug` or `release` build, with its data in `folder`."""
     binary = TARGET / profile / "anabranch"
-    command = [str(binary), "up", "--listen=127.0.0.1:0", f"--data-dir={folder}"]
+    command = [str(binary), "up", "--listen=127.0.0.1:0", f"--data-dir={folder}", *flags]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None
