@@ -1,12 +1,15 @@
 //! The subcommands. Each tells whether what it judged has passed.
 
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use anabranch_platform::Env;
 use anabranch_processes::Process;
+use anabranch_tls::{CA_FILE, CA_VARIABLE, TOKEN_VARIABLE};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
 use serde::Serialize;
@@ -23,7 +26,7 @@ use crate::plain;
 use crate::report::Report;
 use crate::scratch;
 use crate::servers::{self, Machines, Registry, Site};
-use crate::store::Address;
+use crate::store::{self, Address, Credentials, Entrance};
 use crate::workload::{Source, Workload};
 
 #[cfg(not(feature = "kafka"))]
@@ -114,6 +117,10 @@ pub struct Run {
     /// Where to keep the history, and the servers' logs
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
+
+    /// Secures the cluster: TLS on every connection, and a token that each call is checked against
+    #[arg(long)]
+    tls: bool,
 
     #[command(flatten)]
     site: SiteArgs,
@@ -261,6 +268,7 @@ impl Run {
             workload.client_machines == 0,
             "client_machines > 0 needs `servers`, `load` and `merge`; see --help"
         );
+        ensure!(!self.tls || self.store.store == Store::Anabranch, "--tls is only for Anabranch");
         let history = match self.store.store {
             Store::Anabranch => self.on_anabranch(&workload)?,
             #[cfg(feature = "kafka")]
@@ -294,20 +302,32 @@ impl Run {
         // One process may not have enough sockets for all the clients.
         let parts = load::sockets(workload).div_ceil(raise_file_limit()? * 4 / 5) as u32;
         let folder = self.site.folder()?;
-        let site = Site::whole(workload, &folder, self.site.registry)?;
-        let hosts = site.hosts();
+        let site = Site::whole(workload, &folder, self.site.registry, self.tls)?;
+        let (entrance, variables) = admit_load(&site)?;
 
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
         let address: Address = listener.local_addr()?.to_string().parse()?;
         let helpers =
-            (1..parts).map(|index| self.start_helper(Share { index, parts }, &hosts, &address, &folder));
+            (1..parts).map(|index| self.helper(Share { index, parts }, &entrance.hosts, &address, &folder));
+        let helpers = helpers.map(|command| {
+            let mut command = command?;
+            command.envs(variables.clone());
+            Process::start(command)
+        });
         let helpers = helpers.collect::<Result<Vec<_>>>()?;
         let (for_servers, at) = (workload.clone(), address.clone());
         let servers = Job::start("servers", async move || {
             servers::run(&for_servers, Part::Servers(0), site, &at).await
         });
-        let outcome =
-            lead(workload, Share { index: 0, parts }, hosts, &address, listener, 1, SystemTime::UNIX_EPOCH);
+        let outcome = lead(
+            workload,
+            Share { index: 0, parts },
+            entrance,
+            &address,
+            listener,
+            1,
+            SystemTime::UNIX_EPOCH,
+        );
         let notes = servers.finish();
         if let Some(history) = &self.history {
             keep_logs(&folder, history)?;
@@ -324,13 +344,13 @@ impl Run {
         Ok(history)
     }
 
-    fn start_helper(
+    fn helper(
         &self,
         share: Share,
         hosts: &[Address],
         director: &Address,
         folder: &Path,
-    ) -> Result<Process> {
+    ) -> Result<std::process::Command> {
         let WorkloadArgs { workload, load_factor, seed } = &self.workload;
         let mut command = std::process::Command::new(std::env::current_exe()?);
         command
@@ -342,8 +362,18 @@ impl Run {
         command.args([format!("--load-factor={load_factor}"), format!("--director={director}")]);
         command.args([format!("--index={}", share.index), format!("--parts={}", share.parts)]);
         command.arg(format!("--hosts={}", servers::list(hosts)));
-        Process::start(command)
+        Ok(command)
     }
+}
+
+/// Gives the load a token, if the site needs one, and the variables that pass it to another process.
+fn admit_load(site: &Site) -> Result<(Entrance, Vec<(&'static str, OsString)>)> {
+    let entrance = site.entrance();
+    let Some((certs, folder)) = &site.certs else { return Ok((entrance, Vec::new())) };
+    let token =
+        block_on(async { Ok(store::create_token(&store::connect(&Env::real(), &entrance).await?).await?) })?;
+    let variables = vec![(CA_VARIABLE, folder.join(CA_FILE).into()), (TOKEN_VARIABLE, token.reveal().into())];
+    Ok((Entrance { credentials: Some(certs.credentials_for(token)), ..entrance }, variables))
 }
 
 impl Plain {
@@ -395,8 +425,8 @@ impl Load {
     fn run(self) -> Result<()> {
         let PartArgs { workload, index, director, history: folder } = self.part;
         let workload = workload.read()?;
-        let (hosts, share) =
-            (self.hosts, Share { index, parts: self.parts.unwrap_or(workload.client_machines) });
+        let entrance = Entrance { hosts: self.hosts, credentials: Credentials::from_environment()? };
+        let share = Share { index, parts: self.parts.unwrap_or(workload.client_machines) };
         ensure!(
             index < share.parts,
             "--index must be below the number of load parts, which is {}",
@@ -411,9 +441,9 @@ impl Load {
             let listener = std::net::TcpListener::bind(director.as_str());
             let listener = listener.with_context(|| format!("cannot listen on {director}"))?;
             let not_before = SystemTime::UNIX_EPOCH + Duration::from_secs(self.start_at);
-            lead(&workload, share, hosts, &director, listener, workload.hosts, not_before)?
+            lead(&workload, share, entrance, &director, listener, workload.hosts, not_before)?
         } else {
-            block_on(load::run(workload.clone(), share, hosts, &director))?
+            block_on(load::run(workload.clone(), share, entrance, &director))?
         };
         history.save(&workload, &folder.join(Part::Load(index).to_string()))
     }
@@ -423,17 +453,17 @@ impl Load {
 fn lead(
     workload: &Arc<Workload>,
     share: Share,
-    hosts: Vec<Address>,
+    entrance: Entrance,
     address: &Address,
     listener: std::net::TcpListener,
     machines: u32,
     not_before: SystemTime,
 ) -> Result<History> {
-    let (for_load, its_hosts, at) = (workload.clone(), hosts.clone(), address.clone());
-    let load = Job::start("load", async move || load::run(for_load, share, its_hosts, &at).await);
+    let (for_load, its_entrance, at) = (workload.clone(), entrance.clone(), address.clone());
+    let load = Job::start("load", async move || load::run(for_load, share, its_entrance, &at).await);
     let parts = (0..machines).map(Part::Servers).chain((0..share.parts).map(Part::Load)).collect();
     listener.set_nonblocking(true)?;
-    let venue = Venue { workload, hosts: &hosts, parts, not_before };
+    let venue = Venue { workload, entrance: &entrance, parts, not_before };
     let notes = block_on(async { director::run(TcpListener::from_std(listener)?, venue).await });
     match (load.finish(), notes) {
         (Err(first), Err(second)) => bail!("{second:#}; {first:#}"),

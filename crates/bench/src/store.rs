@@ -6,11 +6,13 @@
 use std::time::{Duration, SystemTime};
 
 pub use anabranch_client::{
-    Ack, Address, Client, Cut, Error, ErrorKind, KeyRange, Position, ReadOptions, Reader, Result, ScalePlan,
-    Segment, Start, Status, Step, StoredEvent, Stream, StreamMap, Transaction, Worker, Writer,
+    Ack, Address, Client, Credentials, Cut, Error, ErrorKind, KeyRange, Position, ReadOptions, Reader,
+    Result, ScalePlan, Secret, Segment, Start, Status, Step, StoredEvent, Stream, StreamMap, Transaction,
+    Worker, Writer,
 };
 use anabranch_client::{
-    Autoscale, CommitMode, Retention, Settings, StreamSettings, Timestamp, WorkerOptions,
+    Autoscale, CommitMode, Grant, Principal, Retention, Right, Settings, StreamSettings, Timestamp,
+    WorkerOptions,
 };
 use anabranch_platform::Env;
 
@@ -22,9 +24,23 @@ use crate::workload::{Mode, Workload};
 const NEVER: Duration = Duration::from_secs(1 << 20);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
+/// What a client needs to connect.
+#[derive(Clone)]
+pub struct Entrance {
+    pub hosts: Vec<Address>,
+    pub credentials: Option<Credentials>,
+}
+
 /// A new instance of the client library. It outlasts any outage, since the director is what keeps time.
-pub async fn connect(env: &Env, hosts: &[Address]) -> Result<Client> {
-    Client::connect_with(env, hosts, Settings { call_deadline: None, ..Settings::default() }).await
+pub async fn connect(env: &Env, Entrance { hosts, credentials }: &Entrance) -> Result<Client> {
+    let settings = Settings { credentials: credentials.clone(), call_deadline: None, ..Settings::default() };
+    Client::connect_with(env, hosts, settings).await
+}
+
+/// It has every right, but its calls are checked as any other token's are.
+pub async fn create_token(client: &Client) -> Result<Secret> {
+    let grants = vec![Grant { right: Right::Admin, prefix: String::new() }];
+    client.create_token(Principal { client: "bench".parse()?, grants }).await
 }
 
 /// Segments are placed as they are created, so every host must be there first.

@@ -109,6 +109,21 @@ fn the_smoke_workload_passes_and_its_history_fails_once_an_event_is_taken_out() 
 }
 
 #[test]
+fn every_event_is_verified_through_faults_with_tls_and_a_token() {
+    let folder = with_workload(&MEDLEY.replace("client_machines = 2", ""));
+    let code = exit_code(bench(
+        &folder,
+        "run workload.toml --tls --dir data --history history --report report.json",
+    ));
+    let report = report(&folder);
+    assert_eq!(code, 0, "{} {}", report["violations"], report["misses"]);
+    assert_eq!(report["events_verified"], report["events_sent"]);
+    let log =
+        |index| fs::read_to_string(folder.path().join(format!("history/logs/host-{index}.log"))).unwrap();
+    assert!((0..3).any(|index| log(index).contains("creating a token")));
+}
+
+#[test]
 fn parts_that_are_started_one_by_one_merge_into_one_report() {
     let folder = with_workload(MEDLEY);
     // All of 127.0.0.0/8 is this machine. These addresses are this test's own, so their ports are free.

@@ -20,7 +20,7 @@ use crate::unusable;
 
 pub const TOKEN_VARIABLE: &str = "ANABRANCH_TOKEN";
 const TOKEN_FILE_VARIABLE: &str = "ANABRANCH_TOKEN_FILE";
-const CA_VARIABLE: &str = "ANABRANCH_CA";
+pub const CA_VARIABLE: &str = "ANABRANCH_CA";
 
 #[derive(Clone)]
 pub struct Credentials {

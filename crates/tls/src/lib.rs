@@ -9,7 +9,7 @@ mod node;
 mod stream;
 
 pub use authority::Authority;
-pub use credentials::{Credentials, TOKEN_VARIABLE};
+pub use credentials::{CA_VARIABLE, Credentials, TOKEN_VARIABLE};
 pub use node::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, NodeCerts};
 
 use std::fmt::Display;

@@ -23,7 +23,7 @@ use self::view::View;
 use crate::clock::{Alarm, Clock};
 use crate::history::{Cut, Ending, Moment, Notes, Part, Shape, Target};
 use crate::link::{Cue, Progress};
-use crate::store::{self, Address, Client, Position, ScalePlan, Stream, StreamMap};
+use crate::store::{self, Client, Position, ScalePlan, Stream, StreamMap};
 use crate::workload::{Action, Fault, Trigger, Workload};
 
 const SET_UP_WITHIN: Duration = Duration::from_secs(180);
@@ -50,7 +50,7 @@ pub struct Occasion {
 
 pub struct Venue<'a> {
     pub workload: &'a Workload,
-    pub hosts: &'a [Address],
+    pub entrance: &'a store::Entrance,
     pub parts: Vec<Part>,
     /// The earliest time 0.
     pub not_before: SystemTime,
@@ -105,7 +105,7 @@ impl<'a> Director<'a> {
         company: &'a Company,
         occasions: &'a broadcast::Sender<Occasion>,
     ) -> Result<Self> {
-        let (workload, client) = (venue.workload, store::connect(&Env::real(), venue.hosts).await?);
+        let (workload, client) = (venue.workload, store::connect(&Env::real(), venue.entrance).await?);
         store::wait_for_hosts(&client, workload).await?;
         let streams =
             try_join_all(workload.streams().map(|stream| store::create(&client, workload, stream))).await?;

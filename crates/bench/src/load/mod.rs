@@ -29,6 +29,7 @@ use crate::events::payload::{self, Header};
 use crate::history::{AttemptId, History, Moment, Part, Reader, Seen, Target};
 use crate::link::{self, Cue, News};
 use crate::meter::Counters;
+use crate::store::Entrance;
 use crate::store::{Address, KeyRange, StoredEvent};
 use crate::workload::Workload;
 
@@ -59,13 +60,13 @@ pub fn sockets(workload: &Workload) -> u64 {
 pub async fn run(
     workload: Arc<Workload>,
     share: Share,
-    hosts: Vec<Address>,
+    entrance: Entrance,
     director: &Address,
 ) -> Result<History> {
     let part = Part::Load(share.index);
     let (mut incoming, mut outgoing) = link::join(director, part, &workload.source).await?;
     let (news, mut urgent) = mpsc::unbounded_channel();
-    let mut cast = Cast::new(Arc::new(Scene::new(workload, hosts, news)), share);
+    let mut cast = Cast::new(Arc::new(Scene::new(workload, entrance, news)), share);
     let Cue::Prepare = incoming.receive().await? else { anyhow::bail!("the run began without this part") };
     let _threads = [
         cast.start_terminals()?,

@@ -12,7 +12,7 @@ use tokio::sync::{SetOnce, mpsc};
 use crate::clock::Clock;
 use crate::history::Moment;
 use crate::link::{News, Progress};
-use crate::store::{self, Address, Client, Cut};
+use crate::store::{self, Client, Cut, Entrance};
 use crate::workload::Workload;
 
 const MISHAPS_KEPT: usize = 10;
@@ -21,7 +21,7 @@ const INPUT_LASTS: Duration = Duration::from_secs(1);
 
 pub struct Scene {
     pub workload: Arc<Workload>,
-    hosts: Vec<Address>,
+    entrance: Entrance,
     pub clock: SetOnce<Clock>,
     pub stopped: SetOnce<()>,
     pub last_cut: SetOnce<Option<Cut>>,
@@ -70,9 +70,9 @@ impl Counter {
 }
 
 impl Scene {
-    pub fn new(workload: Arc<Workload>, hosts: Vec<Address>, news: mpsc::UnboundedSender<News>) -> Self {
+    pub fn new(workload: Arc<Workload>, entrance: Entrance, news: mpsc::UnboundedSender<News>) -> Self {
         Self {
-            hosts,
+            entrance,
             clock: SetOnce::new(),
             stopped: SetOnce::new(),
             last_cut: SetOnce::new(),
@@ -87,7 +87,7 @@ impl Scene {
     }
 
     pub async fn connect(&self, env: &Env) -> store::Result<Client> {
-        store::connect(env, &self.hosts).await
+        store::connect(env, &self.entrance).await
     }
 
     /// Waits until time 0 has been set, which is a little before it comes.

@@ -14,7 +14,7 @@ use crate::events::{Planned, payload};
 use crate::history::{AttemptId, Reader, Reading, Sent};
 use crate::load::{block_on, observe, record};
 use crate::servers::{Registry, Site};
-use crate::store::{self, Address, ReadOptions, Start, Stream};
+use crate::store::{self, ReadOptions, Start, Stream};
 use crate::workload::Workload;
 
 /// The client's own tasks get a turn after this many.
@@ -22,23 +22,23 @@ const EVENTS_AT_ONCE: usize = 4096;
 
 pub struct Anabranch {
     workload: Arc<Workload>,
-    hosts: Vec<Address>,
+    entrance: store::Entrance,
 }
 
 impl Anabranch {
     pub fn start(workload: &Arc<Workload>, registry: Registry, folder: &Path) -> Result<(Site, Self)> {
-        let site = Site::whole(workload, folder, registry)?;
-        let hosts = site.hosts();
+        let site = Site::whole(workload, folder, registry, false)?;
+        let entrance = site.entrance();
         block_on(async {
-            let client = store::connect(&Env::real(), &hosts).await?;
+            let client = store::connect(&Env::real(), &entrance).await?;
             store::wait_for_hosts(&client, workload).await?;
             Ok(store::create(&client, workload, 0).await.map(drop)?)
         })?;
-        Ok((site, Self { workload: workload.clone(), hosts }))
+        Ok((site, Self { workload: workload.clone(), entrance }))
     }
 
     async fn open(&self) -> store::Result<Stream> {
-        store::open(&store::connect(&Env::real(), &self.hosts).await?, 0).await
+        store::open(&store::connect(&Env::real(), &self.entrance).await?, 0).await
     }
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anabranch_platform::{Env, Task};
 use anabranch_processes::{Node, Role};
 use anabranch_storage::file_store::{Conditions, FileStore};
+use anabranch_tls::NodeCerts;
 use anabranch_wire::calls::log_server::LimitWrites;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::Result;
@@ -35,6 +36,7 @@ pub struct Keeper {
     pub file_stores: u64,
     /// Only a host's keeper has one.
     pub firewall: Option<Firewall>,
+    pub certs: Option<NodeCerts>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -148,7 +150,7 @@ impl Keeper {
 
     /// Goes on until the server has heard, since it may be frozen or still starting.
     fn cap(&self, bytes_per_second: Option<u64>) -> Task {
-        let (env, address) = (Env::real(), self.node.address.clone());
+        let (env, address) = (Env::real().with_shield(self.certs.clone()), self.node.address.clone());
         let (role, share) = (self.node.role, bytes_per_second.map(|cap| cap.div_ceil(self.file_stores)));
         env.clone().spawn(async move {
             let file_store = FileStore::new(&env, std::slice::from_ref(&address));

@@ -121,7 +121,8 @@ impl Kept {
                 Afflictions::new(workload, target.unwrap_or(Target::LongTerm), node.name.clone());
             kept.faults.push((target, afflict));
             let firewall = site.firewall.take_if(|_| node.role == Role::Host);
-            let keeper = Keeper { node, faults, pid, file_stores: site.file_stores, firewall };
+            let certs = site.certs.as_ref().map(|(certs, _)| certs.clone());
+            let keeper = Keeper { node, faults, pid, file_stores: site.file_stores, firewall, certs };
             let (runtime, reports, done) =
                 (Builder::new_current_thread().enable_all().build()?, reports.clone(), done.subscribe());
             std::thread::Builder::new().name("keeper".into()).spawn(move || {

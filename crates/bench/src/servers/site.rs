@@ -4,11 +4,12 @@ use std::any::Any;
 use std::path::{Path, PathBuf};
 
 use anabranch_processes::{Etcd, Flags, Launcher, Node, Plan, Role};
+use anabranch_tls::NodeCerts;
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 
 use super::firewall::Firewall;
-use crate::store::Address;
+use crate::store::{Address, Entrance};
 use crate::workload::{Action, CONTROLLERS, Workload};
 
 /// Of a host's memory, what is left for the log server beside it.
@@ -41,21 +42,28 @@ pub struct Site {
     /// In the whole cluster.
     pub file_stores: u64,
     pub firewall: Option<Firewall>,
+    /// With TLS: the nodes' certificates, and their folder.
+    pub certs: Option<(NodeCerts, PathBuf)>,
     /// Keeps etcd running and ports reserved.
     pub _rest: Box<dyn Any + Send>,
 }
 
 impl Site {
-    pub fn whole(workload: &Workload, folder: &Path, registry: Registry) -> Result<Self> {
+    pub fn whole(workload: &Workload, folder: &Path, registry: Registry, secure: bool) -> Result<Self> {
         let (hosts, etcd) = (workload.hosts as usize, registry == Registry::Etcd);
         let mut cluster =
-            Plan { hosts, etcd, flags: flags(workload), ..Plan::new(binary()?, folder) }.start()?;
+            Plan { hosts, etcd, secure, flags: flags(workload), ..Plan::new(binary()?, folder) }.start()?;
         let members = cluster.etcd.iter_mut().flat_map(|etcd| {
             (0..Etcd::MEMBERS).map(|index| (format!("etcd-{index}"), etcd.member(index).id()))
         });
         let (etcd, nodes) = (members.collect(), std::mem::take(&mut cluster.nodes));
         let file_stores = nodes.iter().filter(|node| node.role == Role::FileStore).count() as u64;
-        Ok(Self { nodes, etcd, file_stores, firewall: None, _rest: Box::new(cluster) })
+        let certs = cluster
+            .certs
+            .clone()
+            .map(|folder| NodeCerts::load(&folder).map(|certs| (certs, folder)))
+            .transpose()?;
+        Ok(Self { nodes, etcd, file_stores, certs, firewall: None, _rest: Box::new(cluster) })
     }
 
     /// Every machine has a host, a log server and an instance of the file store. The first three have the rest.
@@ -101,11 +109,23 @@ impl Site {
         let mut nodes = roles.into_iter().map(start).collect::<Result<Vec<_>>>()?;
         nodes.iter_mut().try_for_each(Node::wait_until_serving)?;
         let members = etcd.iter().map(|process| (format!("etcd-{index}"), process.id())).collect();
-        Ok(Self { nodes, etcd: members, file_stores: hosts.len() as u64, firewall, _rest: Box::new(etcd) })
+        Ok(Self {
+            nodes,
+            etcd: members,
+            file_stores: hosts.len() as u64,
+            firewall,
+            certs: None,
+            _rest: Box::new(etcd),
+        })
     }
 
-    pub fn hosts(&self) -> Vec<Address> {
-        self.nodes.iter().filter(|node| node.role == Role::Host).map(|node| node.address.clone()).collect()
+    /// With a node's credentials, if any are needed.
+    pub fn entrance(&self) -> Entrance {
+        let hosts = self.nodes.iter().filter(|node| node.role == Role::Host).map(|node| node.address.clone());
+        Entrance {
+            hosts: hosts.collect(),
+            credentials: self.certs.as_ref().map(|(certs, _)| certs.credentials()),
+        }
     }
 }
 
