@@ -1,0 +1,245 @@
+//! Callers that send garbage, stall or never read. Each tries to make a node hold far more than its bound.
+
+use std::fs;
+
+use anabranch_client::{Error, Right};
+use anabranch_model::{Address, Offset, Segment};
+use anabranch_platform::{Env, Socket};
+use anabranch_processes::{Node, Plan, Role};
+use anabranch_wire::calls::events::{Append, GetRoutes, Source, Subscribe, Write};
+use anabranch_wire::rpc::{MAX_BODY_BYTES, MAX_HEAD_BYTES, ServerLimits};
+use anyhow::{Context, Result};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::cases::Scene;
+use crate::raw::{self, Request};
+use crate::rig::{Rig, connect, contents};
+
+const MB: usize = 1 << 20;
+
+fn limits(node: &Node) -> ServerLimits {
+    if node.role == Role::Host { ServerLimits::for_memory(200_000_000) } else { ServerLimits::default() }
+}
+
+/// A node may hold its buffers, its calls, and as much again as a small host needs for its own work.
+fn assert_bounded(node: &Node) -> Result<()> {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.process.id()))?;
+    let peak_kb = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    let peak_mb = peak_kb.context("the node has ended")?.trim().parse::<usize>()? >> 10;
+    let bound_mb = (limits(node).buffer_bytes + limits(node).call_bytes) / MB + 200;
+    println!("{} peaked at {peak_mb} MB of {bound_mb}", node.name);
+    assert!(peak_mb < bound_mb);
+    Ok(())
+}
+
+/// Writes and reads through new connections, starting from `host`.
+async fn assert_serving(rig: &Rig, host: &Address) -> Result<()> {
+    let client = connect(&attacker(rig).await?, std::slice::from_ref(host)).await?;
+    let name = format!("check-{}", rig.env.random());
+    let mut writer = client.create_stream(&name, 3, Default::default()).await?.writer();
+    writer.write("key", "x".repeat(MB / 2)).await?;
+    writer.flush().await?;
+    assert_eq!(contents(&client, &name).await?.len(), 1);
+    Ok(())
+}
+
+async fn attacker(rig: &Rig) -> Result<Env> {
+    match rig.certs {
+        Some(_) => {
+            Ok(rig.bearing(&rig.token("mallory", &[(Right::Admin, "check"), (Right::Admin, "pay")]).await?))
+        }
+        None => Ok(rig.env.clone()),
+    }
+}
+
+async fn crowd(env: &Env, address: &Address, count: usize, bytes: &[u8]) -> Result<Vec<Socket>> {
+    let mut sockets = Vec::new();
+    for _ in 0..count {
+        sockets.push(raw::open(env, address, bytes).await?);
+    }
+    Ok(sockets)
+}
+
+fn half_a_frame(body_bytes: usize) -> Vec<u8> {
+    Request { body: vec![1; body_bytes / 2], ..Request::of(GetRoutes) }.announcing(1, 0, body_bytes)
+}
+
+fn first_nodes(rig: &Rig) -> impl Iterator<Item = &Node> {
+    rig.cluster.nodes.iter().filter(|node| node.index == 0)
+}
+
+#[test]
+fn thousands_stalled_half_way_through_huge_frames_leave_every_role_bounded_and_serving() -> Result<()> {
+    Rig::run(
+        |plan| plan,
+        async |rig| {
+            for node in first_nodes(rig) {
+                let _stalled = [
+                    crowd(&rig.env, &node.address, 20, &half_a_frame(MAX_BODY_BYTES)).await?,
+                    crowd(&rig.env, &node.address, 2000, &half_a_frame(4 * MB)).await?,
+                ];
+                assert_serving(rig, &rig.hosts()[0]).await?;
+                assert_bounded(node)?;
+            }
+            Ok(())
+        },
+    )
+}
+
+#[test]
+fn a_client_with_a_token_that_stalls_or_idles_after_huge_frames_leaves_a_host_bounded() -> Result<()> {
+    Rig::secure(async |rig| {
+        let (env, host) = (attacker(rig).await?, &rig.hosts()[0]);
+        let whole = Request { body: vec![1; 4 * MB], ..Request::of(GetRoutes) }.frame(1, 0);
+        let _held =
+            [crowd(&env, host, 2000, &half_a_frame(2 * MB)).await?, crowd(&env, host, 300, &whole).await?];
+        assert_serving(rig, host).await?;
+        assert_bounded(rig.cluster.node(Role::Host, 0))
+    })
+}
+
+#[test]
+fn readers_that_never_read_leave_owners_and_relays_bounded_and_serving() -> Result<()> {
+    Rig::secure(async |rig| {
+        let stream = rig.stream("payments").await?;
+        let mut writer = stream.writer();
+        for _ in 0..1000 {
+            writer.write("key", [1; 10_000]).await?;
+        }
+        writer.flush().await?;
+        let Segment { id, container, range } = stream.map().await?.segments[0];
+        let read = Subscribe {
+            relayed: false,
+            container,
+            segment: id,
+            range,
+            from: Offset(0),
+            until: None,
+            linger_ms: 0,
+        };
+        let (env, read) = (attacker(rig).await?, Request::of(read));
+        let reads =
+            |count, credit_bytes| (1..=count).flat_map(|id| read.frame(id, credit_bytes)).collect::<Vec<_>>();
+        for node in rig.cluster.nodes.iter().filter(|node| node.role == Role::Host) {
+            let mut deaf = crowd(&env, &node.address, 200, &reads(2, u32::MAX)).await?;
+            deaf.extend(crowd(&env, &node.address, 100, &reads(40, 1)).await?);
+            for socket in &mut deaf {
+                raw::read(socket, 1000).await.ok();
+            }
+            assert_serving(rig, &node.address).await?;
+            assert_bounded(node)?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn subscriptions_beyond_the_bound_are_turned_away() -> Result<()> {
+    Rig::secure(async |rig| {
+        let Segment { id, container, range } = rig.stream("payments").await?.map().await?.segments[0];
+        let wait = Subscribe {
+            relayed: false,
+            container,
+            segment: id,
+            range,
+            from: Offset(0),
+            until: None,
+            linger_ms: 0,
+        };
+        let (env, wait) = (attacker(rig).await?, Request::of(wait));
+        let frames: Vec<_> = (1..=50_000).flat_map(|id| wait.frame(id, 1)).collect();
+        let (host, mut sockets) = (&rig.hosts()[0], Vec::new());
+        for mut socket in crowd(&env, host, 10, &frames).await? {
+            // Far more than heartbeats come to.
+            raw::read(&mut socket, MB).await?;
+            sockets.push(socket);
+        }
+        assert_serving(rig, host).await?;
+        assert_bounded(rig.cluster.node(Role::Host, 0))
+    })
+}
+
+#[test]
+fn a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaited() -> Result<()> {
+    Rig::secure(async |rig| {
+        let (scene, env, host) = (Scene::set(rig).await?, attacker(rig).await?, &rig.hosts()[0]);
+        let source = Source::Shadow { txn: scene.txn, participant: Default::default(), offset: Offset(0) };
+        let tiny = Append { container: scene.segment.container, segment: scene.segment.id, bytes: 0, source };
+        let swelling = Request::of(Write { relayed: false, appends: vec![tiny; MAX_HEAD_BYTES / 8] });
+        assert!(matches!(swelling.ask(&env, host).await?, Some(Error::Unavailable(_))));
+        let mut socket =
+            raw::open(&env, host, &Request::of(GetRoutes).announcing(1, 0, u32::MAX as usize)).await?;
+        socket.reader.read_to_end(&mut Vec::new()).await.ok();
+        assert_bounded(rig.cluster.node(Role::Host, 0))
+    })
+}
+
+#[test]
+fn connections_beyond_the_bound_are_closed_and_silent_strangers_keep_no_one_out() -> Result<()> {
+    for secure in [false, true] {
+        Rig::run(
+            |plan| Plan { secure, ..plan },
+            async |rig| {
+                let host = rig.cluster.node(Role::Host, 0);
+                let (address, files, limit) = (
+                    host.address.clone(),
+                    format!("/proc/{}/fd", host.process.id()),
+                    limits(host).connections,
+                );
+                let mut silent = Vec::new();
+                for _ in 0..limit + 1000 {
+                    silent.push(rig.env.connect(&address).await?);
+                }
+                // The last is closed only if the host is full. The first only if it has made room, or lost patience.
+                let closed = if secure { silent.first_mut() } else { silent.last_mut() };
+                let mut said = Vec::new();
+                closed.unwrap().reader.read_to_end(&mut said).await.ok();
+                assert_eq!(said, [], "it was let in");
+                assert!(fs::read_dir(&files)?.count() < limit + 500);
+                silent.truncate(if secure { usize::MAX } else { 0 });
+                assert_serving(rig, &address).await
+            },
+        )?;
+    }
+    Ok(())
+}
+
+#[test]
+fn garbage_before_and_inside_tls_and_mangled_requests_crash_no_node() -> Result<()> {
+    Rig::secure(async |rig| {
+        let (scene, env, mut dice) =
+            (Scene::set(rig).await?, attacker(rig).await?, fastrand::Rng::with_seed(7));
+        for (node, round) in first_nodes(rig).flat_map(|node| (0..60).map(move |round| (node, round))) {
+            let mut garbage = [&[0x16, 3, 1][..], &raw::hello(), &[]][round % 3].to_vec();
+            garbage.extend((0..dice.usize(..20_000)).map(|_| dice.u8(..)));
+            let mut socket = [&rig.env, &env][round % 2].connect(&node.address).await?;
+            socket.writer.write_all(&garbage).await.ok();
+            socket.writer.shutdown().await.ok();
+            socket.reader.read_to_end(&mut Vec::new()).await.ok();
+        }
+        let owner = rig.bearing(&rig.token("owner", &[(Right::Admin, "pay")]).await?);
+        let mut sockets = Vec::new();
+        for (request, _) in scene.cases() {
+            let mangle = |id| {
+                let mut request = request.clone();
+                let at = dice.usize(..=request.head.len());
+                // The largest numbers of two widths, and any byte.
+                let new = dice
+                    .choice([
+                        &[255, 255, 255, 255, 15][..],
+                        &[255, 255, 255, 255, 255, 255, 255, 255, 255, 1],
+                        &[dice.clone().u8(..)],
+                    ])
+                    .unwrap()
+                    .to_vec();
+                request.head.splice(at..request.head.len().min(at + dice.usize(1..=5)), new);
+                request.frame(id, 1)
+            };
+            let frames: Vec<_> = (1..=500).flat_map(mangle).collect();
+            let mut socket = raw::open(&owner, &rig.hosts()[0], &frames).await?;
+            raw::read(&mut socket, 24 + 32).await?;
+            sockets.push(socket);
+        }
+        assert_serving(rig, &rig.hosts()[0]).await
+    })
+}

@@ -1,0 +1,211 @@
+//! A sound request for each call that a client can make, and who may make it.
+
+use anabranch_client::{Client, Stream};
+use anabranch_model::*;
+use anabranch_wire::calls::control::*;
+use anabranch_wire::calls::events::{
+    Append, ForgetWriter, GetMarks, GetRoutes, Sequenced, Source, Subscribe, Write,
+};
+use anabranch_wire::calls::tokens::{CreateToken, ListTokens, RevokeToken};
+
+use self::Holder::*;
+use crate::raw::Request;
+use crate::rig::{AN_HOUR, Rig};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Holder {
+    /// These three are tokens of the client that owns the transaction and the group.
+    Reader,
+    Writer,
+    /// It has every right, but to other streams.
+    Elsewhere,
+    /// Another client, which may read and write the stream.
+    Neighbour,
+    /// Another client, which administers the stream.
+    Keeper,
+    Root,
+}
+
+impl Holder {
+    pub const ALL: &[Self] = &[Reader, Writer, Elsewhere, Neighbour, Keeper, Root];
+
+    pub async fn token(self, rig: &Rig) -> anyhow::Result<Secret> {
+        match self {
+            Reader => rig.token("owner", &[(Right::Read, "pay")]).await,
+            Writer => rig.token("owner", &[(Right::Write, "pay")]).await,
+            Elsewhere => rig.token("owner", &[(Right::Admin, "payments."), (Right::Admin, "ay")]).await,
+            Neighbour => rig.token("neighbour", &[(Right::Read, ""), (Right::Write, "")]).await,
+            Keeper => rig.token("keeper", &[(Right::Admin, "pay")]).await,
+            Root => rig.token("root", &[(Right::Admin, "")]).await,
+        }
+    }
+}
+
+const READERS: &[Holder] = &[Reader, Neighbour, Keeper, Root];
+const WRITERS: &[Holder] = &[Writer, Neighbour, Keeper, Root];
+const USERS: &[Holder] = &[Reader, Writer, Neighbour, Keeper, Root];
+const ADMINS: &[Holder] = &[Keeper, Root];
+const OF_TXN: &[Holder] = &[Reader, Writer, Elsewhere, Root];
+const OF_GROUP: &[Holder] = &[Reader, Keeper, Root];
+
+pub type Case = (Request, &'static [Holder]);
+
+/// A stream, with a transaction and a group of the client named "owner".
+pub struct Scene {
+    pub stream: Stream,
+    pub segment: Segment,
+    pub txn: TxnId,
+    pub member: Membership,
+    head: Position,
+    _in_use: (anabranch_client::Transaction, anabranch_client::Worker, Client),
+}
+
+impl Scene {
+    pub async fn set(rig: &Rig) -> anyhow::Result<Self> {
+        let stream = rig.stream("payments").await?;
+        let segment = stream.scale(ScalePlan::To(2)).await?.segments[0];
+        let owner = rig.client("owner", &[(Right::Read, "pay")]).await?;
+        let transaction = owner.begin(AN_HOUR).await?;
+        let worker = owner.stream("payments").await?.worker("scoring", Default::default()).await?;
+        let GroupDescription { name: group, members, position: head, .. } = owner.group("scoring").await?;
+        let member = Membership { group, member: members[0].name.clone(), generation: members[0].generation };
+        Ok(Self {
+            stream,
+            segment,
+            txn: transaction.id(),
+            member,
+            head,
+            _in_use: (transaction, worker, owner),
+        })
+    }
+
+    /// In an order in which each can be carried out.
+    pub fn cases(&self) -> Vec<Case> {
+        [self.events(), self.transactions(), self.groups(), self.cluster(), self.streams()].concat()
+    }
+
+    pub fn write(&self, source: Source) -> Request {
+        let append = Append { container: self.segment.container, segment: self.segment.id, bytes: 0, source };
+        Request::of(Write { relayed: false, appends: vec![append] })
+    }
+
+    pub fn stamped(stamp: Timestamp) -> Source {
+        let (none, one, writer) = (Sequence(0), Sequence(1), WriterId::Anonymous([1; 16]));
+        let (oldest_stamp, newest_stamp) = (Timestamp(0), stamp);
+        Source::Writer(Sequenced {
+            writer,
+            previous: none,
+            first: one,
+            last: one,
+            acknowledged: none,
+            oldest_stamp,
+            newest_stamp,
+        })
+    }
+
+    fn events(&self) -> Vec<Case> {
+        let (Segment { id, container, range }, txn) = (self.segment, self.txn);
+        let (writer, participant, start) = (WriterId::named("till"), Participant(0), Offset(0));
+        let shadow = ShadowId { txn, origin: SegmentId(1), participant };
+        let subscribe = |relayed| {
+            Request::of(Subscribe {
+                relayed,
+                container,
+                segment: id,
+                range,
+                from: start,
+                until: Some(start),
+                linger_ms: 0,
+            })
+        };
+        vec![
+            (self.write(Self::stamped(Timestamp(0))), WRITERS),
+            (self.write(Source::Shadow { txn, participant, offset: start }), &[Writer, Root]),
+            (self.write(Source::Carried { shadow, from: start, to: Offset(1) }), &[]),
+            (subscribe(false), READERS),
+            (subscribe(true), READERS),
+            (Request::of(GetMarks { relayed: false, container, writer, segments: vec![id] }), WRITERS),
+            (Request::of(ForgetWriter { relayed: true, container, writer, segments: vec![id] }), WRITERS),
+            (Request::of(GetRoutes), Holder::ALL),
+        ]
+    }
+
+    fn transactions(&self) -> Vec<Case> {
+        let (txn, attempt, member) = (self.txn, Attempt(1), Some(self.member.clone()));
+        let empty = Receipt { participant: Participant(0), shadows: Vec::new(), advances: Vec::new() };
+        let writes = Receipt { shadows: vec![(self.segment.id, Offset(1))], ..empty.clone() };
+        let advance = Advance { member: self.member.clone(), from: self.head.clone(), to: self.head.clone() };
+        let advances = Receipt { advances: vec![advance], ..empty.clone() };
+        vec![
+            (Request::of(Begin { attempt, timeout: AN_HOUR, member: None, round: None }), Holder::ALL),
+            (
+                Request::of(Begin { attempt, timeout: AN_HOUR, member: member.clone(), round: Some(1) }),
+                OF_GROUP,
+            ),
+            (Request::of(JoinTxn { attempt, txn, member: None }), OF_TXN),
+            (Request::of(JoinTxn { attempt, txn, member }), &[Reader, Root]),
+            (Request::of(Renew { txn, timeout: AN_HOUR }), OF_TXN),
+            (Request::of(GetOutcome { txn }), OF_TXN),
+            (Request::of(HandIn { txn, receipt: empty }), OF_TXN),
+            (Request::of(HandIn { txn, receipt: writes.clone() }), &[Writer, Root]),
+            (Request::of(HandIn { txn, receipt: advances.clone() }), &[Reader, Root]),
+            (Request::of(Abort { txn }), OF_TXN),
+            (Request::of(Commit { txn, receipt: None }), OF_TXN),
+            (Request::of(Commit { txn, receipt: Some(writes) }), &[Writer, Root]),
+            (Request::of(Commit { txn, receipt: Some(advances) }), &[Reader, Root]),
+            (Request::of(ListTxns), Holder::ALL),
+        ]
+    }
+
+    fn groups(&self) -> Vec<Case> {
+        let (member, stream) = (|| self.member.clone(), self.stream.id());
+        let join = |group| {
+            Request::of(JoinGroup {
+                attempt: Attempt(2),
+                group,
+                stream,
+                member: member().member,
+                start: None,
+                timeout: AN_HOUR,
+            })
+        };
+        vec![
+            (Request::of(Poll { member: member(), seen: None }), OF_GROUP),
+            (Request::of(Release { member: member(), version: 0, ranges: Vec::new() }), OF_GROUP),
+            (Request::of(LeaveGroup { member: member() }), OF_GROUP),
+            (join(member().group), OF_GROUP),
+            (Request::of(DeleteGroup { group: member().group }), OF_GROUP),
+            (Request::of(ListGroups { only: None }), Holder::ALL),
+        ]
+    }
+
+    fn cluster(&self) -> Vec<Case> {
+        let (hash, client) = (Secret::draw().hash(), "new".parse().unwrap());
+        vec![
+            (Request::of(GetStatus), &[Root]),
+            (Request::of(CreateToken { hash, principal: Principal { client, grants: Vec::new() } }), &[Root]),
+            (Request::of(ListTokens), &[Root]),
+            (Request::of(RevokeToken { id: hash.id() }), &[Root]),
+            (Request::of(Identify::Segment(self.segment.id)), &[]),
+            (Request::of(GetOwner { txn: self.txn }), &[]),
+        ]
+    }
+
+    fn streams(&self) -> Vec<Case> {
+        let (name, stream, attempt) = (|| "payments".parse().unwrap(), self.stream.id(), Attempt(3));
+        let settings = StreamSettings::default();
+        vec![
+            (Request::of(CreateStream { attempt, name: name(), segments: 1, settings }), ADMINS),
+            (Request::of(OpenStream { name: name() }), USERS),
+            (Request::of(DescribeStream { name: name() }), USERS),
+            (Request::of(GetMap { stream, after: Epoch(0) }), USERS),
+            (Request::of(GetSegments { stream, through: Epoch(0) }), USERS),
+            (Request::of(GetHead { stream }), READERS),
+            (Request::of(TakeCut { streams: vec![stream] }), READERS),
+            (Request::of(ListStreams), Holder::ALL),
+            (Request::of(ConfigureStream { stream, settings }), ADMINS),
+            (Request::of(Scale { attempt, stream, plan: ScalePlan::To(3) }), ADMINS),
+            (Request::of(DeleteStream { stream }), ADMINS),
+        ]
+    }
+}

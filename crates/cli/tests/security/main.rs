@@ -1,0 +1,9 @@
+//! Real clusters against callers that lack rights, or mean harm.
+
+mod abuse;
+mod cases;
+mod every_call;
+mod neighbours;
+mod raw;
+mod rig;
+mod setup;

@@ -1,0 +1,158 @@
+//! Setting security up, as an operator would.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anabranch_client::{Credentials, Right, Secret};
+use anabranch_processes::{Plan, Port, Process, Role};
+use anabranch_registry::{Location, records::HostRecord};
+use anabranch_tls::CA_FILE;
+use anyhow::{Result, ensure};
+
+use crate::rig::{BINARY, Rig, connect, contents};
+
+/// Gives stdout, or else stderr as the error.
+fn run(folder: &Path, variables: &[(&str, &str)], words: &str) -> Result<String> {
+    let output =
+        Command::new(BINARY).args(words.split(' ')).envs(variables.to_vec()).current_dir(folder).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?.trim_end().into())
+}
+
+fn files_holding(path: &Path, wanted: &[u8]) -> usize {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| files_holding(&entry.path(), wanted)).sum(),
+        Err(_) => {
+            usize::from(fs::read(path).unwrap_or_default().windows(wanted.len()).any(|it| it == wanted))
+        }
+    }
+}
+
+#[test]
+fn up_secure_prints_all_that_is_needed_and_tokens_are_created_listed_and_revoked() -> Result<()> {
+    let (folder, port) = (tempfile::tempdir()?, Port::reserve()?);
+    let folder = folder.path();
+    fs::write(folder.join("small.toml"), "[log-server]\nbudget = '512MiB'")?;
+    let (output, into) = std::io::pipe()?;
+    let mut up = Command::new(BINARY);
+    up.args(["up", "--secure", "--config=small.toml", "--listen", port.address().as_str()]);
+    up.current_dir(folder).stdout(into).stderr(Stdio::null());
+    let _up = Process::start(up)?;
+    let lines =
+        BufReader::new(output).lines().map_while(Result::ok).take_while(|line| !line.ends_with("status"));
+    let lines: Vec<_> = lines.collect();
+    let exports: Vec<_> =
+        lines.iter().filter_map(|line| line.strip_prefix("  export ")?.split_once('=')).collect();
+    let [address, ca, (_, token_file)] = exports[..] else { panic!("it printed {lines:?}") };
+    assert_eq!(fs::metadata(token_file)?.permissions().mode() & 0o077, 0);
+
+    run(folder, &exports, "stream create greetings")?;
+    let token = run(folder, &exports, "token create ann --read greet*")?;
+    let as_ann = [address, ca, ("ANABRANCH_TOKEN", &token)];
+    let fails = |variables: &[_], words: &str, saying: &str| {
+        let said = run(folder, variables, words).unwrap_err().to_string();
+        assert!(said.contains(saying) && !said.contains(&token[4..]), "{said}");
+    };
+    run(folder, &as_ann, "read greetings")?;
+    fails(&as_ann, "token list", "lacks the admin right");
+    fails(&exports, "token create bob --read greetings", "end it with a *");
+    fails(&[address], "read greetings", "the cluster is secure");
+    fails(&[address, as_ann[2]], "read greetings", "only sent over TLS");
+    run(folder, &[], "certs other")?;
+    fails(&as_ann, "read greetings --ca other/ca.pem", "TLS failed");
+
+    let id = token.parse::<Secret>()?.hash().id();
+    run(folder, &[address], &format!("token revoke {id} --certs anabranch-data/certs/localhost"))?;
+    let list = run(folder, &exports, "token list")?;
+    assert!(
+        list.lines().any(|line| line.starts_with(&format!("{id}  ann")) && line.ends_with("revoked")),
+        "{list}"
+    );
+    while run(folder, &as_ann, "read greetings").is_ok() {}
+    fails(&as_ann, "read greetings", "revoked");
+    Ok(())
+}
+
+#[test]
+fn a_node_refuses_to_face_the_network_without_certs_unless_told_to() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let member = "--name=n --machine=m --registry=localhost:1";
+    for role in [
+        "up",
+        "registry --data-dir=r",
+        "file-store --data-dir=f",
+        &format!("log-server --data-dir=l {member}"),
+        &format!("controller {member}"),
+        &format!("host --long-term=h {member}"),
+    ] {
+        let said = run(folder.path(), &[], &format!("{role} --listen 0.0.0.0:0")).unwrap_err();
+        assert!(said.to_string().contains("or else --insecure"), "{role}: {said}");
+    }
+    assert_eq!(run(folder.path(), &[], "certs c a.example,10.0.0.1 b.example")?, "c/a.example\nc/b.example");
+    for flag in ["--insecure", "--certs=c/b.example"] {
+        let mut command = Command::new(BINARY);
+        command.args(["registry", "--data-dir=r", "--listen=0.0.0.0:0", flag]).current_dir(&folder);
+        Process::start_node(command)?.listening()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_secret_is_in_a_log_the_registry_or_debug_output() -> Result<()> {
+    let talkative =
+        |plan| Role::ALL.into_iter().fold(plan, |plan: Plan, role| plan.flag(role, "--log=trace"));
+    Rig::run(
+        |plan| Plan { secure: true, ..talkative(plan) },
+        async |rig| {
+            let (token, certs) =
+                (rig.token("ann", &[(Right::Admin, "")]).await?, rig.cluster.certs.clone().unwrap());
+            connect(&rig.bearing(&token), &rig.hosts()).await?.tokens().await?;
+            let credentials = Credentials::new(certs.join(CA_FILE), token.clone())?;
+            let folder = &rig.cluster.launcher.folder;
+            fs::write(folder.join("logs/debug"), format!("{credentials:?}"))?;
+            let key = fs::read_to_string(certs.join(anabranch_tls::KEY_FILE))?;
+            let (text, numbers) = (token.reveal(), format!("{:?}", token.0));
+            for secret in
+                [&token.0, &text.as_bytes()[4..], numbers.as_bytes(), key.lines().nth(2).unwrap().as_bytes()]
+            {
+                assert_eq!(
+                    files_holding(&folder.join("logs"), secret)
+                        + files_holding(&folder.join("registry-0"), secret),
+                    0
+                );
+            }
+            assert_eq!(
+                files_holding(&folder.join("registry-0"), &anabranch_model::codec::encode(&token.hash())),
+                1
+            );
+            Ok(())
+        },
+    )
+}
+
+#[test]
+fn nodes_speak_mutual_tls_to_etcd_and_a_token_gets_nothing_from_it() -> Result<()> {
+    Rig::run(
+        |plan| Plan { secure: true, etcd: true, ..plan },
+        async |rig| {
+            let token = rig.token("ann", &[(Right::Admin, "")]).await?;
+            let client = connect(&rig.bearing(&token), &rig.hosts()).await?;
+            let mut writer = client.create_stream("s", 1, Default::default()).await?.writer();
+            writer.write("key", "kept").await?;
+            writer.flush().await?;
+            assert_eq!(contents(&client, "s").await?, ["kept"]);
+
+            let etcd: Location = rig.cluster.launcher.registry.parse()?;
+            let list = async |env| etcd.connect(&env).list::<HostRecord>().await;
+            let as_node = rig.env.with_shield(rig.certs.clone());
+            let (node, bearer, plain) =
+                tokio::join!(list(as_node), list(rig.bearing(&token)), list(rig.env.clone()));
+            assert_eq!(node?.entries.len(), 3);
+            assert!(bearer.is_err() && plain.is_err());
+            Ok(())
+        },
+    )
+}
