@@ -4,6 +4,7 @@ pub mod commands;
 mod connection;
 mod event_format;
 mod logs;
+mod nap;
 pub mod node;
 pub mod output;
 pub mod settings;

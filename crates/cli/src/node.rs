@@ -14,6 +14,8 @@ use clap::Args;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::nap;
+
 #[derive(Args)]
 pub struct NodeArgs {
     /// Where to listen. Port 0 takes any free port
@@ -50,7 +52,11 @@ impl NodeArgs {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
         let runtime = match self.threads.get() {
-            1 => Builder::new_current_thread(),
+            1 => {
+                let mut runtime = Builder::new_current_thread();
+                runtime.on_thread_park(nap::between_rounds());
+                runtime
+            }
             threads => {
                 let mut runtime = Builder::new_multi_thread();
                 runtime.worker_threads(threads);

@@ -10,7 +10,7 @@ pub struct Settings {
     pub credentials: Option<Credentials>,
     /// How long a host that owes an answer may be silent before another is tried.
     pub patience: Duration,
-    /// How long a writer's event may wait for others to travel with.
+    /// How long a writer's event may wait for others to travel with. A quiet client's does not wait.
     pub linger: Duration,
     /// The most that all the client's writers hold unacknowledged. Beyond it, writes wait.
     pub write_buffer_bytes: u32,
@@ -29,7 +29,7 @@ impl Default for Settings {
         Self {
             credentials: None,
             patience: Duration::from_secs(1),
-            linger: Duration::from_millis(2),
+            linger: Duration::from_micros(anabranch_platform::knob("LINGER", 5000)),
             write_buffer_bytes: 32 << 20,
             write_deadline: None,
             call_deadline: Some(Duration::from_secs(15)),

@@ -68,6 +68,7 @@ pub async fn run(
             settings: settings.clone(),
             storage,
             cache_bytes: Arc::default(),
+            turns: Arc::default(),
         },
         logs: LogClient::new(env, &registry, cluster, node, settings.log.clone()),
         settings,

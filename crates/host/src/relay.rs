@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::{Env, Task};
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use crate::beat::Beat;
 use crate::host::Host;
 use crate::write::Pending;
 
@@ -90,13 +92,17 @@ impl Host {
     }
 
     async fn send_in_time(self: Arc<Self>, lane: Arc<Lane>, way: Way) {
+        let mut beat = Beat::new(
+            self.settings.relay_gather,
+            Duration::from_micros(anabranch_platform::knob("LEAD", 1000)),
+        );
         loop {
             lane.begun.notified().await;
-            {
-                let mut gathered = lane.gathered.lock();
-                self.send(&lane, way, std::mem::take(&mut *gathered).0);
+            while !beat.take(&self.env) {
+                self.env.sleep_until(beat.next().expect("it is not due yet")).await;
             }
-            self.env.sleep(self.settings.relay_gather).await;
+            let mut gathered = lane.gathered.lock();
+            self.send(&lane, way, std::mem::take(&mut *gathered).0);
         }
     }
 

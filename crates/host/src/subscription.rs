@@ -71,12 +71,8 @@ impl Host {
             if delivery.successors.is_some() || Some(next) == until {
                 break;
             }
-            match request.linger_ms {
-                linger_ms if linger_ms > 0 && next == length => {
-                    self.env.sleep(Duration::from_millis(linger_ms.into())).await
-                }
-                _ if next < length => tokio::task::yield_now().await,
-                _ => {}
+            if request.linger_ms > 0 && next == length {
+                self.env.sleep(Duration::from_millis(request.linger_ms.into())).await;
             }
         }
         Ok(())

@@ -19,7 +19,7 @@ use crate::{Log, Stopped};
 /// What reading one more entry costs a replay, as if it were this many bytes of records.
 const REPLAY_BYTES_PER_ENTRY: u64 = 1024;
 /// A snapshot taken only to truncate must free this many times its own size.
-const TRUNCATION_GAIN: u64 = 16;
+const TRUNCATION_GAIN: u64 = 64;
 /// Bodies are laid in buffers of this many entries, so that small entries share an allocation.
 const ENTRIES_PER_BUFFER: usize = 4;
 

@@ -7,7 +7,7 @@ use anabranch_model::Address;
 use anyhow::{Context, Result};
 
 /// Below the ports that the kernel gives to outgoing connections, and to listeners on port 0.
-const CANDIDATES: Range<u16> = 10_000..32_000;
+const CANDIDATES: Range<u16> = 2_000..16_000;
 
 /// A loopback TCP port that no other `Port` has, in any process, for as long as this one lives.
 pub struct Port {

@@ -14,6 +14,9 @@ use super::lane::{Lane, Pending};
 use super::queue::{Failure, Queue, Terrain};
 use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, StoreClock, Ticket};
 
+/// An event that comes longer than this after the last is unlikely to get company, so it does not wait for any.
+const BUSY_WITHIN_LINGERS: u32 = 4;
+
 pub struct Writers {
     queues: FxHashMap<WriterId, Queue>,
     terrain: Terrain,
@@ -21,6 +24,7 @@ pub struct Writers {
     clock: StoreClock,
     linger: Duration,
     lingering_bytes: usize,
+    last_pushed: Option<Instant>,
 }
 
 /// What an outcome means for its lane.
@@ -36,16 +40,38 @@ enum Verdict {
 impl Writers {
     pub fn new(layout: Layout, clock: StoreClock, linger: Duration) -> Self {
         let terrain = Terrain { layout, sealed: BTreeSet::new(), passes: Pass::default() };
-        Self { queues: FxHashMap::default(), terrain, gates: Gates::new(), clock, linger, lingering_bytes: 0 }
+        Self {
+            queues: FxHashMap::default(),
+            terrain,
+            gates: Gates::new(),
+            clock,
+            linger,
+            lingering_bytes: 0,
+            last_pushed: None,
+        }
     }
 
     /// Takes an event that is numbered higher than its writer's last. The writer must not have failed.
     pub fn push(&mut self, writer: WriterId, failure: &Failure, pending: Pending) {
         let now = pending.accepted_at;
         self.lingering_bytes += pending.event.encoded().len();
+        let is_busy =
+            self.last_pushed.replace(now).is_some_and(|last| now < last + self.linger * BUSY_WITHIN_LINGERS);
+        static LEAD: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| anabranch_platform::knob("CLEAD", 0));
+        let due = match is_busy {
+            false => now,
+            true if *LEAD == 0 => now + self.linger,
+            true => {
+                now + self.linger
+                    - Duration::from_micros(
+                        (self.clock.stamp(now).0 + *LEAD) % (self.linger.as_micros() as u64).max(1),
+                    )
+            }
+        };
         let queue = self.queues.entry(writer).or_insert_with(|| Queue::new(failure.clone()));
         if let Some(segment) = queue.place(pending, &mut self.terrain) {
-            self.gates.enqueue(segment.container, (writer, segment.id), now + self.linger);
+            self.gates.enqueue(segment.container, (writer, segment.id), due);
         } else if queue.is_empty() {
             self.queues.remove(&writer);
         }

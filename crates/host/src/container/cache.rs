@@ -88,16 +88,19 @@ impl Cache {
         })
     }
 
-    /// Drops what has been tiered, and blocks that have had their time. Memory that is reused is far cheaper than new.
-    pub fn drop_entries_before(&mut self, lsn: Lsn, now: Instant) {
+    pub fn drop_entries_before(&mut self, lsn: Lsn) {
         for part in [&mut self.written, &mut self.fetched] {
             while part.entries.first_key_value().is_some_and(|(oldest, _)| *oldest < lsn) {
                 part.drop_oldest_entry();
             }
-            while part.block_order.front().is_some_and(|(.., added)| *added + self.keep_blocks_for < now) {
-                part.drop_oldest_block();
-            }
         }
+    }
+
+    /// Drops the blocks that have had their time, and those written here that nobody is going to read.
+    pub fn sweep(&mut self, now: Instant, is_unread: impl Fn(BlockId) -> bool) {
+        let is_young = |added: Instant| now < added + self.keep_blocks_for;
+        self.written.retain_blocks(|id, added| is_young(added) && is_unread(id));
+        self.fetched.retain_blocks(|_, added| is_young(added));
     }
 
     fn evict(&mut self) {
@@ -128,6 +131,17 @@ impl Part {
             self.blocks.remove(&id);
             self.block_bytes -= bytes;
         }
+    }
+
+    fn retain_blocks(&mut self, keep: impl Fn(BlockId, Instant) -> bool) {
+        self.block_order.retain(|&(id, bytes, added)| {
+            let stays = keep(id, added);
+            if !stays {
+                self.blocks.remove(&id);
+                self.block_bytes -= bytes;
+            }
+            stays
+        });
     }
 
     /// Takes from whichever kind has more, so that neither starves the other.

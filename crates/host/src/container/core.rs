@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Progress, Replicated, Urgency};
 use anabranch_model::{ContainerId, Error, Lsn, SegmentId};
@@ -22,6 +22,7 @@ use super::load::Load;
 use super::tails::Tails;
 use super::throttle::Throttle;
 use crate::Settings;
+use crate::beat::Beat;
 use crate::state::{Record, State, Verdict};
 use crate::write::{Pending, Slot};
 
@@ -41,7 +42,7 @@ pub(super) struct Core {
     pub tails: Tails,
     loads: FxHashMap<SegmentId, Load>,
     ended_loads: Appended,
-    last_flush: Instant,
+    beat: Beat,
     /// The oldest body that the durable state needs, and what that will be when the log reaches each later point.
     oldest_body: Lsn,
     later_oldest_bodies: VecDeque<(Lsn, Lsn)>,
@@ -73,7 +74,7 @@ impl Core {
             tails: Tails::new(machine.state()),
             loads: FxHashMap::default(),
             ended_loads: Appended::default(),
-            last_flush: env.now(),
+            beat: Beat::new(settings.gather, Duration::ZERO),
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
             later_oldest_bodies: VecDeque::new(),
             machine,
@@ -201,16 +202,14 @@ impl Core {
         {
             self.admit(pending);
         }
-        let flush_at = self.last_flush + self.settings.gather;
-        if self.machine.has_open_batch() && now >= flush_at {
+        if self.machine.has_open_batch() && self.beat.take(&self.env) {
             self.machine.flush();
-            self.last_flush = now;
         }
         self.compact(progress.acknowledged);
-        cache.lock().drop_entries_before(self.oldest_body, now);
+        cache.lock().drop_entries_before(self.oldest_body);
 
         let refill_at = (!self.admission.is_empty()).then(|| self.throttle.allows_at()).flatten();
-        self.machine.has_open_batch().then_some(flush_at).into_iter().chain(refill_at).min()
+        self.machine.has_open_batch().then(|| self.beat.next()).flatten().into_iter().chain(refill_at).min()
     }
 
     fn release(&mut self, durable: Lsn) {

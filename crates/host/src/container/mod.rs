@@ -16,6 +16,8 @@ mod select;
 mod tails;
 mod throttle;
 mod tiering;
+mod turns;
+mod unread;
 
 #[cfg(test)]
 mod tests;
@@ -38,6 +40,7 @@ use self::core::Core;
 pub(crate) use self::obey::Stranded;
 pub(crate) use self::read::Origin;
 pub(crate) use self::select::Selection;
+pub(crate) use self::turns::Turns;
 use crate::Settings;
 use crate::state::{Record, State};
 use crate::write::Pending;
@@ -53,6 +56,7 @@ pub(crate) struct Surroundings {
     pub storage: Arc<dyn LongTerm>,
     /// Each container's share, which changes with their number.
     pub cache_bytes: Arc<AtomicU64>,
+    pub turns: Arc<Turns>,
 }
 
 pub(crate) struct Container {
@@ -61,6 +65,7 @@ pub(crate) struct Container {
     env: Env,
     settings: Arc<Settings>,
     storage: Arc<dyn LongTerm>,
+    turns: Arc<Turns>,
     core: Mutex<Core>,
     /// Tells the driver that there may be something to do.
     work: Notify,
@@ -73,7 +78,7 @@ pub(crate) struct Container {
 
 impl Container {
     pub fn new(id: ContainerId, machine: Replicated<State>, surroundings: Surroundings) -> Self {
-        let Surroundings { env, settings, storage, cache_bytes } = surroundings;
+        let Surroundings { env, settings, storage, cache_bytes, turns } = surroundings;
         Self {
             id,
             epoch: machine.log().epoch(),
@@ -86,15 +91,17 @@ impl Container {
             env,
             settings,
             storage,
+            turns,
         }
     }
 
     /// Works until the log has another owner.
     pub async fn run(self: &Arc<Self>) -> Stopped {
         let this = || self.clone();
-        let _chores: [_; 3] = [
+        let _chores: [_; 4] = [
             self.env.spawn(tiering::tier(this())),
             self.env.spawn(collect::collect(this())),
+            self.env.spawn(unread::drop_read_blocks(this())),
             self.env.spawn(expiry::expire_marks(this())),
         ];
         let Err(stopped) = self.drive().await;

@@ -45,7 +45,7 @@ impl Container {
             let changed = {
                 let mut core = self.serving()?;
                 core.state().segment(id)?.require_retained(offset)?;
-                let (tail, changed) = core.tails.get(id).clone();
+                let (tail, changed) = core.tails.read_from(id, offset);
                 if tail.length > offset || tail.sealed {
                     let successors =
                         core.state().segment(id)?.successors.as_ref().filter(|_| tail.sealed).cloned();

@@ -10,6 +10,9 @@ use bytes::Bytes;
 use super::read::Chunk;
 use super::{Container, Origin};
 
+/// A reader with this much to read is not at the tail, and takes turns.
+const BULK_BYTES: u64 = 16 << 10;
+
 /// Consecutive whole events.
 pub(crate) struct Events {
     chunks: Vec<Chunk>,
@@ -36,6 +39,9 @@ impl Container {
         by_key: bool,
     ) -> Result<Events> {
         let mut end = range.end.min(range.start + limit_bytes.max(EventHeader::BYTES as u64));
+        if end - range.start >= BULK_BYTES {
+            self.turns.wait().await;
+        }
         loop {
             let chunks = self.read(origin, range.start..end, range.end).await?;
             if end == range.end && !by_key {

@@ -22,22 +22,44 @@ impl Tail {
 }
 
 pub(super) struct Tails {
-    visible: FxHashMap<SegmentId, (Tail, Arc<Notify>)>,
+    visible: FxHashMap<SegmentId, Watched>,
     /// Each with the entry that will make it so, in order.
     coming: VecDeque<(Lsn, SegmentId, Tail)>,
+}
+
+#[derive(Default)]
+struct Watched {
+    tail: Tail,
+    changed: Arc<Notify>,
+    /// Where a reader last read from, and the lowest such place since the cache was last swept.
+    last_read: Option<Offset>,
+    lowest_read: Option<Offset>,
 }
 
 impl Tails {
     /// `state` must be durable.
     pub fn new(state: &State) -> Self {
-        let visible =
-            state.segments().map(|(id, segment)| (id, (Tail::of(segment), Arc::default()))).collect();
+        let visible = state
+            .segments()
+            .map(|(id, segment)| (id, Watched { tail: Tail::of(segment), ..Watched::default() }))
+            .collect();
         Self { visible, coming: VecDeque::new() }
     }
 
-    /// The tail, and what is notified when it changes.
-    pub fn get(&mut self, segment: SegmentId) -> &(Tail, Arc<Notify>) {
-        self.visible.entry(segment).or_default()
+    /// Notes that a reader has come to `offset`. Gives the tail, and what is notified when it changes.
+    pub fn read_from(&mut self, segment: SegmentId, offset: Offset) -> (Tail, Arc<Notify>) {
+        let watched = self.visible.entry(segment).or_default();
+        watched.last_read = Some(offset);
+        watched.lowest_read = Some(watched.lowest_read.map_or(offset, |lowest| lowest.min(offset)));
+        (watched.tail, watched.changed.clone())
+    }
+
+    /// Each segment that has had a reader, with the lowest place read from since this was last asked.
+    pub fn take_slowest_readers(&mut self) -> Vec<(SegmentId, Offset)> {
+        let slowest = |(id, watched): (&SegmentId, &mut Watched)| {
+            Some((*id, watched.lowest_read.take().or(watched.last_read)?))
+        };
+        self.visible.iter_mut().filter_map(slowest).collect()
     }
 
     pub fn expect(&mut self, lsn: Lsn, id: SegmentId, state: &State) {
@@ -46,19 +68,19 @@ impl Tails {
 
     pub fn advance(&mut self, durable: Lsn) {
         while let Some((_, segment, tail)) = self.coming.pop_front_if(|(lsn, ..)| *lsn < durable) {
-            let (visible, changed) = self.visible.entry(segment).or_default();
-            *visible = tail;
-            changed.notify_waiters();
+            let watched = self.visible.entry(segment).or_default();
+            watched.tail = tail;
+            watched.changed.notify_waiters();
         }
     }
 
     pub fn wake_all(&self) {
-        self.visible.values().for_each(|(_, changed)| changed.notify_waiters());
+        self.visible.values().for_each(|watched| watched.changed.notify_waiters());
     }
 
     pub fn drop_deleted(&mut self, state: &State) {
         let deleted = self.visible.extract_if(|id, _| state.segment(*id).is_err());
-        deleted.for_each(|(_, (_, changed))| changed.notify_waiters());
+        deleted.for_each(|(_, watched)| watched.changed.notify_waiters());
         self.coming.retain(|(_, id, _)| state.segment(*id).is_ok());
     }
 }

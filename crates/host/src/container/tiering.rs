@@ -14,7 +14,6 @@ use anabranch_platform::{Backoff, Task};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use tokio::task::yield_now;
 
 use super::Container;
 use super::cache::BlockId;
@@ -124,12 +123,12 @@ async fn upload(container: Arc<Container>, mut plan: Plan) -> (Tiered, Vec<Bytes
     (plan.record, blocks)
 }
 
-/// Yields after each block's worth of work, because appends are waiting for the thread.
+/// Takes a turn for each block's worth of work.
 async fn assemble(container: &Container, plan: &Plan, name: ObjectName) -> Result<Vec<Bytes>> {
     let mut blocks = Vec::new();
     for block in blank_blocks(plan.event_bytes + plan.pages.len() as u64) {
         blocks.push(block);
-        yield_now().await;
+        container.turns.wait().await;
     }
     let mut bytes_since_yield = 0;
     for copies in plan.copies.chunk_by(|a, b| a.within == b.within) {
@@ -140,14 +139,14 @@ async fn assemble(container: &Container, plan: &Plan, name: ObjectName) -> Resul
         }
         if bytes_since_yield >= BLOCK_BYTES {
             bytes_since_yield = 0;
-            yield_now().await;
+            container.turns.wait().await;
         }
     }
     write_at(&mut blocks, plan.event_bytes, &plan.pages);
     let mut sealed = Vec::new();
     for (block, index) in blocks.into_iter().zip(0..) {
         sealed.push(name.seal(index, block));
-        yield_now().await;
+        container.turns.wait().await;
     }
     Ok(sealed)
 }

@@ -25,7 +25,7 @@ use anabranch_wire::calls::orders::{OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::append::Verdict;
-pub(crate) use self::archive::{Archived, Page, PageRef, locate_in};
+pub(crate) use self::archive::{Archived, Holder, Page, PageRef, locate_in};
 use self::marks::{MarkUpdate, Marks};
 pub(crate) use self::run::{Located, ObjectNumber, Whereabouts};
 use self::run::{RunId, Runs};

@@ -114,6 +114,10 @@ impl Runs {
         &self.runs[&id]
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Run> {
+        self.runs.values()
+    }
+
     /// In no fixed order.
     pub fn of_stream(&self, stream: StreamId) -> impl Iterator<Item = (RunId, &Run)> {
         self.runs.iter().filter(move |(_, run)| run.stream == stream).map(|(id, run)| (*id, run))
