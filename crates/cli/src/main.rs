@@ -1,5 +1,7 @@
 //! Runs one subcommand, and says what went wrong if it fails.
 
+mod allocator;
+
 use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
@@ -9,9 +11,6 @@ use anabranch_cli::{output, settings};
 use anyhow::{Context, Result};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A stream store for events that must never be lost, repeated or reordered.
 ///
@@ -45,6 +44,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_freed_memory();
     abort_on_panic();
     match run() {
         Ok(code) => code,

@@ -1,19 +1,28 @@
-#![allow(clippy::disallowed_methods)]
+//! Lets a busy node's work pile up for a moment, rather than waking it for every packet.
+//!
+//! Waking a thread costs both the waker and the woken more than most requests do. So while work keeps arriving
+//! soon after the thread goes idle, it looks at its sockets only once in a nap's time. A quiet node never naps.
+#![expect(clippy::disallowed_methods, reason = "this paces the real runtime's thread")]
+
+use std::cell::Cell;
 use std::time::{Duration, Instant};
-pub fn between_rounds() -> impl Fn() + Send + Sync {
-    let role = std::env::args().nth(1).unwrap();
-    let nap = Duration::from_micros(match role.as_str() {
-        "host" => anabranch_platform::knob("NAP", 500),
-        "log-server" => anabranch_platform::knob("LNAP", 0),
-        _ => 0,
-    });
-    let last = std::sync::Mutex::new(Instant::now());
-    move || {
-        if nap.is_zero() {
-            return;
+
+use tokio::runtime::Builder;
+
+const NAP: Duration = Duration::from_micros(500);
+
+thread_local! {
+    /// When the thread last began to wait for its sockets, and when that wait ended.
+    static LAST_WAIT: Cell<(Instant, Instant)> = Cell::new((Instant::now(), Instant::now()));
+}
+
+pub fn when_busy(runtime: &mut Builder) {
+    runtime.on_thread_park(|| {
+        let (began, ended) = LAST_WAIT.get();
+        if ended.saturating_duration_since(began) < NAP / 2 {
+            std::thread::sleep(NAP.saturating_sub(ended.elapsed()));
         }
-        let mut last = last.lock().unwrap();
-        std::thread::sleep((*last + nap).saturating_duration_since(Instant::now()));
-        *last = Instant::now();
-    }
+        LAST_WAIT.set((Instant::now(), ended));
+    });
+    runtime.on_thread_unpark(|| LAST_WAIT.set((LAST_WAIT.get().0, Instant::now())));
 }

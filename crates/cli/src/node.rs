@@ -54,7 +54,7 @@ impl NodeArgs {
         let runtime = match self.threads.get() {
             1 => {
                 let mut runtime = Builder::new_current_thread();
-                runtime.on_thread_park(nap::between_rounds());
+                nap::when_busy(&mut runtime);
                 runtime
             }
             threads => {

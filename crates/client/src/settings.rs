@@ -29,7 +29,7 @@ impl Default for Settings {
         Self {
             credentials: None,
             patience: Duration::from_secs(1),
-            linger: Duration::from_micros(anabranch_platform::knob("LINGER", 5000)),
+            linger: Duration::from_millis(5),
             write_buffer_bytes: 32 << 20,
             write_deadline: None,
             call_deadline: Some(Duration::from_secs(15)),

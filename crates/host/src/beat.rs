@@ -31,11 +31,7 @@ impl Beat {
             return false;
         }
         let period_us = (self.period.as_micros() as u64).max(1);
-        let into_period = if anabranch_platform::knob_grid() {
-            Duration::from_micros((env.wall_clock() + self.lead).0 % period_us)
-        } else {
-            Duration::ZERO
-        };
+        let into_period = Duration::from_micros((env.wall_clock() + self.lead).0 % period_us);
         self.next = Some(now + self.period - into_period);
         true
     }

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::{Env, Task};
@@ -21,6 +20,9 @@ use crate::write::Pending;
 
 /// A call is sent without waiting for more once it has this much.
 const CALL_BYTES: usize = 256 << 10;
+
+/// A call leaves this share of the gathering time before the owner will write.
+const LEADS_PER_GATHER: u32 = 4;
 
 pub(crate) struct Relay {
     /// Transactions and reads have connections of their own, so that they never hold up a terminal.
@@ -92,10 +94,7 @@ impl Host {
     }
 
     async fn send_in_time(self: Arc<Self>, lane: Arc<Lane>, way: Way) {
-        let mut beat = Beat::new(
-            self.settings.relay_gather,
-            Duration::from_micros(anabranch_platform::knob("LEAD", 1000)),
-        );
+        let mut beat = Beat::new(self.settings.relay_gather, self.settings.gather / LEADS_PER_GATHER);
         loop {
             lane.begun.notified().await;
             while !beat.take(&self.env) {

@@ -15,7 +15,7 @@ pub struct Settings {
     pub patience: Duration,
     /// A busy container writes to its log this often. A quiet one writes at once.
     pub gather: Duration,
-    /// The same, for appends that are relayed to another host.
+    /// The same, for appends that are relayed to another host. They leave just before its container writes.
     pub relay_gather: Duration,
     /// How much transactions may have on its way to the log. Other appends wait behind no more than this.
     pub bulk_window_bytes: u64,
@@ -43,9 +43,9 @@ impl Default for Settings {
             memory_bytes: 4_000_000_000,
             log: LogSettings::default(),
             patience: Duration::from_secs(1),
-            gather: Duration::from_micros(anabranch_platform::knob("GATHER", 4000)),
-            relay_gather: Duration::from_micros(anabranch_platform::knob("RELAY", 1000)),
-            bulk_window_bytes: anabranch_platform::knob("WINDOW", 1 << 20),
+            gather: Duration::from_millis(4),
+            relay_gather: Duration::from_millis(4),
+            bulk_window_bytes: 1 << 20,
             object_bytes: 16 << 20,
             tier_after: Duration::from_secs(10),
             uploads: 2,

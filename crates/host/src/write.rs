@@ -72,8 +72,8 @@ impl Host {
                 let appends =
                     request.appends.into_iter().map(|append| (append, body.split_to(append.bytes as usize)));
                 let (env, arrived) = (self.env.clone(), self.env.now());
-                self.write(appends, request.relayed, move |Written { outcomes, stamp }| {
-                    responder.reply(&Written { outcomes, stamp: stamp.max(env.wall_clock()) });
+                self.write(appends, request.relayed, move |written| {
+                    responder.reply(&written);
                     env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
                 });
             }
@@ -90,7 +90,7 @@ impl Host {
     ) {
         let answer = Answer {
             outcomes: vec![None; appends.len()],
-            stamp: Timestamp(0),
+            stamp: self.env.wall_clock(),
             deliver: Some(Box::new(deliver)),
         };
         let answer = Arc::new(Mutex::new(answer));

@@ -27,14 +27,3 @@ pub use real_disk::RealDisk;
 pub use shield::{Caller, Shield};
 pub use task::Task;
 pub use vitals::{Checkup, Metric, Reading, Timing, Vitals};
-pub fn knob(n: &str, d: u64) -> u64 {
-    std::env::var(format!("K_{n}")).map_or(d, |v| v.parse().unwrap())
-}
-pub fn knob_grid() -> bool {
-    static G: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| knob("GRID", 1) == 1);
-    *G
-}
-pub fn knob_heavy() -> usize {
-    static G: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("HEAVY", 1 << 20) as usize);
-    *G
-}

@@ -157,14 +157,6 @@ impl DiskFile for RealFile {
     }
 
     async fn write_synced(&self, offset: u64, buffer: AlignedBuffer) -> io::Result<AlignedBuffer> {
-        static INLINE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            if std::env::args().nth(1).unwrap() == "log-server" { crate::knob("INLINE", 2000000) } else { 0 }
-        });
-        if (buffer.len() as u64) < *INLINE {
-            self.open.file.write_all_at(&buffer, offset)?;
-            self.open.file.sync_data()?;
-            return Ok(buffer);
-        }
         on_thread(&self.open, move |open| {
             open.file.write_all_at(&buffer, offset)?;
             open.file.sync_data()?;

@@ -132,7 +132,7 @@ impl Cast {
         let clients: Vec<_> = self.share.of(0..scene.workload.terminals.clients).collect();
         let wanted = peak_events_per_s(&scene.workload)
             / f64::from(self.share.parts)
-            / anabranch_platform::knob("TT", EVENTS_PER_S_PER_TERMINAL_THREAD as u64) as f64;
+            / EVENTS_PER_S_PER_TERMINAL_THREAD;
         let count = (wanted.ceil() as usize).min(self.cores / 2).min(clients.len()).max(1);
         let mut threads = Threads::new("terminals", count)?;
         for thread in 0..count {

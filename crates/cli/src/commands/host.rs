@@ -64,6 +64,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         containers: settings.containers,
         memory_bytes,
         gather: settings.gather.unwrap_or(defaults.gather),
+        relay_gather: settings.gather.unwrap_or(defaults.relay_gather),
         tier_after: settings.tier_after.unwrap_or(defaults.tier_after),
         marks_for: settings.marks_for.unwrap_or(defaults.marks_for),
         max_writers: settings.max_writers.unwrap_or(defaults.max_writers.min(writers_that_fit)),

@@ -1,14 +1,13 @@
 //! Drives an [`Appender`]: sends what is due, and brings back outcomes and later epochs.
 //!
-//! Its task exists only while something is unacknowledged. A call holds appends to one stream, so a throttled stream
-//! delays no other. Light traffic for all containers shares one call to the home host, because a call costs a host far
-//! more than relaying an event does.
+//! Its task exists only while something is unacknowledged. A call holds one container's appends to one stream, so
+//! neither a failed host nor a throttled stream delays the answers of others.
 
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::{Epoch, Error, Result, WriterId};
+use anabranch_model::{ContainerId, Epoch, Error, Result, WriterId};
 use anabranch_wire::calls::events::{Outcome, Source, Write, Written};
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
@@ -118,45 +117,30 @@ impl<A: Appender> Pump<A> {
     }
 
     fn send(&self, mut parcels: Vec<Parcel>, flights: &mut FuturesUnordered<Flight>) {
-        let hosts = &self.atlas.hosts;
         parcels.sort_by_key(|parcel| parcel.ticket.append.container);
         let mut parcels = parcels.into_iter().peekable();
-        let mut light = Vec::new();
         while let Some(container) = parcels.peek().map(|parcel| parcel.ticket.append.container) {
-            let (mut call, mut bytes) = (Vec::new(), 0);
+            let (mut tickets, mut body, mut bytes) = (Vec::new(), Vec::new(), 0);
             while bytes < FULL_CALL_BYTES
                 && let Some(parcel) = parcels.next_if(|parcel| parcel.ticket.append.container == container)
             {
                 bytes += parcel.ticket.append.bytes as usize;
-                call.push(parcel);
+                tickets.push(parcel.ticket);
+                body.extend(parcel.body);
             }
-            match (call[0].ticket.append.source, call[0].ticket.pass) {
-                // Probes are not traffic, or an outage would make every terminal heavy.
-                (Source::Writer(_), None) => flights.push(self.call(Need::Relay(container), call)),
-                (Source::Writer(_), _) if !hosts.is_heavy_with(container, bytes) => light.append(&mut call),
-                _ => flights.push(self.call(Need::Owner(container), call)),
-            }
+            let hosts = self.atlas.hosts.clone();
+            let sent = hosts.route(need(container, tickets[0], bytes)).map(|route| {
+                let appends = tickets.iter().map(|ticket| ticket.append).collect();
+                (route.peer.call_with(&Write { relayed: route.direct, appends }, &body), route)
+            });
+            let reply = async move {
+                let (reply, route) = sent?;
+                let (written, _) = hosts.attend(&route, Wait::Suspicious, reply).await?;
+                written.outcomes.iter().find_map(failure).inspect(|error| hosts.note_error(&route, error));
+                Ok(written)
+            };
+            flights.push(reply.map(|reply| (tickets, reply)).boxed());
         }
-        if let Some(first) = light.first() {
-            flights.push(self.call(Need::Relay(first.ticket.append.container), light));
-        }
-    }
-
-    fn call(&self, need: Need, parcels: Vec<Parcel>) -> Flight {
-        let tickets: Vec<_> = parcels.iter().map(|parcel| parcel.ticket).collect();
-        let body: Vec<_> = parcels.into_iter().flat_map(|parcel| parcel.body).collect();
-        let hosts = self.atlas.hosts.clone();
-        let sent = hosts.route(need).map(|route| {
-            let appends = tickets.iter().map(|ticket| ticket.append).collect();
-            (route.peer.call_with(&Write { relayed: route.direct, appends }, &body), route)
-        });
-        let reply = async move {
-            let (reply, route) = sent?;
-            let (written, _) = hosts.attend(&route, Wait::Suspicious, reply).await?;
-            written.outcomes.iter().find_map(failure).inspect(|error| hosts.note_error(&route, error));
-            Ok(written)
-        };
-        reply.map(|reply| (tickets, reply)).boxed()
     }
 
     fn answer(&self, tickets: Vec<Ticket>, reply: Result<Written>) {
@@ -201,6 +185,15 @@ impl<A: Appender> Pump<A> {
             state.last_error.as_ref().map(|error| format!(" (last error: {error})")).unwrap_or_default();
         let cause = Error::Unavailable(format!("an event was not acknowledged within {limit:?}{last}"));
         state.appender.give_up(cutoff, &cause);
+    }
+}
+
+/// Probes are not traffic, or an outage would make every terminal heavy. Transactions are always heavy.
+fn need(container: ContainerId, first: Ticket, bytes: usize) -> Need {
+    match (first.append.source, first.pass) {
+        (Source::Writer(_), Some(_)) => Need::Traffic(container, bytes),
+        (Source::Writer(_), None) => Need::Relay(container),
+        _ => Need::Owner(container),
     }
 }
 

@@ -44,7 +44,9 @@ pub enum Need {
     Controller,
     /// Not worth a socket to the owner.
     Relay(ContainerId),
-    /// Worth one.
+    /// Worth one if the container's traffic is heavy, with these bytes counted.
+    Traffic(ContainerId, usize),
+    /// Always worth one.
     Owner(ContainerId),
 }
 
@@ -131,11 +133,6 @@ impl Hosts {
         .await
     }
 
-    /// Counts a writer's call, and tells whether the container's traffic is worth a socket to its owner.
-    pub fn is_heavy_with(&self, container: ContainerId, bytes: usize) -> bool {
-        self.state.lock().routing.is_heavy_with(container, bytes, self.env.now())
-    }
-
     pub fn route(self: &Arc<Self>, need: Need) -> Result<Route> {
         let now = self.env.now();
         let mut state = self.state.lock();
@@ -145,6 +142,7 @@ impl Hosts {
         let (container, heavy) = match need {
             Need::Controller => (None, false),
             Need::Relay(id) => (Some(id), false),
+            Need::Traffic(id, bytes) => (Some(id), state.routing.is_heavy_with(id, bytes, now)),
             Need::Owner(id) => (Some(id), true),
         };
         let owner =

@@ -12,8 +12,9 @@ use anabranch_wire::calls::events::Routes;
 use rustc_hash::FxHashMap;
 
 const TRAFFIC_WINDOW: Duration = Duration::from_secs(1);
-/// Traffic is heavy once one window has held this much. Each call then has several events for the container.
-const HEAVY_BYTES: usize = 1 << 20;
+/// Traffic is heavy once one window has held 16 calls, or their worth in bytes.
+const CALL_WORTH_BYTES: usize = 16 << 10;
+const HEAVY_BYTES: usize = 16 * CALL_WORTH_BYTES;
 
 pub struct Routing {
     seeds: Vec<Address>,
@@ -100,13 +101,13 @@ impl Routing {
     /// Counts a call, and tells whether the container's traffic has ever been heavy.
     pub fn is_heavy_with(&mut self, container: ContainerId, bytes: usize, now: Instant) -> bool {
         let traffic = self.traffic.entry(container).or_insert(Traffic { since: now, bytes: 0 });
-        if traffic.bytes < anabranch_platform::knob_heavy() {
+        if traffic.bytes < HEAVY_BYTES {
             if now >= traffic.since + TRAFFIC_WINDOW {
                 *traffic = Traffic { since: now, bytes: 0 };
             }
-            traffic.bytes += bytes;
+            traffic.bytes += bytes.max(CALL_WORTH_BYTES);
         }
-        traffic.bytes >= anabranch_platform::knob_heavy()
+        traffic.bytes >= HEAVY_BYTES
     }
 
     /// Gives the hosts that have gone down. Routes without hosts come from a cluster that is starting.

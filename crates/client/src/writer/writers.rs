@@ -57,18 +57,7 @@ impl Writers {
         self.lingering_bytes += pending.event.encoded().len();
         let is_busy =
             self.last_pushed.replace(now).is_some_and(|last| now < last + self.linger * BUSY_WITHIN_LINGERS);
-        static LEAD: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| anabranch_platform::knob("CLEAD", 0));
-        let due = match is_busy {
-            false => now,
-            true if *LEAD == 0 => now + self.linger,
-            true => {
-                now + self.linger
-                    - Duration::from_micros(
-                        (self.clock.stamp(now).0 + *LEAD) % (self.linger.as_micros() as u64).max(1),
-                    )
-            }
-        };
+        let due = if is_busy { now + self.linger } else { now };
         let queue = self.queues.entry(writer).or_insert_with(|| Queue::new(failure.clone()));
         if let Some(segment) = queue.place(pending, &mut self.terrain) {
             self.gates.enqueue(segment.container, (writer, segment.id), due);

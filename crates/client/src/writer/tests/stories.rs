@@ -221,6 +221,12 @@ fn unanswered_probes_are_bounded() {
 #[test]
 fn writers_linger_together_and_leave_no_timer_when_done() {
     let Story { now, mut store, life: Life { mut writers, .. }, .. } = Story::new(&[]);
+    let (first, _) = Pending::new(Sequence(0), Sequence(1), event(0, 1), now, None);
+    writers.push(WriterId::Anonymous([100; 16]), &Default::default(), first);
+    assert_eq!(writers.due(), Some(now), "a quiet client does not wait");
+    for parcel in writers.take(now) {
+        writers.answer(now, parcel.ticket, store.append(&parcel));
+    }
     for id in 0..100 {
         let (pending, _) =
             Pending::new(Sequence(0), Sequence(1), event(0, 1), now + LINGER * u32::from(id) / 100, None);
@@ -231,7 +237,7 @@ fn writers_linger_together_and_leave_no_timer_when_done() {
     for parcel in writers.take(now + LINGER) {
         writers.answer(now + LINGER, parcel.ticket, store.append(&parcel));
     }
-    assert_eq!((store.events().count(), writers.is_idle(), writers.due()), (100, true, None));
+    assert_eq!((store.events().count(), writers.is_idle(), writers.due()), (101, true, None));
 }
 
 #[test]
