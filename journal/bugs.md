@@ -31,3 +31,4 @@ What it was, what found it, and why earlier tests had not.
 - With `--believe-after never`, one old or damaged disk and one restart blocked a takeover for ever, though every member had answered. The simulator had met this, and had been made to skip those faults. Now nobody is waited for once all have answered, and the faults are back. `one_damaged_disk_holds_up_no_takeover_that_every_member_has_answered`.
 - A member that left a group of 1,000 made 34 others commit early, where 4 will do. `members_joining_and_leaving_one_by_one_disturb_few_others` had shown it, and had been loosened; see `sharing-keys.md`.
 - Setting a huge latency made the file store panic at its next call, and a log entry whose records claimed over 4 GB of bodies made its replay overflow. Found by the first runs of `no_call_harms_the_file_store` and `no_entry_makes_a_replay_panic`; earlier tests had sent only sensible values.
+- A transaction that had been answered "committed" was "committing" again just after a restart of everything. The answer does not wait for the record that the merges are done, so a new leader did not know of them. Asking for an outcome now waits while a transaction is being merged. Found by the independent check, once in about 80 kills of everything; the simulator's checker had allowed "committing" at any time. `outcome_never_goes_back_from_committed_under_a_leader_that_has_not_heard_of_the_merges` guards it.

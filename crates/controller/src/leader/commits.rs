@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anabranch_model::{AbortReason, Participant, Result, StreamId, TxnId};
 use anabranch_platform::{Task, Timing};
-use anabranch_wire::calls::control::Commit;
+use anabranch_wire::calls::control::{Commit, GetOutcome};
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, Piece, Verify};
 use anabranch_wire::rpc::Responder;
 
@@ -23,6 +23,8 @@ pub struct Commits {
     overtaken: BTreeSet<(StreamId, TxnId)>,
     /// Each with the time at which it asked.
     callers: BTreeMap<TxnId, Vec<(Responder<Commit>, Instant)>>,
+    /// Those who asked for the outcome of a transaction that was being merged.
+    askers: BTreeMap<TxnId, Vec<Responder<GetOutcome>>>,
 }
 
 #[derive(Default)]
@@ -39,12 +41,17 @@ impl Commits {
         self.callers.entry(txn).or_default().push((responder, now));
     }
 
+    pub fn await_merges(&mut self, txn: TxnId, responder: Responder<GetOutcome>) {
+        self.askers.entry(txn).or_default().push(responder);
+    }
+
     pub fn holds_back_scale(&self, stream: StreamId) -> bool {
         self.overtaken.range((stream, TxnId(0))..(stream.next(), TxnId(0))).next().is_some()
     }
 
     pub fn drop_callers(&mut self) {
         self.callers.clear();
+        self.askers.clear();
     }
 }
 
@@ -162,6 +169,9 @@ impl Leader {
     /// A last merge proves that the decision is durable, so that answer does not wait for the log.
     pub(super) fn announce_outcome(&mut self, txn: TxnId, is_certain: bool) {
         self.drop_preparation(txn);
+        for asker in self.commits.askers.remove(&txn).into_iter().flatten() {
+            self.journal.answer(asker, self.state().transactions.status(txn));
+        }
         let Some(callers) = self.commits.callers.remove(&txn) else { return };
         let outcome = self.state().transactions.outcome(txn).expect("it has ended");
         let env = self.around.env.clone();

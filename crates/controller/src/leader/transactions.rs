@@ -72,8 +72,12 @@ impl Leader {
         self.journal.answer(responder, result);
     }
 
+    /// An earlier leader may have said "committed" of what is merging here, so nobody is told "committing" of that.
     pub(super) fn get_outcome(&mut self, Inbound { request, responder, .. }: Inbound<GetOutcome>) {
-        self.journal.answer_freshly(responder, self.state().transactions.status(request.txn));
+        match self.state().transactions.is_merging(request.txn) {
+            true => self.commits.await_merges(request.txn, responder),
+            false => self.journal.answer_freshly(responder, self.state().transactions.status(request.txn)),
+        }
     }
 
     pub(super) fn list_transactions(&mut self, call: Inbound<ListTxns>) {

@@ -85,6 +85,10 @@ impl Transactions {
         self.open.len() + self.merging.len()
     }
 
+    pub fn is_merging(&self, txn: TxnId) -> bool {
+        self.merging.contains_key(&txn)
+    }
+
     pub fn enlisted(&self, attempt: Attempt) -> Option<Enlisted> {
         self.attempts.get(&attempt).copied()
     }

@@ -92,7 +92,7 @@ pub struct GetOutcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TxnStatus {
     Open,
-    /// A commit has been asked for, and is undecided or cannot all be read yet.
+    /// A commit has been asked for, and has not been answered. This never follows `Committed`.
     Committing,
     Committed(CommitNumber),
     Aborted(AbortReason),
