@@ -14,7 +14,7 @@ append needs several passes.
 
 ## What was tried
 
-Commit TRYHASH has every option behind a switch. These are single runs of a 25 s variant of the workload with commits every 5 s, one
+Commit 540b5b8 has every option behind a switch. These are single runs of a 25 s variant of the workload with commits every 5 s, one
 after another on an otherwise idle 32-core virtual machine. Runs of one setting differ by about 5%, so small differences mean nothing.
 All include turns for bulk work, and a client linger of 5 ms unless stated.
 
