@@ -87,6 +87,45 @@ fn thousands_stalled_half_way_through_huge_frames_leave_every_role_bounded_and_s
 }
 
 #[test]
+fn a_host_that_wakes_to_thousands_of_half_sent_frames_at_once_stays_bounded() -> Result<()> {
+    Rig::run(
+        |plan| plan,
+        async |rig| {
+            let start =
+                Request { body: vec![1; 32 << 10], ..Request::of(GetRoutes) }.announcing(1, 0, 4 * MB);
+            let host = rig.hosts().swap_remove(0);
+            let mut sockets = crowd(&rig.env, &host, 2000, &[]).await?;
+            for socket in &mut sockets {
+                raw::read(socket, 24).await?;
+            }
+            rig.cluster.node(Role::Host, 0).process.freeze()?;
+            for socket in &mut sockets {
+                socket.writer.write_all(&start).await?;
+            }
+            rig.cluster.node(Role::Host, 0).process.resume()?;
+            assert_serving(rig, &host).await?;
+            assert_bounded(rig.cluster.node(Role::Host, 0))
+        },
+    )
+}
+
+#[test]
+fn a_burst_of_connections_is_let_in_whole() -> Result<()> {
+    Rig::run(
+        |plan| plan,
+        async |rig| {
+            rig.cluster.node(Role::Host, 0).process.freeze()?;
+            let mut sockets = crowd(&rig.env, &rig.hosts()[0], 2000, &[]).await?;
+            rig.cluster.node(Role::Host, 0).process.resume()?;
+            for socket in &mut sockets {
+                assert!(raw::read(socket, 24).await?.starts_with(b"anabrnch"));
+            }
+            Ok(())
+        },
+    )
+}
+
+#[test]
 fn a_client_with_a_token_that_stalls_or_idles_after_huge_frames_leaves_a_host_bounded() -> Result<()> {
     Rig::secure(async |rig| {
         let (env, host) = (attacker(rig).await?, &rig.hosts()[0]);

@@ -40,8 +40,8 @@ pub(super) struct Inbox {
     read_bytes: usize,
     bytes_since_yield: usize,
     seat: Option<Arc<Seat>>,
-    /// How much of the buffer the seat has been told of.
-    counted_bytes: usize,
+    /// All of the buffer's allocation, of which `buffer` may be only the tail.
+    buffer_bytes: usize,
 }
 
 impl Inbox {
@@ -49,7 +49,7 @@ impl Inbox {
         Self {
             reader,
             seat,
-            counted_bytes: 0,
+            buffer_bytes: 0,
             buffer: BytesMut::new(),
             read_bytes: MIN_READ_BYTES,
             bytes_since_yield: 0,
@@ -85,17 +85,15 @@ impl Inbox {
         if self.buffer.is_empty() {
             self.buffer.reserve(self.read_bytes);
         } else if spare_bytes < missing_bytes {
+            self.count(self.buffer.len() + missing_bytes);
+            // Connections that are closed to make room must have let go of it first.
+            if self.seat.as_ref().is_some_and(|seat| seat.buffers_are_scarce()) {
+                tokio::task::yield_now().await;
+            }
             self.buffer.reserve(missing_bytes + MIN_READ_BYTES);
         }
-        if let Some(seat) = &self.seat {
-            let counted_bytes = self.counted_bytes;
-            if self.buffer.capacity() - self.buffer.len() > spare_bytes {
-                self.counted_bytes = self.buffer.capacity().saturating_sub(UNCOUNTED_BYTES);
-            }
-            if counted_bytes + self.counted_bytes > 0 {
-                seat.moved(counted_bytes, self.counted_bytes);
-            }
-        }
+        let has_grown = self.buffer.capacity() - self.buffer.len() > spare_bytes;
+        self.count(if has_grown { self.buffer.capacity() } else { self.buffer_bytes });
         let read = self.reader.read_buf(&mut self.buffer).await?;
         if read == 0 {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "closed by the other end"));
@@ -103,5 +101,12 @@ impl Inbox {
         self.bytes_since_yield += read;
         self.read_bytes = (2 * read).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         Ok(())
+    }
+
+    fn count(&mut self, buffer_bytes: usize) {
+        let before = std::mem::replace(&mut self.buffer_bytes, buffer_bytes);
+        if let Some(seat) = self.seat.as_ref().filter(|_| before.max(buffer_bytes) > UNCOUNTED_BYTES) {
+            seat.moved(before.saturating_sub(UNCOUNTED_BYTES), buffer_bytes.saturating_sub(UNCOUNTED_BYTES));
+        }
     }
 }

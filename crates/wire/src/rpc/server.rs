@@ -21,6 +21,8 @@ use super::session::Session;
 use super::{Gate, ServerLimits, Service, Unparsed};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(30);
+/// No handshake is cut short sooner, however many others are waiting.
+const HANDSHAKE_GRACE: Duration = Duration::from_millis(250);
 const GOODBYE_WITHIN: Duration = Duration::from_secs(1);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -86,10 +88,18 @@ impl Server {
             match listener.accept().await {
                 Ok(socket) => {
                     backoff.reset();
-                    if arrivals.len() > server.crowd.limits.connections / 16 {
-                        arrivals.pop_front();
+                    arrivals.push_back((
+                        server.env.now() + HANDSHAKE_GRACE,
+                        server.env.spawn(server.clone().receive(socket, running.subscribe())),
+                    ));
+                    if arrivals.len() > server.crowd.limits.connections / 16
+                        && let Some((safe_until, oldest)) = arrivals.pop_front()
+                    {
+                        server
+                            .env
+                            .timeout(safe_until.saturating_duration_since(server.env.now()), oldest)
+                            .await;
                     }
-                    arrivals.push_back(server.env.spawn(server.clone().receive(socket, running.subscribe())));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -168,12 +178,12 @@ impl Server {
         tokio::select! {
             biased;
             Some(()) = OptionFuture::from(seat.as_deref().map(Seat::evicted)) => self.env.count("connection_evicted"),
-            () = read => {}
-            _ = session.outbox.write_to(socket.writer, || session.note_wrote()) => {}
-            _ = running.changed() => {}
             Some(()) = OptionFuture::from(guest.map(|guest| guest.gate.revoked(&guest.token))) => {
                 self.env.count("connection_revoked");
             }
+            () = read => {}
+            _ = session.outbox.write_to(socket.writer, || session.note_wrote()) => {}
+            _ = running.changed() => {}
         }
         session.close();
     }
