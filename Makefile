@@ -1,4 +1,4 @@
-.PHONY: build build-kafka demo test test-python audit soak mutants fuzz lint tools bench-log bench-python bench-takeover
+.PHONY: build build-kafka demo test test-python audit soak mutants fuzz lint tools bench-log bench-python bench-restart bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -57,6 +57,10 @@ bench-log:
 bench-python: build-kafka
 	@python/tools/install release
 	PYTHONPATH=python/tools $(VENV)/python -u python/bench/writers.py $(BENCH)
+
+# The longest stall in a rolling restart, and in draining and removing a host and a log server. It fails at 1 s.
+bench-restart:
+	cargo bench --locked -p anabranch-cli --bench restart
 
 # What a host's failure costs. PARTS may name some of: stalls history writers. It takes 25 GB under TMPDIR.
 bench-takeover:

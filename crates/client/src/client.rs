@@ -26,7 +26,7 @@ use crate::{Credentials, Settings, Stream, Transaction};
 /// A cluster's client. Clones share its connections, batches and buffer.
 #[derive(Clone)]
 pub struct Client {
-    hosts: Arc<Hosts>,
+    pub(crate) hosts: Arc<Hosts>,
     buffer: Buffer,
     streams: Arc<Mutex<FxHashMap<StreamId, Weak<StreamState>>>>,
 }

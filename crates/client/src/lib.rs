@@ -26,6 +26,7 @@
 mod append;
 mod client;
 mod hosts;
+mod nodes;
 mod position;
 mod reader;
 mod settings;
@@ -44,8 +45,8 @@ pub use anabranch_model::{
 };
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{
-    GroupDescription, ScalePlan, SegmentDescription, Status, StreamDescription, StreamSummary, TxnStatus,
-    TxnSummary,
+    GroupDescription, NodeRole, ScalePlan, SegmentDescription, Status, StreamDescription, StreamSummary,
+    TxnStatus, TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
 pub use anabranch_wire::calls::tokens::TokenDescription;

@@ -41,7 +41,6 @@ struct Term {
 struct Candidate {
     around: Surroundings,
     node: Node,
-    logs: LogClient,
     term: watch::Sender<Option<Term>>,
     post: Post,
     /// How many times in a row it has been deposed by a controller that it never heard from.
@@ -63,7 +62,17 @@ pub async fn run(
     let logs = LogClient::new(env, &registry, cluster, node.clone(), settings.log.clone());
     let peers =
         Arc::new(Peers::new(env, PeerSettings { cluster: Some(cluster), patience: settings.patience }));
-    let around = Surroundings { env: env.clone(), name: node.name.clone(), registry, peers, settings };
+    let (name, standbys) = (node.name.clone(), watch::Sender::new(()));
+    let around = Surroundings {
+        env: env.clone(),
+        name,
+        registry,
+        peers,
+        logs,
+        settings,
+        standbys: standbys.clone(),
+        node_changes: Arc::default(),
+    };
     let term = watch::Sender::new(None::<Term>);
     let (for_clients, for_standbys, tasks) = (term.subscribe(), term.subscribe(), env.clone());
     let server = Server::new(env, Some(cluster))
@@ -71,8 +80,10 @@ pub async fn run(
             Some(term) => term.calls.send(call).unwrap_or_else(|unsent| unsent.0.fail(&Error::NotLeader)),
             None => call.fail(&Error::NotLeader),
         })
-        .serve(move |StandbyCall::Follow(call)| tasks.spawn(vouch(call, for_standbys.clone())).detach());
-    let mut candidate = Candidate { around, node, logs, term, post: Post::new(env), duels: 0 };
+        .serve(move |StandbyCall::Follow(call)| {
+            tasks.spawn(vouch(call, for_standbys.clone(), standbys.subscribe())).detach()
+        });
+    let mut candidate = Candidate { around, node, term, post: Post::new(env), duels: 0 };
     tokio::select! {
         biased;
         never = server.run(listener) => match never {},
@@ -81,7 +92,11 @@ pub async fn run(
 }
 
 /// Keeps a standby told of this controller's standing, for as long as it has a term.
-async fn vouch(Inbound { request, responder, .. }: Inbound<Follow>, mut term: watch::Receiver<Option<Term>>) {
+async fn vouch(
+    Inbound { request, responder, .. }: Inbound<Follow>,
+    mut term: watch::Receiver<Option<Term>>,
+    _counted: watch::Receiver<()>,
+) {
     while responder.ready().await {
         let standing =
             term.borrow_and_update().as_ref().filter(|it| it.epoch >= request.epoch).map(|it| it.standing);
@@ -133,7 +148,7 @@ impl Candidate {
                 tracing::info!("taking over; waiting for {reason}");
             }
         };
-        let log = Log::take_over(&self.logs, LogId::Controller, epoch, &waiting).await?;
+        let log = Log::take_over(&self.around.logs, LogId::Controller, epoch, &waiting).await?;
         *has_led = true;
         let replicated = Replicated::recover(log, &waiting).await?;
         tracing::info!(%epoch, "leading");

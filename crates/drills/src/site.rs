@@ -120,6 +120,13 @@ impl Site {
         self.wait_until("each host to serve one container", is_even).map(drop)
     }
 
+    /// As `anabranch node wait` does.
+    pub fn wait_until_whole(&self) -> Result<()> {
+        let (controllers, mut last) = (self.nodes(Role::Controller).count() as u32, Vec::new());
+        let whole = self.run(self.client.wait_until_whole(controllers, |pending| last = pending.to_vec()));
+        whole.with_context(|| format!("waiting for {last:?}"))
+    }
+
     /// Waits until the host at `index` is taken for dead, and others serve every container.
     pub fn wait_until_replaced(&self, index: usize) -> Result<()> {
         let name = Role::Host.node_name(index);

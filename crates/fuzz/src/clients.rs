@@ -233,7 +233,15 @@ impl<'a> Scene<'a> {
             3 => drop(caller.call(ListStreams).await),
             4 => drop(caller.call(DescribeStream { name }).await),
             5 => drop(caller.call(GetSegments { stream, through: epoch }).await),
-            6 => drop(caller.call(GetStatus).await),
+            6 => {
+                caller.call(GetStatus).await;
+                caller.call(GetPending { controllers: 1 }).await;
+                let (role, name) =
+                    caller.dice.pick(&[(NodeRole::Host, "host-0"), (NodeRole::LogServer, "log-0")]);
+                // A removed node is to be stopped, and nothing here would start another.
+                let change = caller.dice.pick(&[NodeChange::Drain, NodeChange::Undrain]);
+                caller.call(ChangeNode { role, name: name.parse().ok()?, change }).await;
+            }
             7 => positions.push(caller.call(GetHead { stream }).await?),
             8 if caller.dice.one_in(4) => caller.call(DeleteStream { stream }).await?,
             8..11 => caller.call(ConfigureStream { stream, settings }).await?,

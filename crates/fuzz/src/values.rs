@@ -48,10 +48,15 @@ fn records(dice: &mut Dice) -> Result<()> {
     let ledger = Ledger { number: LedgerNumber(1), first: Lsn(5), copies: 3, members, stand_ins: Vec::new() };
     let owner = Owner { epoch: OwnerEpoch(1), claim: boot, node: name.clone(), address: address.clone() };
     record(dice, &LogRecord { owner, start: Lsn(5), checkpoint: Lsn(6), ledgers: vec![ledger; 2] });
-    let server =
-        LogServerRecord { name: name.clone(), machine: machine.clone(), address: address.clone(), identity };
+    let server = LogServerRecord {
+        name: name.clone(),
+        machine: machine.clone(),
+        address: address.clone(),
+        identity,
+        draining: false,
+    };
     record(dice, &server);
-    record(dice, &HostRecord { name, machine, address, boot, containers: 1 });
+    record(dice, &HostRecord { name, machine, address, boot, containers: 1, draining: true });
     Ok(())
 }
 

@@ -11,10 +11,12 @@ const BYTES: Metric = Metric::new("appended_bytes_total", "Bytes of events appen
 const BACKLOG: Metric = Metric::new("tiering_backlog_bytes", "In the log, and not yet in long-term storage");
 const THROTTLED: Metric = Metric::new("throttled", "1 while writers are being slowed for lack of room");
 
-/// A host is ready once it knows where every container is, and serves all of its own.
-pub fn checkup(report: &HostReport) -> Checkup {
+/// A host is ready once it knows where every container is, and serves all of its own, unless it is drained.
+pub fn checkup(report: &HostReport, is_drained: bool) -> Checkup {
     let unassigned = (report.assigned == 0).then(|| "it has not heard from a controller yet".into());
-    let obstacles = unassigned.into_iter().chain(report.containers.iter().filter_map(obstacle)).collect();
+    let drained = is_drained.then(|| "it is drained".into());
+    let obstacles =
+        unassigned.or(drained).into_iter().chain(report.containers.iter().filter_map(obstacle)).collect();
     let readings = report.containers.iter().flat_map(|container| {
         let readings = [
             SERVING.is(container.phase == Phase::Serving),

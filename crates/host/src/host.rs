@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anabranch_ledger::{LogClient, Node};
 use anabranch_model::{BootId, NodeName, Result};
 use anabranch_platform::{Env, Listener};
+use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
-use anabranch_registry::{Registry, Swap};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::{EventsCall, ForgetWriter, GetMarks};
@@ -50,12 +50,9 @@ pub async fn run(
 ) -> Result<Infallible> {
     let cluster = registry.cluster().await?;
     let Node { name, machine, address } = node.clone();
-    let record =
-        HostRecord { name, machine, address, boot: BootId(env.random()), containers: settings.containers };
-    let mut expected = None;
-    while let Swap::Conflict(found) = registry.swap(&record.name, expected, &record).await? {
-        expected = found.map(|found| found.revision);
-    }
+    let (boot, containers) = (BootId(env.random()), settings.containers);
+    let record = HostRecord { name, machine, address, boot, containers, draining: false };
+    registry.register(&node.name, record.clone()).await?;
 
     let peers = PeerSettings { cluster: Some(cluster), patience: settings.patience };
     let settings = Arc::new(settings);
@@ -79,7 +76,8 @@ pub async fn run(
         forwarder: Arc::default(),
     });
     let examined = Arc::downgrade(&host);
-    env.vitals().examine_with(move || Some(checkup(&examined.upgrade()?.host_report())));
+    env.vitals()
+        .examine_with(move || examined.upgrade().map(|host| checkup(&host.host_report(), host.is_drained())));
     let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
     let server = Server::new(env, Some(cluster))
         .with_limits(ServerLimits::for_memory(host.settings.memory_bytes))

@@ -60,6 +60,11 @@ impl Host {
         self.tenancies.lock().routes.get(&id).cloned()
     }
 
+    /// A host that the controller can reach, and yet leaves out, has been drained.
+    pub fn is_drained(&self) -> bool {
+        self.tenancies.lock().assigned.hosts.iter().all(|host| host.host != self.name)
+    }
+
     pub fn routes(&self) -> Result<Routes> {
         let Assign { version, hosts } = &self.tenancies.lock().assigned;
         if hosts.is_empty() {
@@ -89,7 +94,9 @@ impl Host {
         }
         let routes =
             others.iter().flat_map(|host| host.containers.iter().map(|(id, _)| (*id, host.address.clone())));
-        tenancies.routes = routes.collect();
+        // A drained host relays nothing, so that its terminals ask for routes, and find another home.
+        let is_listed = others.len() < assign.hosts.len();
+        tenancies.routes = routes.filter(|_| is_listed).collect();
         for former in &tenancies.assigned.hosts {
             if assign.hosts.iter().all(|host| host.address != former.address) {
                 self.relay.abandon(&former.address);

@@ -95,6 +95,11 @@ impl LogClient {
         self.roster.borrow().get(server).is_some_and(|record| record.identity == identity)
     }
 
+    /// Whether a server is in the registry, and not draining.
+    pub(crate) fn is_staying(&self, server: &NodeName) -> bool {
+        self.roster.borrow().get(server).is_some_and(|record| !record.draining)
+    }
+
     fn address_of(&self, server: &NodeName) -> Result<Address> {
         let address = self.roster.borrow().get(server).map(|record| record.address.clone());
         address.ok_or_else(|| Error::Unavailable(format!("log server {server} is not in the registry")))

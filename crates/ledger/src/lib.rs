@@ -6,6 +6,7 @@
 
 mod absence;
 mod batch;
+mod census;
 mod client;
 mod feed;
 mod log;

@@ -1,7 +1,7 @@
 //! Brings closed ledgers back to their full number of copies, unasked.
 //!
-//! A server that is there but short is given what it lacks. One that is away gets a stand-in, which is named in the
-//! registry before it is given anything, so that no copy is ever out of a reader's sight.
+//! A server that is there but short is given what it lacks. One that is away or draining gets a stand-in, which is
+//! named in the registry before it is given anything, so that no copy is ever out of a reader's sight.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -43,7 +43,7 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
                     .get(*server)
                     .is_some_and(|held| missing_from(held, ledger.number, entries.clone()).is_empty())
             };
-            let whole = ledger.servers().filter(is_whole).count();
+            let whole = ledger.servers().filter(|it| log.client.is_staying(it)).filter(is_whole).count();
             if whole >= ledger.copies {
                 short_since.remove(&ledger.number);
                 continue;
@@ -65,7 +65,7 @@ async fn repair(
 ) -> Result<(), Stopped> {
     let present: Vec<_> =
         ledger.servers().filter_map(|server| Some((server, answers.get(server)?))).collect();
-    if present.len() < ledger.copies {
+    if present.iter().filter(|(server, _)| log.client.is_staying(server)).count() < ledger.copies {
         add_stand_ins(log, record, ledger).await?;
     }
     for (server, holdings) in present {
@@ -79,7 +79,7 @@ async fn repair(
     Ok(())
 }
 
-/// Names enough stand-ins to make up for the servers that are away. The next round fills them.
+/// Names enough stand-ins to make up for the servers that are away or draining. The next round fills them.
 async fn add_stand_ins(log: &Shared, record: &LogRecord, ledger: &Ledger) -> Result<(), Stopped> {
     let client = &log.client;
     let answers = client
@@ -87,12 +87,15 @@ async fn add_stand_ins(log: &Shared, record: &LogRecord, ledger: &Ledger) -> Res
         .await;
     let is_new = |server: &NodeName| ledger.servers().all(|holder| holder != server);
     let roster = client.roster();
-    let taken: Vec<_> =
-        ledger.servers().filter_map(|server| roster.get(server)).map(|holder| &holder.machine).collect();
+    let holders = ledger.servers().filter_map(|server| roster.get(server));
+    let taken: Vec<_> = holders.filter(|holder| !holder.draining).map(|holder| &holder.machine).collect();
     let mut spares = candidates(client, &answers, &[], |_| false);
+    spares.retain(|spare| !spare.shunned);
     let wanted =
         ledger.copies.saturating_sub(spares.iter().filter(|spare| !is_new(&spare.member.server)).count());
-    spares.retain(|spare| !taken.contains(&&spare.machine) && !is_cramped(spare.room));
+    spares.retain(|spare| {
+        is_new(&spare.member.server) && !taken.contains(&&spare.machine) && !is_cramped(spare.room)
+    });
     let spares = on_distinct_machines(spares, |spare| spare.machine.clone());
     let added: Vec<_> = spares.into_iter().take(wanted).map(|spare| spare.member.server).collect();
     if added.is_empty() {

@@ -76,8 +76,11 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
 /// Whether no survey could find anything better.
 fn is_ideal(client: &LogClient, followers: &[Follower], shunned: &Shunned) -> bool {
     let roster = client.roster();
-    let preferred =
-        on_distinct_machines(ring(&roster, &client.node.machine), |server| server.machine.clone());
+    if !followers.iter().all(|follower| client.is_staying(&follower.member.server)) {
+        return false;
+    }
+    let staying = ring(&roster, &client.node.machine).into_iter().filter(|server| !server.draining);
+    let preferred = on_distinct_machines(staying, |server| server.machine.clone());
     preferred.iter().take(client.settings.copies).all(|server| {
         let serves = |follower: &Follower| {
             follower.member.identity == server.identity
@@ -104,7 +107,8 @@ pub(crate) fn candidates(
             .map(|follower| (follower.member.identity, follower.room));
         let (identity, room) = answered.or(following)?;
         let member = Member { server: server.name.clone(), identity };
-        Some(Candidate { member, machine: server.machine.clone(), room, shunned: is_shunned(&server.name) })
+        let shunned = server.draining || is_shunned(&server.name);
+        Some(Candidate { member, machine: server.machine.clone(), room, shunned })
     });
     candidates.collect()
 }

@@ -20,7 +20,7 @@ pub(crate) struct Candidate {
     pub member: Member,
     pub machine: Machine,
     pub room: Room,
-    /// It has lately failed to keep up, so it is used only to make up a quorum.
+    /// It is draining, or has lately failed to keep up, so it is used only to make up a quorum.
     pub shunned: bool,
 }
 

@@ -149,10 +149,6 @@ async fn gather_free_files(
 
 async fn register(registry: &Registry, settings: &Settings, identity: Identity) -> Result<()> {
     let Settings { name, machine, address, .. } = settings.clone();
-    let record = LogServerRecord { name, machine, address, identity };
-    let mut expected = None;
-    while let Swap::Conflict(found) = registry.swap(&record.name, expected, &record).await? {
-        expected = found.map(|found| found.revision);
-    }
-    Ok(())
+    let record = LogServerRecord { name, machine, address, identity, draining: false };
+    registry.register(&settings.name, record).await
 }

@@ -30,6 +30,7 @@ pub struct LogServerRecord {
     pub machine: Machine,
     pub address: Address,
     pub identity: Identity,
+    pub draining: bool,
 }
 
 impl Record for LogServerRecord {
@@ -47,12 +48,30 @@ pub struct HostRecord {
     pub boot: BootId,
     /// How many containers it should have when no host is down.
     pub containers: u32,
+    pub draining: bool,
 }
 
 impl Record for HostRecord {
     const FOLDER: &str = "hosts/";
     const VERSION: u8 = 1;
     type Key = NodeName;
+}
+
+/// The record of a node that an operator can drain.
+pub trait Drainable: Record<Key = NodeName> {
+    fn draining(&mut self) -> &mut bool;
+}
+
+impl Drainable for LogServerRecord {
+    fn draining(&mut self) -> &mut bool {
+        &mut self.draining
+    }
+}
+
+impl Drainable for HostRecord {
+    fn draining(&mut self) -> &mut bool {
+        &mut self.draining
+    }
 }
 
 /// A log. Only the owner named here writes it, except to become the owner.

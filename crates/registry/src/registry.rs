@@ -3,12 +3,12 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
-use anabranch_model::{ClusterId, Result, codec};
+use anabranch_model::{ClusterId, NodeName, Result, codec};
 use anabranch_platform::{Backoff, Env};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::records::Cluster;
+use crate::records::{Cluster, Drainable};
 use crate::{Backend, Listing, Revision, Swap, Versioned};
 
 /// A kind of value, kept under `FOLDER` by its key.
@@ -80,6 +80,23 @@ impl Registry {
             }
             Swap::Conflict(found) => Swap::Conflict(found.map(decode).transpose()?),
         })
+    }
+
+    /// Writes the record of a node that has started, over any earlier one. A drain outlasts that.
+    pub async fn register<R: Drainable>(&self, name: &NodeName, mut record: R) -> Result<()> {
+        let mut expected = None;
+        while let Swap::Conflict(mut found) = self.swap(name, expected, &record).await? {
+            *record.draining() = found.as_mut().is_some_and(|found| *found.value.draining());
+            expected = found.map(|found| found.revision);
+        }
+        Ok(())
+    }
+
+    /// Deletes a record unless it has been written since `revision`, and tells whether it is gone.
+    pub async fn delete<R: Record>(&self, key: &R::Key, revision: Revision) -> Result<bool> {
+        let path = path::<R>(key);
+        let swap = self.persevere(|| self.backend.swap(&path, Some(revision), None)).await?;
+        Ok(!matches!(swap, Swap::Conflict(Some(_))))
     }
 
     /// Waits until some record of this kind has changed since `revision`. It may return early.

@@ -7,6 +7,7 @@ mod file_store;
 mod group;
 mod host;
 mod log_server;
+mod node;
 mod read;
 mod registry;
 mod status;
@@ -39,6 +40,8 @@ pub enum Command {
     Group(group::Settings),
     /// Shows the cluster's nodes, and who owns each log
     Status(ClientArgs),
+    /// Drains and removes hosts and log servers, and waits until the cluster is whole
+    Node(node::Settings),
     /// Creates, lists and revokes the tokens of a secure cluster's clients
     Token(token::Settings),
     /// Makes the certificates of a secure cluster
@@ -66,6 +69,7 @@ impl Command {
             Self::Txn(settings) => txn::run(&settings),
             Self::Group(settings) => group::run(&settings),
             Self::Status(client) => status::run(&client),
+            Self::Node(settings) => node::run(&settings),
             Self::Token(settings) => token::run(&settings),
             Self::Certs(settings) => certs::run(&settings),
             Self::Registry(settings) => registry::run(&settings),

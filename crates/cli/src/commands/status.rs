@@ -20,9 +20,14 @@ pub fn run(client: &ClientArgs) -> Result<()> {
 
 fn hosts(status: &Status) -> String {
     let rows = status.hosts.iter().map(|host| {
-        format!("{}\t{}\t{}\t{}", host.name, host.machine, host.address, if host.up { "up" } else { "DOWN" })
+        let state = if host.up { "up" } else { "DOWN" };
+        format!("{}\t{}\t{}\t{state}{}", host.name, host.machine, host.address, drain_note(host.draining))
     });
     table("HOST\tMACHINE\tADDRESS\tSTATE", rows)
+}
+
+fn drain_note(draining: bool) -> &'static str {
+    if draining { ", draining" } else { "" }
 }
 
 fn containers(status: &Status) -> String {
@@ -46,11 +51,12 @@ fn log_servers(status: &Status) -> String {
     let rows = status.log_servers.iter().map(|server| {
         let room = server.room.map(|room| format!("{} of {}", size(room.free_bytes), size(room.total_bytes)));
         format!(
-            "{}\t{}\t{}\t{}",
+            "{}\t{}\t{}\t{}{}",
             server.name,
             server.machine,
             server.address,
-            room.as_deref().unwrap_or("NO ANSWER")
+            room.as_deref().unwrap_or("NO ANSWER"),
+            drain_note(server.draining)
         )
     });
     table("LOG SERVER\tMACHINE\tADDRESS\tFREE", rows)

@@ -181,8 +181,11 @@ impl Scene {
 
     fn cluster(&self) -> Vec<Case> {
         let (hash, client) = (Secret::draw().hash(), "new".parse().unwrap());
+        let name = "gone".parse().unwrap();
         vec![
             (Request::of(GetStatus), &[Root]),
+            (Request::of(GetPending { controllers: 1 }), &[Root]),
+            (Request::of(ChangeNode { role: NodeRole::Host, name, change: NodeChange::Remove }), &[Root]),
             (Request::of(CreateToken { hash, principal: Principal { client, grants: Vec::new() } }), &[Root]),
             (Request::of(ListTokens), &[Root]),
             (Request::of(RevokeToken { id: hash.id() }), &[Root]),

@@ -64,7 +64,7 @@ impl Cluster {
         });
     }
 
-    fn start_log_server(&self, machine: usize) {
+    pub fn start_log_server(&self, machine: usize) {
         let name = format!("log-{machine}");
         let disk = Arc::new(self.world.node(&name).disk());
         self.serve(

@@ -3,6 +3,7 @@
 mod cluster;
 mod connections;
 mod events;
+mod maintenance;
 mod meter;
 mod readers;
 mod stages;

@@ -40,6 +40,14 @@ impl Hosts {
 
 impl Leader {
     pub(super) fn enrol(&mut self, records: Vec<HostRecord>) {
+        let is_gone = |host: &&NodeName| records.iter().all(|record| record.name != **host);
+        for host in Vec::from_iter(self.state().placement.known_hosts().filter(is_gone).cloned()) {
+            self.hosts.roster.forget(&host);
+            self.hosts.monitors.remove(&host);
+            self.hosts.serving.remove(&host);
+            self.around.env.count("host_removed");
+            self.propose(Record::Placement(PlacementChange::HostRemoved(host)));
+        }
         for record in records {
             let (host, peer) = (record.name.clone(), self.around.peers.get(&record.address));
             if self.hosts.roster.enrol(record) {
@@ -107,7 +115,7 @@ impl Leader {
                 PlacementChange::HostUp { host, address, .. } => {
                     tracing::info!(%host, %address, "a host is up")
                 }
-                PlacementChange::HostDown(_) | PlacementChange::SpreadOver(_) => {}
+                _ => {}
             }
             self.propose(Record::Placement(change));
         }

@@ -12,6 +12,7 @@ mod groups;
 mod hosts;
 mod journal;
 mod monitor;
+mod nodes;
 mod status;
 mod streams;
 mod transactions;
@@ -20,7 +21,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::{Progress, Replicated, Stopped};
+use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
 use anabranch_model::{ContainerId, Error, NodeName, Principal, Result, TxnId};
 use anabranch_platform::Env;
 use anabranch_registry::Registry;
@@ -29,7 +30,7 @@ use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, HostReport, Obeyed, Piece, Verify};
 use anabranch_wire::calls::standby::Standing;
 use anabranch_wire::rpc::Peers;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 
 use self::journal::Journal;
 use crate::Settings;
@@ -47,7 +48,12 @@ pub struct Surroundings {
     pub name: NodeName,
     pub registry: Registry,
     pub peers: Arc<Peers>,
+    pub logs: LogClient,
     pub settings: Settings,
+    /// Each controller that follows this one has a receiver.
+    pub standbys: watch::Sender<()>,
+    /// Held while a node is drained or removed.
+    pub node_changes: Arc<Mutex<()>>,
 }
 
 /// Each task that sends these waits for something between two of them, which bounds their queue.
@@ -281,6 +287,8 @@ impl Leader {
             ControlCall::DeleteGroup(call) => self.delete_group(call),
 
             ControlCall::GetStatus(call) => self.get_status(call),
+            ControlCall::ChangeNode(call) => self.change_node(call),
+            ControlCall::GetPending(call) => self.get_pending(call),
             ControlCall::Identify(call) => self.identify(call),
             ControlCall::GetOwner(call) => self.get_owner(call),
         }

@@ -37,13 +37,13 @@ pub async fn survey_log_servers(
 ) -> Result<impl Stream<Item = LogServerStatus> + use<>> {
     let servers = around.registry.list::<LogServerRecord>().await?.entries.into_iter();
     let surveys = servers.map(|(_, stored)| {
-        let LogServerRecord { name, machine, address, identity } = stored.value;
+        let LogServerRecord { name, machine, address, identity, draining } = stored.value;
         let survey =
             around.peers.get(&address).call(&Survey { log: LogId::Controller, start: LogStart::default() });
         survey.map(move |holdings| {
             let room =
                 holdings.ok().filter(|holdings| holdings.identity == identity).map(|holdings| holdings.room);
-            LogServerStatus { name, machine, address, room }
+            LogServerStatus { name, machine, address, draining, room }
         })
     });
     Ok(surveys.collect::<FuturesUnordered<_>>())

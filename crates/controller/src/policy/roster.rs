@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Latencies, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::control::HostStatus;
+use anabranch_wire::calls::control::{HostStatus, Pending};
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 
 use super::Spread;
@@ -94,6 +94,10 @@ impl Roster {
         moved
     }
 
+    pub fn forget(&mut self, host: &NodeName) {
+        self.contacts.remove(host);
+    }
+
     /// Gives `true` if anything but load has changed.
     pub fn note_report(&mut self, host: &NodeName, containers: Vec<ContainerReport>, now: Instant) -> bool {
         let Some(contact) = self.contacts.get_mut(host) else { return false };
@@ -167,10 +171,46 @@ impl Roster {
             machine: record.machine.clone(),
             address: record.address.clone(),
             up: self.is_in_touch(&record.name),
+            draining: record.draining,
             containers: containers.clone(),
             acknowledgements: acknowledgements.clone(),
         };
         self.contacts.values().map(status).collect()
+    }
+
+    /// What must happen before a draining host is stopped.
+    pub fn pending_drain(&self, host: &NodeName, placement: &Placement) -> Pending {
+        let unmarked = (!placement.draining.contains(host)).then(|| "the drain to begin".into());
+        let seats = placement.seats.iter().filter_map(|(&container, seat)| match seat.host == *host {
+            true => Some(format!("container {container} to leave {host}")),
+            false => self.pending_takeover(container, seat),
+        });
+        unmarked.into_iter().chain(seats).collect()
+    }
+
+    /// What must happen before every host that is not drained is up, and serves its own containers.
+    pub fn pending(&self, placement: &Placement) -> Pending {
+        let is_wanted = |host: &NodeName| self.contacts.get(host).is_some_and(|it| !it.record.draining);
+        let absent = self.contacts.keys().filter(|host| is_wanted(host) && !self.is_in_touch(host));
+        let seats = placement.seats.iter().filter_map(|(&container, seat)| {
+            let is_away = seat.host != seat.home && is_wanted(&seat.home);
+            let homecoming = is_away.then(|| format!("container {container} to return to {}", seat.home));
+            self.pending_takeover(container, seat).or(homecoming)
+        });
+        absent.map(|host| format!("host {host} to answer")).chain(seats).collect()
+    }
+
+    fn pending_takeover(&self, container: ContainerId, seat: &Seat) -> Option<String> {
+        let phase = self.phase(container, seat).unwrap_or(Phase::TakingOver(None));
+        (phase != Phase::Serving).then(|| format!("{} to serve container {container} ({phase})", seat.host))
+    }
+
+    fn phase(&self, container: ContainerId, seat: &Seat) -> Option<Phase> {
+        let reports = &self.contacts.get(&seat.host)?.containers;
+        reports
+            .iter()
+            .find(|it| (it.container, it.epoch) == (container, seat.epoch))
+            .map(|it| it.phase.clone())
     }
 
     /// The next change that is due. Call it again once that is applied.
@@ -180,7 +220,7 @@ impl Roster {
         spread: &Spread,
         now: Instant,
     ) -> Option<PlacementChange> {
-        self.next_arrival(placement).or_else(|| {
+        self.next_arrival(placement).or_else(|| self.next_drain(placement)).or_else(|| {
             placement.seats.iter().find_map(|(&container, seat)| {
                 let (host, past) = self.next_seat(container, seat, placement, spread, now)?;
                 Some(PlacementChange::Move { container, host, epoch: past.max(seat.epoch).next() })
@@ -200,6 +240,12 @@ impl Roster {
         self.contacts.values().find(arrived).map(Contact::announce)
     }
 
+    fn next_drain(&self, placement: &Placement) -> Option<PlacementChange> {
+        let mut records = self.contacts.values().map(|contact| &contact.record);
+        let changed = records.find(|it| it.draining != placement.draining.contains(&it.name))?;
+        Some(PlacementChange::Draining(changed.name.clone(), changed.draining))
+    }
+
     /// Where a container should move to, and an epoch that the move must pass.
     fn next_seat(
         &mut self,
@@ -212,14 +258,19 @@ impl Roster {
         if !placement.hosts.contains_key(&seat.host) {
             return Some((self.least_loaded(seat, placement, spread, now)?, seat.epoch));
         }
-        let contact = self.contacts.get(&seat.host).filter(|_| self.is_in_touch(&seat.host))?;
-        let report = contact.containers.iter().find(|it| (it.container, it.epoch) == (container, seat.epoch));
-        match report.map(|report| report.phase.clone()) {
+        if !self.is_in_touch(&seat.host) {
+            return None;
+        }
+        match self.phase(container, seat) {
             Some(Phase::Lost(owner)) => Some((seat.host.clone(), owner)),
             Some(Phase::Serving) => {
                 self.unserved.remove(&container);
-                (seat.host != seat.home && self.has_settled(&seat.home, now))
-                    .then(|| (seat.home.clone(), seat.epoch))
+                let better = match placement.draining.contains(&seat.host) {
+                    true => self.least_loaded(seat, placement, spread, now),
+                    false => (seat.host != seat.home && self.has_settled(&seat.home, now))
+                        .then(|| seat.home.clone()),
+                };
+                Some((better.filter(|host| !placement.draining.contains(host))?, seat.epoch))
             }
             phase @ (Some(Phase::TakingOver(_) | Phase::WithoutQuorum) | None) => {
                 if !self.is_stuck(container, seat, now) {
@@ -275,6 +326,7 @@ impl Roster {
         let rank = |host: &&NodeName| {
             (
                 self.contacts[*host].is_shunned(now),
+                placement.draining.contains(*host),
                 **host != seat.home,
                 loads.get(host).copied().unwrap_or_default(),
             )

@@ -1,9 +1,9 @@
 //! Which host serves which container.
 //!
-//! A container has a home, which it leaves only while that host cannot serve it. Every move raises its epoch, so
-//! a wrong guess about who is dead costs a takeover and nothing more.
+//! A container has a home, which it leaves only while that host is drained or cannot serve it. Every move raises
+//! its epoch, so a wrong guess about who is dead costs a takeover and nothing more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anabranch_model::{Address, ContainerId, NodeName, OwnerEpoch};
@@ -18,6 +18,9 @@ pub struct Placement {
     /// The hosts that are up.
     pub hosts: BTreeMap<NodeName, Address>,
     down_since: BTreeMap<NodeName, Uptime>,
+    pub draining: BTreeSet<NodeName>,
+    /// Hosts that have left for good, and whose containers no new host has adopted.
+    removed: BTreeSet<NodeName>,
     pub seats: BTreeMap<ContainerId, Seat>,
     /// The containers over which segments were last spread.
     pub spread_over: Vec<ContainerId>,
@@ -32,7 +35,7 @@ pub struct Seat {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PlacementChange {
-    /// Makes new containers, until the host is home to this many.
+    /// Adopts removed hosts' containers, and then makes new ones, until the host is home to this many.
     HostUp {
         host: NodeName,
         address: Address,
@@ -45,6 +48,8 @@ pub enum PlacementChange {
         epoch: OwnerEpoch,
     },
     SpreadOver(Vec<ContainerId>),
+    Draining(NodeName, bool),
+    HostRemoved(NodeName),
 }
 
 impl Placement {
@@ -52,9 +57,17 @@ impl Placement {
         self.seats.values().filter(|seat| seat.home == *host).count()
     }
 
-    /// The containers that should have segments: all but those whose home has been down for `retire_time`.
+    /// Whether they are up or down.
+    pub fn known_hosts(&self) -> impl Iterator<Item = &NodeName> {
+        self.hosts.keys().chain(self.down_since.keys())
+    }
+
+    /// The containers that should have segments: all but those whose home is removed, or down for `retire_time`.
     pub fn in_use(&self, now: Uptime, retire_time: Duration) -> Vec<ContainerId> {
-        let retired = |home| self.down_since.get(home).is_some_and(|&since| now.since(since) >= retire_time);
+        let retired = |home| {
+            self.removed.contains(home)
+                || self.down_since.get(home).is_some_and(|&since| now.since(since) >= retire_time)
+        };
         self.seats.iter().filter(|(_, seat)| !retired(&seat.home)).map(|(&container, _)| container).collect()
     }
 
@@ -69,6 +82,7 @@ impl Placement {
                 assignment.containers.push((container, seat.epoch));
             }
         }
+        hosts.retain(|&host, it| !(self.draining.contains(host) && it.containers.is_empty()));
         Assign { version: self.version, hosts: hosts.into_values().collect() }
     }
 
@@ -76,6 +90,11 @@ impl Placement {
         self.version += 1;
         match change {
             PlacementChange::HostUp { host, address, containers } => {
+                self.removed.remove(&host);
+                let lacking = (containers as usize).saturating_sub(self.homed_at(&host));
+                let orphans = self.seats.values_mut().filter(|seat| self.removed.contains(&seat.home));
+                orphans.take(lacking).for_each(|seat| seat.home = host.clone());
+                self.removed.retain(|former| self.seats.values().any(|seat| seat.home == *former));
                 for _ in self.homed_at(&host)..containers as usize {
                     let seat = Seat { home: host.clone(), host: host.clone(), epoch: OwnerEpoch(1) };
                     self.seats.insert(ContainerId(self.seats.len() as u32), seat);
@@ -93,6 +112,14 @@ impl Placement {
                 (seat.host, seat.epoch) = (host, epoch);
             }
             PlacementChange::SpreadOver(containers) => self.spread_over = containers,
+            PlacementChange::Draining(host, true) => _ = self.draining.insert(host),
+            PlacementChange::Draining(host, false) => _ = self.draining.remove(&host),
+            PlacementChange::HostRemoved(host) => {
+                self.hosts.remove(&host);
+                self.down_since.remove(&host);
+                self.draining.remove(&host);
+                self.removed.insert(host);
+            }
         }
     }
 }

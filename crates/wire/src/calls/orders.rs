@@ -25,7 +25,7 @@ crate::service! {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assign {
     pub version: u64,
-    /// The hosts that are up.
+    /// The hosts that are up, but for those that are drained.
     pub hosts: Vec<Assignment>,
 }
 

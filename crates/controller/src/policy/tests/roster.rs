@@ -33,6 +33,7 @@ impl Hosts {
                 address,
                 boot: BootId(1),
                 containers: 1,
+                draining: false,
             });
         }
         assert_eq!(hosts.after(0), []);

@@ -4,6 +4,7 @@
 //! wish, it carries an [`Attempt`].
 
 mod groups;
+mod nodes;
 mod owners;
 mod status;
 mod streams;
@@ -13,6 +14,7 @@ use anabranch_model::{ClientName, CommitNumber, Cut, Position, Segment, StreamMa
 use serde::{Deserialize, Serialize};
 
 pub use groups::*;
+pub use nodes::*;
 pub use owners::*;
 pub use status::*;
 pub use streams::*;
@@ -49,6 +51,8 @@ crate::service! {
         45: DeleteGroup -> (),
 
         60: GetStatus -> Status,
+        61: ChangeNode -> Pending,
+        62: GetPending -> Pending,
 
         80: Identify -> Identified,
         81: GetOwner -> Option<ClientName>,

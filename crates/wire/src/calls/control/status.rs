@@ -26,6 +26,7 @@ pub struct HostStatus {
     pub machine: Machine,
     pub address: Address,
     pub up: bool,
+    pub draining: bool,
     pub containers: Vec<ContainerReport>,
     pub acknowledgements: Latencies,
 }
@@ -35,6 +36,7 @@ pub struct LogServerStatus {
     pub name: NodeName,
     pub machine: Machine,
     pub address: Address,
+    pub draining: bool,
     /// `None` if it did not answer.
     pub room: Option<Room>,
 }

@@ -1,0 +1,87 @@
+//! `anabranch node`.
+
+use anabranch_client::NodeRole;
+use anyhow::Result;
+use clap::{Args, Subcommand, ValueEnum};
+use serde_json::json;
+
+use crate::connection::ClientArgs;
+
+const PENDING_SHOWN: usize = 3;
+
+#[derive(Args)]
+pub struct Settings {
+    #[command(subcommand)]
+    command: Command,
+
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Moves a node's work elsewhere, and waits until it is safe to stop. It stays drained through restarts
+    Drain(Target),
+    /// Lets a drained node have work again
+    Undrain(Target),
+    /// Drains a node, running or dead, and takes it out of the cluster
+    Remove(Target),
+    /// Waits until every node that is not drained does its share, and every log has all its copies
+    Wait {
+        /// Also wait until this many controllers lead or stand by
+        #[arg(long, default_value = "1", value_name = "COUNT")]
+        controllers: u32,
+    },
+}
+
+#[derive(Args)]
+struct Target {
+    role: Role,
+    /// As `anabranch status` shows it
+    node: String,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Role {
+    Host,
+    LogServer,
+}
+
+impl Target {
+    fn role(&self) -> NodeRole {
+        match self.role {
+            Role::Host => NodeRole::Host,
+            Role::LogServer => NodeRole::LogServer,
+        }
+    }
+}
+
+pub fn run(settings: &Settings) -> Result<()> {
+    settings.client.run(async |_, client, output| {
+        let (state, text) = match &settings.command {
+            Command::Drain(target) => {
+                client.drain_node(target.role(), &target.node, show_progress).await?;
+                ("drained", format!("{} is drained, and can be stopped.", target.node))
+            }
+            Command::Undrain(target) => {
+                client.undrain_node(target.role(), &target.node).await?;
+                ("undrained", format!("{} may have work again.", target.node))
+            }
+            Command::Remove(target) => {
+                client.remove_node(target.role(), &target.node, show_progress).await?;
+                ("removed", format!("{} is removed. Stop it for good: a start makes it join.", target.node))
+            }
+            Command::Wait { controllers } => {
+                client.wait_until_whole(*controllers, show_progress).await?;
+                ("whole", "The cluster is whole.".into())
+            }
+        };
+        output.show(&json!({ "state": state }), text)
+    })
+}
+
+fn show_progress(pending: &[String]) {
+    let (shown, rest) = pending.split_at(pending.len().min(PENDING_SHOWN));
+    let more = if rest.is_empty() { String::new() } else { format!("; and {} more", rest.len()) };
+    eprintln!("waiting for {}{more}", shown.join("; "));
+}

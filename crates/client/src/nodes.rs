@@ -1,0 +1,67 @@
+//! For operators: taking hosts and log servers out of service. It takes admin rights to the whole cluster.
+//!
+//! The calls that wait do so for as long as it takes, and tell `progress` what for, whenever that changes.
+//! Dropping one stops only the waiting.
+
+use std::time::Duration;
+
+use anabranch_model::Result;
+use anabranch_wire::calls::control::{ChangeNode, GetPending, NodeChange, NodeRole, Pending};
+use anabranch_wire::rpc::Call;
+
+use crate::Client;
+
+const ASK_EVERY: Duration = Duration::from_millis(250);
+
+impl Client {
+    /// Moves a node's work elsewhere, and waits until it is safe to stop. Refused if too few would remain.
+    pub async fn drain_node(
+        &self,
+        role: NodeRole,
+        name: &str,
+        progress: impl FnMut(&[String]),
+    ) -> Result<()> {
+        self.follow(&ChangeNode { role, name: name.parse()?, change: NodeChange::Drain }, progress).await
+    }
+
+    /// Lets a node have work again. [`Client::wait_until_whole`] tells when it has.
+    pub async fn undrain_node(&self, role: NodeRole, name: &str) -> Result<()> {
+        self.follow(&ChangeNode { role, name: name.parse()?, change: NodeChange::Undrain }, |_| {}).await
+    }
+
+    /// Drains a node, running or dead, and takes it out of the cluster. If it is started again, it joins again.
+    pub async fn remove_node(
+        &self,
+        role: NodeRole,
+        name: &str,
+        mut progress: impl FnMut(&[String]),
+    ) -> Result<()> {
+        self.drain_node(role, name, &mut progress).await?;
+        self.follow(&ChangeNode { role, name: name.parse()?, change: NodeChange::Remove }, progress).await
+    }
+
+    /// Waits until so many controllers run, every node that is not drained does its share, and every log has all
+    /// its copies. Then it is safe to restart any one node.
+    pub async fn wait_until_whole(&self, controllers: u32, progress: impl FnMut(&[String])) -> Result<()> {
+        self.follow(&GetPending { controllers }, progress).await
+    }
+
+    async fn follow<C: Call<Reply = Pending> + Sync>(
+        &self,
+        request: &C,
+        mut progress: impl FnMut(&[String]),
+    ) -> Result<()> {
+        let mut told = Pending::new();
+        loop {
+            let pending = self.hosts.ask(request).await?;
+            if pending.is_empty() {
+                return Ok(());
+            }
+            if pending != told {
+                progress(&pending);
+                told = pending;
+            }
+            self.hosts.env.sleep(ASK_EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Whether the logs have all their copies, by what the servers themselves say that they hold.
+//!
+//! It takes no owner's word, so it holds even for a log whose owner is stuck or gone.
+
+use std::collections::BTreeSet;
+
+use anabranch_model::{LogId, NodeName, Result};
+use anabranch_registry::records::{Ledger, LogRecord, Member};
+use anabranch_wire::calls::log_server::LogStart;
+use futures::future::join_all;
+
+use crate::LogClient;
+use crate::ranges::missing_from;
+
+impl LogClient {
+    /// What the logs lack, if neither `leaving` nor any draining server is counted. A ledger needs all its copies,
+    /// or one on each of the remaining machines if those are fewer.
+    pub async fn census(&self, leaving: Option<&NodeName>) -> Result<Vec<String>> {
+        let mut counts = Vec::new();
+        for (log, stored) in self.registry.list::<LogRecord>().await?.entries {
+            counts.push(self.count_copies(log.parse()?, stored.value, leaving));
+        }
+        Ok(join_all(counts).await.into_iter().flatten().collect())
+    }
+
+    async fn count_copies(
+        &self,
+        log: LogId,
+        record: LogRecord,
+        leaving: Option<&NodeName>,
+    ) -> Option<String> {
+        let holders = BTreeSet::from_iter(record.servers().cloned());
+        let answers = self.survey(log, LogStart::default(), Vec::from_iter(holders), usize::MAX).await;
+        let roster = self.roster();
+        let stays = |server: &NodeName| Some(server) != leaving && self.is_staying(server);
+        let machines = roster.values().filter(|it| stays(&it.name)).map(|it| &it.machine);
+        let machines = BTreeSet::from_iter(machines).len();
+        let wanted = |ledger: &Ledger| ledger.copies.min(machines);
+
+        let open = record.ledgers.last()?;
+        let is_sound = |Member { server, identity }: &Member| {
+            stays(server) && answers.get(server).is_some_and(|holdings| holdings.identity == *identity)
+        };
+        if open.members.len() < wanted(open) || !open.members.iter().all(is_sound) {
+            return Some(format!("log {log} to roll to {} sound servers", wanted(open)));
+        }
+        let short = record.closed_ledgers().filter(|(ledger, entries)| {
+            let held =
+                ledger.servers().filter(|server| stays(server)).filter_map(|server| answers.get(server));
+            let whole = held.filter(|held| missing_from(held, ledger.number, entries.clone()).is_empty());
+            !entries.is_empty() && whole.count() < wanted(ledger)
+        });
+        let entries: u64 = short.map(|(_, entries)| entries.end - entries.start).sum();
+        (entries > 0).then(|| format!("log {log} to be copied or truncated (entries left: {entries})"))
+    }
+}

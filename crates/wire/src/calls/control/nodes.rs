@@ -1,0 +1,50 @@
+//! Taking nodes out of service, and telling when the cluster has caught up with that.
+//!
+//! No call here waits. Each gives what the cluster is still waiting for, and is repeated until that is nothing.
+
+use std::fmt;
+
+use anabranch_model::NodeName;
+use serde::{Deserialize, Serialize};
+
+/// What is yet to happen, for people. Each reads well after "waiting for".
+pub type Pending = Vec<String>;
+
+/// A controller holds nothing and is not registered, so it has no need of draining.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeRole {
+    Host,
+    LogServer,
+}
+
+impl fmt::Display for NodeRole {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Host => "host",
+            Self::LogServer => "log server",
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeNode {
+    pub role: NodeRole,
+    pub name: NodeName,
+    pub change: NodeChange,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeChange {
+    /// Moves the node's work elsewhere. It stays drained through restarts.
+    Drain,
+    Undrain,
+    /// Drains it, and then takes it out of the registry. It is no error that it is not there.
+    Remove,
+}
+
+/// Nothing is pending when every node that is not drained does its whole share, and every log has all its copies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetPending {
+    /// How many should be leading or standing by.
+    pub controllers: u32,
+}
