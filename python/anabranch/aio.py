@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-import os
 import asyncio
 import json
+import os
 from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
 from typing import Any, Literal
