@@ -43,6 +43,12 @@ The first version passed its tests, and then failed two of them on a busier mach
 
 A relayed subscription used to keep up to two deliveries for a reader that had no room. It now leaves the owner, and subscribes again later.
 
+## Do the tests bite?
+
+Five faults were planted together, by hand: shared writer ids, a host that lets unlisted calls through, anyone's transaction
+allowed, a far larger lead for stamps, and a relay that stays subscribed. The test meant for each failed. The last failed only
+narrowly, at 471 MB against a bound of 456.
+
 ## What TLS costs
 
 `anabranch-bench run workloads/pipeline.toml --load-factor 0.25`, cut to 30 s, with and without `--tls`, each pair run side by side.
