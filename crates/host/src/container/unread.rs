@@ -13,12 +13,12 @@ use super::core::Core;
 use super::object::blocks_of;
 use crate::state::Holder;
 
-/// The cache is swept this many times in `cache_for`. A reader that reads nothing for one such turn may lose its place.
-const SWEEPS_PER_LIFETIME: u32 = 30;
+/// A reader that reads nothing between two sweeps may lose its blocks.
+const SWEEPS_PER_UPKEEP: u32 = 2;
 
 pub(super) async fn drop_read_blocks(container: Arc<Container>) {
     loop {
-        container.env.sleep(container.settings.cache_for / SWEEPS_PER_LIFETIME).await;
+        container.env.sleep(container.settings.log.upkeep_interval / SWEEPS_PER_UPKEEP).await;
         let is_unread = unread(&mut container.core.lock());
         container.cache.lock().sweep(container.env.now(), is_unread);
     }
