@@ -29,7 +29,8 @@ const LONGEST_BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 struct Cursor {
     /// The next entry and object to plan.
     next: (Lsn, ObjectNumber),
-    uploads: usize,
+    /// An upload with pages of the index is not recorded yet.
+    is_paging: bool,
     /// When it was first seen to have anything to plan.
     waiting_since: Option<Instant>,
 }
@@ -50,7 +51,7 @@ pub(super) async fn tier(container: Arc<Container>) {
         tokio::select! {
             biased;
             Some((tiered, blocks)) = uploads.next() => {
-                cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.uploads -= 1);
+                cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.is_paging &= !tiered.has_pages());
                 record(&container, tiered, &blocks);
             }
             _ = progress.changed(), if is_idle => {}
@@ -90,10 +91,11 @@ fn plan_next(
     }
     let (entries, stream) = due.into_iter().min_by_key(|(entries, _)| entries.start)?;
     let cursor = cursors.get_mut(&stream)?;
-    let page_extents = (cursor.uploads == 0).then_some(settings.page_extents);
+    let page_extents = (!cursor.is_paging).then_some(settings.page_extents);
     let plan = state.plan(stream, &entries, (cursor.next.1, container.epoch), page_extents);
     let next_object = ObjectNumber(cursor.next.1.0 + u64::from(plan.record.object.is_some()));
-    *cursor = Cursor { next: (entries.end, next_object), uploads: cursor.uploads + 1, waiting_since: None };
+    let is_paging = cursor.is_paging || plan.record.has_pages();
+    *cursor = Cursor { next: (entries.end, next_object), is_paging, waiting_since: None };
     Some(plan)
 }
 
@@ -152,6 +154,9 @@ async fn assemble(container: &Container, plan: &Plan, name: ObjectName) -> Resul
 }
 
 fn record(container: &Container, tiered: Tiered, blocks: &[Bytes]) {
+    if tiered.has_pages() {
+        container.env.count("index_paged_out");
+    }
     if let Some((object, _)) = tiered.object {
         container.env.count("object_tiered");
         let (mut cache, now) = (container.cache.lock(), container.env.now());

@@ -23,6 +23,12 @@ pub(crate) struct Tiered {
     pages: Vec<(SegmentId, Archived)>,
 }
 
+impl Tiered {
+    pub fn has_pages(&self) -> bool {
+        !self.pages.is_empty()
+    }
+}
+
 pub(crate) struct Plan {
     pub record: Tiered,
     /// Bytes of the log, each with its place in the object as its `start`.

@@ -27,6 +27,7 @@ pub const UNCOMMON: &[&str] = &[
     "host_declared_down",
     "hung_worker_woke",
     "index_page_read",
+    "index_paged_out",
     "log_server_full",
     "marks_expired",
     "member_timed_out",

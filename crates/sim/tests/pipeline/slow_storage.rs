@@ -159,6 +159,25 @@ fn writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarte
     });
 }
 
+/// The next object is then always planned while the last is still on its way.
+#[test]
+fn the_index_is_paged_out_while_storage_cannot_keep_up() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.host.page_extents = 2;
+        let load = Load::start(&world, tuning).await;
+        load.cap_storage(Some(SLOW_BYTES_PER_S)).await;
+        load.require_speed("slower writers", |speed| speed < 2 * SLOW_BYTES_PER_S).await;
+
+        let (objects, paged) = (world.count("object_tiered"), world.count("index_paged_out"));
+        load.bytes_per_s(120).await;
+        let (objects, paged) =
+            (world.count("object_tiered") - objects, world.count("index_paged_out") - paged);
+        assert!(objects > 20 && paged > objects / 4, "{paged} of {objects} objects hold pages");
+        load.require_recovery().await;
+    });
+}
+
 #[test]
 fn a_container_gets_an_owner_and_drains_when_cuts_have_used_up_the_reserve() {
     World::run(0, async |world| {
