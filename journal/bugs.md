@@ -35,3 +35,4 @@ What it was, what found it, and why earlier tests had not.
 - The bound on all connections' buffers could be overrun many times over: evicted connections freed theirs only after a backlog of others had taken the room (860 MB in a host given 200 MB). And the limit on handshakes dropped honest connections that came in a burst. Found by the `security` tests on a busier machine; `a_host_that_wakes_to_thousands_of_half_sent_frames_at_once_stays_bounded` and `a_burst_of_connections_is_let_in_whole` freeze the host to show them. The first tests had opened connections no faster than an idle host took them.
 - With `cache_for` at zero, the cache's sweeper slept for no time and never gave up the thread. It now goes by the log's upkeep interval. Found by the `pipeline` scenario, a third of whose seeds draw that setting, and which had not been run before the sweeper landed. Its seeds in `make test` guard it.
 - While storage could not keep up with a stream, its index was never paged out, so memory and snapshots grew for as long as the load lasted. Pages were planned only when the stream had no upload under way, and a backlog always has one. Found by an independent check, reading; shown by `the_index_is_paged_out_while_storage_cannot_keep_up` (0 of 43 objects held pages). Tests of slow storage had not looked at the index, and are too short for its growth to show.
+- An owner that woke from a pause could tell a reader that an object does not exist, which ends the reader, though its events were safe. The object's record had never become durable, so the next owner had made its own and collected this one. Such an error now waits for an entry of the log. Found by an independent check, reading; shown by `a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_lost`. Simulated readers leave a paused host long before it wakes.

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_ledger::Parts;
+use anabranch_ledger::{Parts, Urgency};
 use anabranch_model::{
     CommitNumber, Error, Lsn, Offset, Result, Segment, SegmentId, ShadowId, StreamId, codec,
 };
@@ -72,6 +72,10 @@ impl Container {
             };
             let moved = self.locate(origin, &range)?;
             if moved == located {
+                // A later owner may have collected an object whose record never became durable.
+                if error.is_refusal() {
+                    self.durably(Urgency::Control, |_| Ok(())).await?;
+                }
                 return Err(error);
             }
             self.env.count("read_located_again");

@@ -1,9 +1,13 @@
 //! Events move from ledger to ledger, out of the cache and into objects, while something else happens to them.
 
 use anabranch_client::ReadOptions;
+use anabranch_model::Offset;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
+use anabranch_wire::calls::events::Subscribe;
+use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
+use futures::StreamExt;
 
 use crate::rig::{AGES, Rig, SECOND};
 
@@ -67,6 +71,50 @@ fn two_replaced_owners_whose_objects_land_late_overwrite_and_delete_nothing() {
         assert!(objects.iter().all(|(name, bytes)| now.get(name) == Some(bytes)));
         world.heal();
         assert_eq!(audit_after_a_power_cut(&rig).await, 152);
+    });
+}
+
+#[test]
+fn a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_lost() {
+    World::run(0, async |world| {
+        let mut tuning = eager_tiering(3);
+        (tuning.controller.settle_time, tuning.host.cache_for) = (AGES, SECOND);
+        let rig = Rig::start(&world, tuning, 1).await;
+        let segment = rig.stream.map().await.unwrap().segments[0];
+        let routes = rig.client.routes().await.unwrap();
+        let (address, _) = routes.hosts.iter().find(|it| it.1.contains(&segment.container)).unwrap();
+        let at = rig.deployment.host_addresses().iter().position(|it| it == address).unwrap();
+        let owner = rig.deployment.hosts().swap_remove(at);
+
+        // Its object is stored, but the record of that gets nowhere.
+        rig.write(50, 100).await.unwrap();
+        for process in rig.deployment.cluster.processes() {
+            if ["log", "controller"].iter().any(|role| process.node.name().starts_with(role)) {
+                world.cut(&owner.node, &process.node);
+            }
+        }
+        while world.count("object_tiered") == 0 {
+            world.sleep(SECOND / 1000).await;
+        }
+        owner.node.pause();
+        until(&rig, "the orphan's deletion", || world.count("object_deleted") > 0).await;
+        owner.node.resume();
+
+        let loyal = Peer::new(&world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES });
+        let (container, range, segment) = (segment.container, segment.range, segment.id);
+        let request = Subscribe {
+            relayed: true,
+            container,
+            segment,
+            range,
+            from: Offset(0),
+            until: None,
+            linger_ms: 0,
+        };
+        let error = loyal.subscribe(&request, 1 << 20).next().await.unwrap().unwrap_err();
+        assert!(world.count("block_fetched") > 0 && !error.is_refusal(), "{error}");
+        world.heal();
+        assert_eq!(rig.audit().await, 50);
     });
 }
 
