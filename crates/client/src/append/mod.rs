@@ -10,7 +10,7 @@ mod pump;
 
 use std::time::Instant;
 
-use anabranch_model::{Epoch, Error, Timestamp};
+use anabranch_model::{ContainerId, Epoch, Error, Timestamp};
 use anabranch_wire::calls::events::{Append, Outcome};
 use bytes::Bytes;
 
@@ -24,7 +24,7 @@ pub trait Appender: Send + 'static {
     fn take(&mut self, now: Instant) -> Vec<Parcel>;
     /// Each parcel taken is answered once, in any order.
     fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome);
-    fn set_clock(&mut self, _clock: StoreClock) {}
+    fn set_clock(&mut self, _container: ContainerId, _clock: StoreClock) {}
     /// Its epoch, if it has learnt that there is a later one.
     fn outdated(&self) -> Option<Epoch>;
     fn adopt(&mut self, now: Instant, layout: Layout);

@@ -150,7 +150,7 @@ impl<A: Appender> Pump<A> {
         let outcomes = match reply {
             Ok(Written { outcomes, stamp }) if outcomes.len() == tickets.len() => {
                 if outcomes.iter().any(|outcome| failure(outcome).is_none()) {
-                    state.appender.set_clock(StoreClock::new(stamp, now));
+                    state.appender.set_clock(tickets[0].append.container, StoreClock::new(stamp, now));
                 }
                 outcomes
             }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Epoch, Error, ErrorKind, Segment, SegmentId, WriterId};
+use anabranch_model::{ContainerId, Epoch, Error, ErrorKind, Segment, SegmentId, WriterId};
 use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Outcome, Sequenced, Source};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -21,7 +21,10 @@ pub struct Writers {
     queues: FxHashMap<WriterId, Queue>,
     terrain: Terrain,
     gates: Gates<(WriterId, SegmentId)>,
-    clock: StoreClock,
+    /// Each container's own, since one whose clock has been ahead may refuse the others' stamps.
+    clocks: FxHashMap<ContainerId, StoreClock>,
+    /// For containers that have not answered yet.
+    first_clock: StoreClock,
     linger: Duration,
     lingering_bytes: usize,
     last_pushed: Option<Instant>,
@@ -44,7 +47,8 @@ impl Writers {
             queues: FxHashMap::default(),
             terrain,
             gates: Gates::new(),
-            clock,
+            clocks: FxHashMap::default(),
+            first_clock: clock,
             linger,
             lingering_bytes: 0,
             last_pushed: None,
@@ -116,11 +120,12 @@ impl Appender for Writers {
     }
 
     fn take(&mut self, now: Instant) -> Vec<Parcel> {
-        let (mut parcels, stamp) = (Vec::new(), self.clock.stamp(now));
+        let mut parcels = Vec::new();
         self.gates.release(now, |(writer, segment), dose| {
             let Some(queue) = self.queues.get_mut(&writer) else { return 0 };
             let acknowledged = queue.acknowledged();
             let Some(lane) = queue.lane(segment) else { return 0 };
+            let stamp = self.clocks.get(&lane.segment.container).unwrap_or(&self.first_clock).stamp(now);
             let appends = std::iter::from_fn(|| lane.send(writer, acknowledged, dose, stamp));
             let before = parcels.len();
             parcels.extend(appends.take(if dose == Dose::All { usize::MAX } else { 1 }));
@@ -144,8 +149,8 @@ impl Appender for Writers {
         }
     }
 
-    fn set_clock(&mut self, clock: StoreClock) {
-        self.clock = clock;
+    fn set_clock(&mut self, container: ContainerId, clock: StoreClock) {
+        self.clocks.insert(container, clock);
     }
 
     fn outdated(&self) -> Option<Epoch> {

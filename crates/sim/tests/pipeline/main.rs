@@ -7,3 +7,4 @@ mod moving_bytes;
 mod refusals;
 mod rig;
 mod slow_storage;
+mod wrong_clocks;

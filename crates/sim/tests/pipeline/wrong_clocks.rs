@@ -1,0 +1,50 @@
+//! A container remembers for ever the newest stamp that it has forgotten, even one from a clock that was far ahead.
+
+use anabranch_client::Stream;
+use anabranch_model::KeyHash;
+use anabranch_sim::pipeline::Tuning;
+use anabranch_world::World;
+
+use crate::rig::{AGES, Rig, SECOND};
+
+#[test]
+fn a_container_whose_clock_was_once_ahead_is_not_starved_by_a_clients_writes_to_others() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.host.marks_for = 8 * SECOND;
+        let rig = Rig::start(&world, tuning, 3).await;
+        let map = rig.stream.map().await.unwrap();
+        let key_in = |segment: usize| {
+            (0..).find(|key: &u32| map.segments[segment].range.contains(KeyHash::of(&key.to_le_bytes())))
+        };
+        let send = async |stream: &Stream, key: u32| rig.send(&mut stream.writer(), key..key + 1, 0).await;
+        let (once_ahead, busy) = (key_in(0).unwrap(), key_in(1).unwrap());
+
+        let (hosts, env) = (rig.deployment.hosts(), world.env());
+        hosts.iter().for_each(|host| host.node.jump_clock_forward(AGES));
+        for _ in 0..2 {
+            send(&rig.stream, once_ahead).await.await.unwrap();
+        }
+        world.sleep(20 * SECOND).await;
+        hosts.iter().for_each(|host| host.node.jump_clock_back(AGES));
+
+        let stream = rig.deployment.client().await.stream("payments").await.unwrap();
+        let write_later = async {
+            world.sleep(SECOND).await;
+            env.timeout(10 * SECOND, send(&stream, once_ahead).await).await
+        };
+        let keep_busy = async {
+            loop {
+                env.spawn(send(&stream, busy).await).detach();
+                world.sleep(SECOND / 1000).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            saved = write_later => saved.expect("it starved").unwrap(),
+            () = keep_busy => {}
+        }
+        assert!(world.count("append_stale") > 0);
+        rig.audit().await;
+    });
+}
