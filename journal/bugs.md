@@ -37,3 +37,4 @@ What it was, what found it, and why earlier tests had not.
 - While storage could not keep up with a stream, its index was never paged out, so memory and snapshots grew for as long as the load lasted. Pages were planned only when the stream had no upload under way, and a backlog always has one. Found by an independent check, reading; shown by `the_index_is_paged_out_while_storage_cannot_keep_up` (0 of 43 objects held pages). Tests of slow storage had not looked at the index, and are too short for its growth to show.
 - An owner that woke from a pause could tell a reader that an object does not exist, which ends the reader, though its events were safe. The object's record had never become durable, so the next owner had made its own and collected this one. Such an error now waits for an entry of the log. Found by an independent check, reading; shown by `a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_lost`. Simulated readers leave a paused host long before it wakes.
 - A container whose host's clock had been ahead by more than `--marks-for` starved any client that was busy with another container of the stream, even after the clock was put right. It refused the others' stamps as stale, and their answers reset the client's one clock before each retry. The client now keeps a clock for each container. Found by an independent check, reading; shown by `a_container_whose_clock_was_once_ahead_is_not_starved_by_a_clients_writes_to_others`. Any lull in the other writes lets the retry through, and hides it.
+- A container with more objects on one file store than a frame can name (about 850,000) could never list them, and from then on deleted none, whatever retention or a stream's deletion released. Listings are now streamed. Found by an independent check, reading; shown by `more_names_than_fit_in_a_frame_are_listed`. No test had listed so many.

@@ -8,7 +8,7 @@ use anabranch_platform::Task;
 use anabranch_storage::LongTerm;
 use anabranch_storage::file_store::{self, Conditions, DiskShelf, Draft, FileStore, MemoryShelf, Shelf};
 use anabranch_wire::calls::file_store::{Piece, Put};
-use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_wire::rpc::{MAX_HEAD_BYTES, Peer, PeerSettings};
 use anabranch_world::{Node, World};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -72,6 +72,18 @@ impl Rig {
         let settings = PeerSettings { cluster: None, patience: SECOND };
         Peer::new(&self.world.env(), self.instances[0].0.address(1), settings)
     }
+}
+
+#[test]
+fn more_names_than_fit_in_a_frame_are_listed() {
+    Rig::run(1, async |rig| {
+        const NAME_BYTES: usize = 200;
+        let names: Vec<_> = (0..=MAX_HEAD_BYTES / NAME_BYTES).map(|n| format!("{n:0NAME_BYTES$}")).collect();
+        for name in &names {
+            rig.instances[0].1.begin(name, 0).await.unwrap().publish().await.unwrap();
+        }
+        assert!(rig.store.list("").await.unwrap() == names);
+    });
 }
 
 #[test]

@@ -76,6 +76,15 @@ impl Instance {
         }
     }
 
+    /// Made once more, as [`Instance::ask`] would be.
+    async fn list(&self, list: &List) -> Result<Vec<String>> {
+        let list = || self.others.subscribe(list, BLOCK_BYTES as u32).map_ok(|(names, _)| names).try_concat();
+        match list().await {
+            Err(Error::ConnectionLost { .. }) => list().await,
+            names => names,
+        }
+    }
+
     async fn get_block(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let _turn = self.read_turns.acquire().await;
         Ok(self.ask(&Get { name: name.into(), range }).await?.1)
@@ -116,8 +125,8 @@ impl LongTerm for FileStore {
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>> {
         let list = List { prefix: prefix.into() };
-        let shares = try_join_all(self.instances.iter().map(|instance| instance.ask(&list))).await?;
-        let mut names: Vec<_> = shares.into_iter().flat_map(|(names, _)| names).collect();
+        let shares = try_join_all(self.instances.iter().map(|instance| instance.list(&list))).await?;
+        let mut names: Vec<_> = shares.into_iter().flatten().collect();
         names.sort();
         Ok(names)
     }

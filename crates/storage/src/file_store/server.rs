@@ -23,6 +23,7 @@ use crate::long_term::{check_name, missing};
 
 const MAX_UPLOADS: usize = 32;
 const MAX_READS: usize = 32;
+const NAMES_PER_REPLY: usize = 4096;
 
 /// A frozen host must not keep its turn from the others for ever.
 const BLOCK_WITHIN: Duration = Duration::from_secs(30);
@@ -86,9 +87,12 @@ impl<S: Shelf> Instance<S> {
                     Err(error) => responder.fail(&error),
                 }
             }),
-            FileStoreCall::List(Inbound { request, responder, .. }) => {
-                env.spawn(async move { responder.finish(self.list(request).await) })
-            }
+            FileStoreCall::List(Inbound { request, responder, .. }) => env.spawn(async move {
+                match self.list(request, &responder).await {
+                    Ok(()) => responder.end(),
+                    Err(error) => responder.fail(&error),
+                }
+            }),
             FileStoreCall::Delete(Inbound { request, responder, .. }) => {
                 env.spawn(async move { responder.finish(self.delete(request).await) })
             }
@@ -135,10 +139,19 @@ impl<S: Shelf> Instance<S> {
         })
     }
 
-    async fn list(&self, List { prefix }: List) -> Result<Vec<String>> {
+    async fn list(&self, List { prefix }: List, caller: &Responder<List>) -> Result<()> {
         self.gate.pass().await?;
-        let _turn = self.read_turns.acquire().await;
-        self.shelf.list(&prefix).await.map_err(unavailable)
+        let names = {
+            let _turn = self.read_turns.acquire().await;
+            self.shelf.list(&prefix).await.map_err(unavailable)?
+        };
+        for names in names.chunks(NAMES_PER_REPLY) {
+            if !caller.ready().await {
+                return Err(Error::Unavailable("the listing was given up".into()));
+            }
+            caller.push(&names.to_vec(), &[])?;
+        }
+        Ok(())
     }
 
     async fn delete(&self, Delete { name }: Delete) -> Result<()> {

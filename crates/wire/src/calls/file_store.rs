@@ -58,6 +58,7 @@ pub struct Get {
     pub range: Range<u64>,
 }
 
+/// Asked for as a stream, since the names may not fit in one reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct List {
     pub prefix: String,
