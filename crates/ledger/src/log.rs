@@ -109,7 +109,7 @@ impl Log {
     pub async fn ready(&self) -> Result<(), Stopped> {
         let mut progress = self.watch();
         while !self.is_ready() {
-            progress.borrow_and_update().stopped.clone().map_or(Ok(()), Err)?;
+            progress.borrow().stopped.clone().map_or(Ok(()), Err)?;
             progress.changed().await.expect("the log outlives this call");
         }
         Ok(())
