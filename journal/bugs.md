@@ -38,3 +38,4 @@ What it was, what found it, and why earlier tests had not.
 - An owner that woke from a pause could tell a reader that an object does not exist, which ends the reader, though its events were safe. The object's record had never become durable, so the next owner had made its own and collected this one. Such an error now waits for an entry of the log. Found by an independent check, reading; shown by `a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_lost`. Simulated readers leave a paused host long before it wakes.
 - A container whose host's clock had been ahead by more than `--marks-for` starved any client that was busy with another container of the stream, even after the clock was put right. It refused the others' stamps as stale, and their answers reset the client's one clock before each retry. The client now keeps a clock for each container. Found by an independent check, reading; shown by `a_container_whose_clock_was_once_ahead_is_not_starved_by_a_clients_writes_to_others`. Any lull in the other writes lets the retry through, and hides it.
 - A container with more objects on one file store than a frame can name (about 850,000) could never list them, and from then on deleted none, whatever retention or a stream's deletion released. Listings are now streamed. Found by an independent check, reading; shown by `more_names_than_fit_in_a_frame_are_listed`. No test had listed so many.
+- A client kept stamping by a clock that had since been put back, for as long as its appends failed. In a secure cluster that is for ever, since a host turns away stamps over ten minutes ahead. After a failure it now takes the time that came with its latest routes. Found by an independent check, reading; shown by `after_a_failure_a_client_no_longer_stamps_by_a_clock_that_has_been_put_back`, though only by its stamps: the simulator has no secure clusters.

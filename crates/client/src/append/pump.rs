@@ -146,14 +146,17 @@ impl<A: Appender> Pump<A> {
     fn answer(&self, tickets: Vec<Ticket>, reply: Result<Written>) {
         let env = &self.atlas.hosts.env;
         let now = env.now();
-        let mut state = self.state.lock();
-        let outcomes = match reply {
-            Ok(Written { outcomes, stamp }) if outcomes.len() == tickets.len() => {
-                if outcomes.iter().any(|outcome| failure(outcome).is_none()) {
-                    state.appender.set_clock(tickets[0].append.container, StoreClock::new(stamp, now));
-                }
-                outcomes
+        // A secure host turns away stamps that are far ahead, so a failure must not leave the clock as it was.
+        let clock = match &reply {
+            Ok(written) if written.outcomes.iter().any(|outcome| failure(outcome).is_none()) => {
+                StoreClock::new(written.stamp, now)
             }
+            _ => self.atlas.hosts.clock(),
+        };
+        let mut state = self.state.lock();
+        state.appender.set_clock(tickets[0].append.container, clock);
+        let outcomes = match reply {
+            Ok(Written { outcomes, .. }) if outcomes.len() == tickets.len() => outcomes,
             Ok(_) => {
                 vec![Outcome::Failed(Error::Interrupted("a reply was incomplete".into())); tickets.len()]
             }

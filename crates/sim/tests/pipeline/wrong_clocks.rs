@@ -48,3 +48,27 @@ fn a_container_whose_clock_was_once_ahead_is_not_starved_by_a_clients_writes_to_
         rig.audit().await;
     });
 }
+
+/// A secure host turns away stamps from the future, and a failure brings no better one. Stamps show here by when
+/// their marks expire.
+#[test]
+fn after_a_failure_a_client_no_longer_stamps_by_a_clock_that_has_been_put_back() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.host.marks_for = 8 * SECOND;
+        let rig = Rig::start(&world, tuning, 1).await;
+        let hosts = rig.deployment.hosts();
+        hosts.iter().for_each(|host| host.node.jump_clock_forward(AGES));
+        rig.write(1, 0).await.unwrap();
+        world.sleep(20 * SECOND).await;
+        hosts.iter().for_each(|host| host.node.jump_clock_back(AGES));
+
+        let expiries = world.count("marks_expired");
+        rig.client.routes().await.unwrap();
+        rig.client.disconnect_for(SECOND);
+        rig.write(1, 0).await.unwrap();
+        world.sleep(20 * SECOND).await;
+        assert!(world.count("marks_expired") > expiries, "the event was stamped an hour ahead");
+        assert_eq!(rig.audit().await, 2);
+    });
+}
