@@ -18,7 +18,8 @@ pub struct Settings {
     pub write_deadline: Option<Duration>,
     /// How long connecting and administration go on trying. `None` is for ever.
     pub call_deadline: Option<Duration>,
-    /// How long a transaction's events may wait to be gathered, unless it is flushed.
+    /// How long a transaction's events may wait to be gathered, unless it is flushed. If they are spread thinly over
+    /// many segments, they may wait up to 16 times as long.
     pub transaction_linger: Duration,
     /// The most that a transaction has in flight to one stream. A burst beyond it would delay other writers.
     pub transaction_window_bytes: u32,

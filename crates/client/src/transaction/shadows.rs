@@ -21,6 +21,10 @@ const MAX_GATHERED_BYTES: usize = 4 << 20;
 const MAX_UNACKNOWLEDGED_BYTES: usize = 2 * MAX_GATHERED_BYTES;
 /// So little is gathered in this time that it can wait for the flush.
 const LAST_STRETCH: Duration = Duration::from_millis(300);
+/// Every append costs the store about the same, so many small ones go on gathering when their time is up.
+const FEW_APPENDS: usize = 4;
+const SMALL_APPEND_BYTES: usize = 8 << 10;
+const MOST_EXTENSIONS: u8 = 15;
 
 #[derive(Clone, Copy)]
 pub struct Pacing {
@@ -46,6 +50,8 @@ pub struct Shadows {
     queued: VecDeque<(SegmentId, Bytes)>,
     gates: Gates<SegmentId>,
     gathering_until: Option<Instant>,
+    /// How often `gathering_until` has been put off.
+    extensions: u8,
     gathered_bytes: usize,
     window_bytes: usize,
     unacknowledged_bytes: usize,
@@ -75,6 +81,7 @@ impl Shadows {
             queued: VecDeque::new(),
             gates: Gates::new(),
             gathering_until: None,
+            extensions: 0,
             gathered_bytes: 0,
             window_bytes: 0,
             unacknowledged_bytes: 0,
@@ -120,7 +127,7 @@ impl Shadows {
     }
 
     pub fn flush(&mut self, now: Instant) {
-        self.gathering_until = None;
+        (self.gathering_until, self.extensions) = (None, 0);
         self.queue_from(0);
         self.fill_window(now);
     }
@@ -133,6 +140,11 @@ impl Shadows {
         }
         let halt = self.halt.take().or(Some(halt));
         *self = Self { lanes, halt, ..Self::new(self.who, self.map.clone(), self.pacing) };
+    }
+
+    fn is_spread_thin(&self) -> bool {
+        let appends = self.lanes.values().filter(|lane| !lane.gathered.is_empty()).count();
+        appends > FEW_APPENDS && self.gathered_bytes < appends * SMALL_APPEND_BYTES
     }
 
     fn queue_from(&mut self, least_bytes: usize) {
@@ -181,7 +193,12 @@ impl Appender for Shadows {
 
     fn take(&mut self, now: Instant) -> Vec<Parcel> {
         if self.gathering_until.is_some_and(|until| until <= now) {
-            self.flush(now);
+            if self.extensions < MOST_EXTENSIONS && self.is_spread_thin() {
+                self.extensions += 1;
+                self.gathering_until = Some(self.pacing.gather_until(now));
+            } else {
+                self.flush(now);
+            }
         }
         let mut parcels = Vec::new();
         self.gates.release(now, |segment, dose| {

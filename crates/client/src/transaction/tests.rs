@@ -138,6 +138,17 @@ fn gathering_gets_shorter_as_the_flush_comes_near() {
 }
 
 #[test]
+fn events_spread_thinly_over_many_segments_wait_until_their_appends_are_worth_sending() {
+    let (mut now, (mut store, mut shadows)) = (some_instant(), Store::new(&Vec::from_iter(1..KEYS), PACING));
+    let appends_sent = [(); 3].map(|()| {
+        (0..KEYS).for_each(|key| shadows.push(now, &padded_event(key, 0, 3000)));
+        now += PACING.linger;
+        store.serve(now, &mut shadows).len() as u64
+    });
+    assert_eq!(appends_sent, [0, 0, KEYS]);
+}
+
+#[test]
 fn a_transaction_that_has_ended_sends_nothing_more() {
     let (now, (_, mut shadows)) = (some_instant(), Store::new(&[], PACING));
     shadows.push(now, &event(0, 1));
