@@ -1,4 +1,4 @@
-//! Three machines' worth of servers, with their default settings.
+//! Servers with their default settings, on three machines unless a scenario asks for more.
 
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use anabranch_world::{Node, World};
 use crate::SECOND;
 
 const MACHINES: usize = 3;
+const CONTROLLERS: usize = 3;
 pub const PORT: u16 = 7400;
 
 #[derive(Clone)]
@@ -22,15 +23,19 @@ pub struct Cluster {
 
 /// Runs a scenario on a new cluster for each of some seeds. `SEEDS=n` asks for more of them.
 pub fn run(seeds: u64, scenario: impl AsyncFn(Cluster)) {
+    run_on(MACHINES, seeds, scenario);
+}
+
+pub fn run_on(machines: usize, seeds: u64, scenario: impl AsyncFn(Cluster)) {
     for seed in 0..std::env::var("SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap()) {
-        World::run(seed, async |world| scenario(Cluster::start(world).await).await);
+        World::run(seed, async |world| scenario(Cluster::start(world, machines).await).await);
     }
 }
 
 impl Cluster {
-    async fn start(world: World) -> Self {
+    async fn start(world: World, machines: usize) -> Self {
         world.set_time_limit(SECOND * 600);
-        let hosts = (0..MACHINES).map(|machine| world.node(&format!("host-{machine}"))).collect();
+        let hosts = (0..machines).map(|machine| world.node(&format!("host-{machine}"))).collect();
         let cluster = Self { world, hosts };
         cluster.serve("registry-0", |env, _, _, listener| async move {
             _ = embedded::serve(&env, MemoryStore::default().open(&env), listener).await;
@@ -38,15 +43,17 @@ impl Cluster {
         cluster.serve("files-0", |env, _, _, listener| async move {
             _ = file_store::serve(&env, MemoryShelf::default(), Default::default(), listener).await;
         });
-        for machine in 0..MACHINES {
+        for machine in 0..machines {
             cluster.start_log_server(machine);
             cluster.start_host(machine);
-            cluster.start_controller(machine);
+            if machine < CONTROLLERS {
+                cluster.start_controller(machine);
+            }
         }
         let client = cluster.client("admin").await;
         let containers =
             async || client.routes().await.unwrap().hosts.iter().filter(|it| !it.1.is_empty()).count();
-        cluster.until(async || containers().await == MACHINES).await;
+        cluster.until(async || containers().await == machines).await;
         cluster
     }
 
@@ -83,7 +90,7 @@ impl Cluster {
         name: &str,
         server: impl FnOnce(Env, anabranch_ledger::Node, Registry, Box<dyn Listener>) -> F + Send + 'static,
     ) {
-        let (node, machine) = (self.world.node(name), &name[name.len() - 1..]);
+        let (node, machine) = (self.world.node(name), name.rsplit('-').next().unwrap());
         let (name, machine, address) = (name.parse().unwrap(), machine.parse().unwrap(), node.address(PORT));
         let registry = Location::Embedded(self.world.node("registry-0").address(PORT));
         node.start(|env| async move {
@@ -96,8 +103,9 @@ impl Cluster {
     /// Cuts a host off from every other server, but not from clients.
     pub fn isolate(&self, host: &Node) {
         let roles = ["host", "log", "controller", "registry", "files"];
-        let names =
-            roles.iter().flat_map(|role| (0..MACHINES).map(move |machine| format!("{role}-{machine}")));
+        let names = roles
+            .iter()
+            .flat_map(|role| (0..self.hosts.len()).map(move |machine| format!("{role}-{machine}")));
         names
             .filter(|name| name != host.name())
             .for_each(|name| self.world.cut(host, &self.world.node(&name)));

@@ -9,7 +9,7 @@ use crate::events::{key, payload, read, require_exactly, write};
 use crate::meter::Meter;
 use crate::{MILLISECOND, SECOND};
 
-const STALL_LIMIT: Duration = Duration::from_secs(3);
+pub const STALL_LIMIT: Duration = Duration::from_secs(3);
 
 /// Writes an event every `gap` for eight seconds, and gives the longest wait for an acknowledgement.
 async fn longest_stall(cluster: &Cluster, stream: Stream, gap: Duration) -> Duration {

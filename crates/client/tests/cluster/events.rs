@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anabranch_client::{ReadOptions, Reader, StoredEvent, Stream};
 
-const KEYS: u64 = 61;
+pub const KEYS: u64 = 61;
 
 pub fn key(number: u64) -> [u8; 8] {
     (number % KEYS).to_le_bytes()

@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, run};
 use crate::events::{key, payload, read, require_exactly, write};
 use crate::{MILLISECOND, SECOND};
 
-fn options(name: &str, mode: CommitMode) -> WorkerOptions {
+pub fn options(name: &str, mode: CommitMode) -> WorkerOptions {
     WorkerOptions { name: Some(name.into()), commit_every: SECOND, mode, ..WorkerOptions::default() }
 }
 
@@ -29,7 +29,7 @@ async fn copy(mut worker: Worker, output: Stream) -> Result<()> {
     }
 }
 
-async fn start(cluster: &Cluster, from: &str, to: &str, options: WorkerOptions) -> Task<Result<()>> {
+pub async fn start(cluster: &Cluster, from: &str, to: &str, options: WorkerOptions) -> Task<Result<()>> {
     let env = cluster.world.node(options.name.as_ref().unwrap()).env();
     let (worker, output) = join(cluster, from, to, options).await;
     env.spawn(copy(worker, output))
@@ -49,7 +49,7 @@ async fn copy_until_tick(worker: &mut Worker, output: &Stream) -> Tick {
 }
 
 /// Waits for so many events, and then long enough to see any that should not come.
-async fn outcome(cluster: &Cluster, stream: &Stream, events: u64) -> Vec<StoredEvent> {
+pub async fn outcome(cluster: &Cluster, stream: &Stream, events: u64) -> Vec<StoredEvent> {
     let mut reader = stream.reader(ReadOptions::default()).await.unwrap();
     for _ in 0..events {
         reader.next_event().await.unwrap();
