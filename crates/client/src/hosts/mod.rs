@@ -173,6 +173,9 @@ impl Hosts {
         wait: Wait,
         reply: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        // A relaying host notices a lost owner by itself. Asking another costs a terminal a new connection, and when
+        // the store is slow all terminals would pay that at once.
+        let wait = if route.direct { wait } else { Wait::Expected };
         let mut reply = pin!(reply);
         let mut pause = self.settings.patience;
         let result = loop {

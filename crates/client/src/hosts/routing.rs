@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ContainerId};
 use anabranch_wire::calls::events::Routes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 const TRAFFIC_WINDOW: Duration = Duration::from_secs(1);
 /// Traffic is heavy once one window has held 16 calls, or their worth in bytes.
@@ -122,7 +122,8 @@ impl Routing {
         }
         let mut gone = std::mem::take(&mut self.hosts);
         self.hosts = routes.hosts.iter().map(|(host, _)| host.clone()).collect();
-        gone.retain(|host| !self.hosts.contains(host));
+        let up: FxHashSet<_> = self.hosts.iter().collect();
+        gone.retain(|host| !up.contains(host));
         gone
     }
 

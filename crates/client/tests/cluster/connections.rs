@@ -107,6 +107,23 @@ fn a_terminal_has_one_socket_and_no_timers_while_idle_and_a_heavy_client_goes_to
 }
 
 #[test]
+fn a_terminal_that_waits_for_a_slow_store_seldom_opens_a_connection() {
+    run(3, async |cluster| {
+        cluster.stream("events", 1).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        let (connections, disks) = (meter.connections(), ["log-0", "log-1", "log-2"]);
+        let stall = |stalled| disks.map(|name| cluster.world.node(name).disk().stall(stalled));
+        stall(true);
+        futures::join!(write(&stream, 0..1), async {
+            env.sleep(SECOND * 4).await;
+            stall(false);
+        });
+        assert!(meter.connections() - connections <= 2, "{}", meter.connections() - connections);
+    });
+}
+
+#[test]
 fn a_client_that_is_told_to_disconnect_stays_away_and_then_resumes() {
     run(3, async |cluster| {
         cluster.stream("events", 6).await;

@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 pub struct Meter {
     timers: AtomicUsize,
     sockets: AtomicUsize,
+    connections: AtomicUsize,
     received_bytes: AtomicUsize,
 }
 
@@ -34,6 +35,11 @@ impl Meter {
     /// Open now.
     pub fn sockets(&self) -> usize {
         self.sockets.load(Relaxed)
+    }
+
+    /// Ever made.
+    pub fn connections(&self) -> usize {
+        self.connections.load(Relaxed)
     }
 
     pub fn received_bytes(&self) -> usize {
@@ -73,6 +79,7 @@ impl Platform for Metered {
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
         let Socket { reader, writer } = self.0.connect(address).await?;
         self.1.sockets.fetch_add(1, Relaxed);
+        self.1.connections.fetch_add(1, Relaxed);
         Ok(Socket { reader: Box::new(Incoming(reader, self.1.clone())), writer })
     }
 
