@@ -115,10 +115,17 @@ The reserve is still finite. With storage down and the log full, every takeover 
 server cannot tell the takeover that will help from those that will not. In one run, 16 takeovers of the controller and up to 11
 of each of 8 containers used up 25 KB. That is stated in the guarantees, and the reserve of small budgets was raised.
 
-**One failure is open.** The longest run so far is seeds 0 to 19,999, and seed 8573 stops for good, with nothing lost. A minute of
-storm had grown the controller's snapshot past 37 KB. In entries of 128 bytes it needs more than the whole reserve of a 512 KB
-budget, so the snapshot that a server asks for uses up the reserve and never finishes. Nothing checks that a snapshot fits, and the
-controller never forgets a stream's old segments. Until one of those changes, expect `make soak` to meet such a seed.
+**Snapshots against the budget.** In the first 20,000 seeds, seed 8573 stopped for good, with nothing lost. A minute of storm had grown
+the controller's snapshot past 37 KB, and it needed more than the whole reserve of a 512 KB budget. Three things were wrong, and each
+showed only once the one before was mended:
+
+1. The reserve knew nothing of snapshots. Owners now say how large their next will be, and servers keep that much more, up to half the budget.
+2. A half-full server asked for its older files back, and those held the latest snapshot. So the same 40 KB was written again every 50 ms.
+   A large snapshot is no longer moved for its own sake.
+3. Snapshots were cut to the size of entries, here 128 bytes, which more than doubled them on disk. Their parts are now 1 KB or more. That
+   changes nothing at real settings.
+
+The limit has moved, not gone: a budget must still hold two of every snapshot with room to spare, and nothing forgets a stream's old segments.
 
 Wrong turns:
 

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Address, ClusterId, Error, LogId, Machine, NodeName, Result};
+use anabranch_model::{Address, ClusterId, Error, Machine, NodeName, Result};
 use anabranch_platform::{Backoff, Env, Task};
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogServerRecord;
-use anabranch_wire::calls::log_server::{Holdings, Identity, LogStart, Survey};
+use anabranch_wire::calls::log_server::{Holdings, Identity, Survey};
 use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -106,15 +106,9 @@ impl LogClient {
     }
 
     /// Surveys `servers`, until all have answered or failed, or a moment after `enough` have answered.
-    pub(crate) async fn survey(
-        &self,
-        log: LogId,
-        start: LogStart,
-        servers: Vec<NodeName>,
-        enough: usize,
-    ) -> Answers {
+    pub(crate) async fn survey(&self, survey: Survey, servers: Vec<NodeName>, enough: usize) -> Answers {
         let call = |name: NodeName| {
-            let reply = self.prompt_peer(&name).ok()?.call(&Survey { log, start });
+            let reply = self.prompt_peer(&name).ok()?.call(&survey);
             Some(reply.map(|reply| (name, reply)))
         };
         let mut calls: FuturesUnordered<_> = servers.into_iter().filter_map(call).collect();

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anabranch_model::{LogId, Lsn, NodeName, OwnerEpoch};
 use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord};
-use anabranch_wire::calls::log_server::{Room, Urgency};
+use anabranch_wire::calls::log_server::{Room, Survey, Urgency};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub wanted_truncation: watch::Sender<(Lsn, Lsn)>,
     /// Servers that missed their last survey. Reads try them last.
     pub silent: Mutex<BTreeSet<NodeName>>,
+    snapshot_bytes: AtomicU64,
     pub appended: Notify,
     pub troubled: Notify,
     halted: Notify,
@@ -90,6 +92,7 @@ impl Log {
             silent: Mutex::new(
                 record.servers().filter(|server| !answers.contains_key(server)).cloned().collect(),
             ),
+            snapshot_bytes: AtomicU64::new(0),
             appended: Notify::new(),
             troubled: Notify::new(),
             halted: Notify::new(),
@@ -143,6 +146,11 @@ impl Log {
             let later = (wanted.0.max(start), wanted.1.max(checkpoint));
             std::mem::replace(wanted, later) != later
         });
+    }
+
+    /// Has the servers keep room for a snapshot of this size.
+    pub(crate) fn expect_snapshot(&self, bytes: u64) {
+        self.shared.snapshot_bytes.store(bytes, Relaxed);
     }
 
     pub fn watch(&self) -> watch::Receiver<Progress> {
@@ -238,6 +246,14 @@ impl Shared {
             changed
         });
         result
+    }
+
+    pub fn survey(&self) -> Survey {
+        Survey {
+            log: self.id,
+            start: self.record().log_start(),
+            snapshot_bytes: self.snapshot_bytes.load(Relaxed),
+        }
     }
 
     pub fn record(&self) -> Arc<LogRecord> {

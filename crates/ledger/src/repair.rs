@@ -3,7 +3,7 @@
 //! A server that is there but short is given what it lacks. One that is away or draining gets a stand-in, which is
 //! named in the registry before it is given anything, so that no copy is ever out of a reader's sight.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
@@ -34,9 +34,9 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
         if record.closed_ledgers().next().is_none() {
             continue;
         }
-        let holders = BTreeSet::from_iter(record.servers().cloned());
-        let answers =
-            log.client.survey(log.id, record.log_start(), Vec::from_iter(holders), usize::MAX).await;
+        // One survey serves the whole round, since each waits for every server that is away.
+        let servers = log.client.roster().keys().cloned().collect();
+        let answers = log.client.survey(log.survey(), servers, usize::MAX).await;
         for (ledger, entries) in record.closed_ledgers() {
             let is_whole = |server: &&NodeName| {
                 answers
@@ -50,7 +50,7 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
             }
             let since = *short_since.entry(ledger.number).or_insert(env.now());
             if whole < quorum(ledger.copies) || env.now() >= since + settings.repair_after {
-                repair(log, &record, ledger, entries, &answers).await?;
+                repair(log, ledger, entries, &answers).await?;
             }
         }
     }
@@ -58,7 +58,6 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
 
 async fn repair(
     log: &Arc<Shared>,
-    record: &LogRecord,
     ledger: &Ledger,
     entries: Range<Lsn>,
     answers: &Answers,
@@ -66,7 +65,7 @@ async fn repair(
     let present: Vec<_> =
         ledger.servers().filter_map(|server| Some((server, answers.get(server)?))).collect();
     if present.iter().filter(|(server, _)| log.client.is_staying(server)).count() < ledger.copies {
-        add_stand_ins(log, record, ledger).await?;
+        add_stand_ins(log, ledger, answers).await?;
     }
     for (server, holdings) in present {
         let member = Member { server: server.clone(), identity: holdings.identity };
@@ -80,16 +79,13 @@ async fn repair(
 }
 
 /// Names enough stand-ins to make up for the servers that are away or draining. The next round fills them.
-async fn add_stand_ins(log: &Shared, record: &LogRecord, ledger: &Ledger) -> Result<(), Stopped> {
+async fn add_stand_ins(log: &Shared, ledger: &Ledger, answers: &Answers) -> Result<(), Stopped> {
     let client = &log.client;
-    let answers = client
-        .survey(log.id, record.log_start(), client.roster().keys().cloned().collect(), usize::MAX)
-        .await;
     let is_new = |server: &NodeName| ledger.servers().all(|holder| holder != server);
     let roster = client.roster();
     let holders = ledger.servers().filter_map(|server| roster.get(server));
     let taken: Vec<_> = holders.filter(|holder| !holder.draining).map(|holder| &holder.machine).collect();
-    let mut spares = candidates(client, &answers, &[], |_| false);
+    let mut spares = candidates(client, answers, &[], |_| false);
     spares.retain(|spare| !spare.shunned);
     let wanted =
         ledger.copies.saturating_sub(spares.iter().filter(|spare| !is_new(&spare.member.server)).count());

@@ -18,8 +18,12 @@ use crate::{Log, Stopped};
 
 /// What reading one more entry costs a replay, as if it were this many bytes of records.
 const REPLAY_BYTES_PER_ENTRY: u64 = 1024;
+/// In smaller parts than this, a snapshot would be largely what servers store with each entry.
+const MIN_SNAPSHOT_PART_BYTES: usize = 1024;
 /// A snapshot taken only to truncate must free this many times its own size.
 const TRUNCATION_GAIN: u64 = 64;
+/// A snapshot is large if it takes more than one part in this many of a server's room.
+const LARGE_SNAPSHOT_SHARE: u64 = 32;
 /// Bodies are laid in buffers of this many entries, so that small entries share an allocation.
 const ENTRIES_PER_BUFFER: usize = 4;
 
@@ -64,12 +68,14 @@ struct Snapshots {
     is_relief: bool,
     last_bytes: u64,
     /// Since the last one.
+    record_bytes: u64,
     replay_bytes: u64,
     logged_bytes: u64,
 }
 
 impl Snapshots {
     fn note_entry(&mut self, head_bytes: usize, body_bytes: usize) {
+        self.record_bytes += head_bytes as u64;
         self.replay_bytes += head_bytes as u64 + REPLAY_BYTES_PER_ENTRY;
         self.logged_bytes += (head_bytes + body_bytes) as u64 + REPLAY_BYTES_PER_ENTRY;
     }
@@ -234,6 +240,9 @@ impl<M: Machine> Replicated<M> {
         }
         let checkpoint = self.snapshots.checkpoint;
         self.log.truncate(oldest_body.map_or(checkpoint, |lsn| lsn.min(checkpoint)), checkpoint);
+        // The state seldom grows by more than its records, and servers add a little to each entry.
+        let state_bytes = self.snapshots.last_bytes + self.snapshots.record_bytes;
+        self.log.expect_snapshot(state_bytes + state_bytes / 8);
         match (self.snapshot_due(oldest_body), self.snapshots.pending) {
             (Some(urgency), None) => self.snapshot(urgency),
             // The one under way may be waiting for room that only it can free.
@@ -253,7 +262,11 @@ impl<M: Machine> Replicated<M> {
         let Snapshots { checkpoint, last_bytes, replay_bytes, logged_bytes, .. } = self.snapshots;
         let (settings, progress) = (&self.log.client().settings, self.log.progress());
         let holds_log_back = oldest_body.is_none_or(|lsn| lsn > checkpoint) && self.log.next() > checkpoint;
-        if holds_log_back && progress.pinned_before.is_some_and(|lsn| lsn > checkpoint) {
+        // A large snapshot fills the files that it is in, so writing it again would only use the reserve.
+        let is_large = last_bytes > progress.room.total_bytes / LARGE_SNAPSHOT_SHARE;
+        let last_entries = batch::part_count(last_bytes as usize, self.snapshot_part_bytes()) as u64;
+        let unmovable = if is_large { checkpoint + last_entries } else { checkpoint };
+        if holds_log_back && progress.pinned_before.is_some_and(|lsn| lsn > unmovable) {
             return Some(Urgency::Relief);
         }
         if progress.room.free_bytes <= last_bytes {
@@ -267,12 +280,16 @@ impl<M: Machine> Replicated<M> {
         (is_long || (holds_log_back && logged_bytes > worth_bytes)).then_some(Urgency::Control)
     }
 
+    fn snapshot_part_bytes(&self) -> usize {
+        self.entry_bytes.max(MIN_SNAPSHOT_PART_BYTES)
+    }
+
     fn snapshot(&mut self, urgency: Urgency) {
         self.flush();
         let mut encoded = Vec::with_capacity(self.snapshots.last_bytes as usize * 5 / 4);
         codec::encode_into(&self.state, &mut encoded);
         let first = self.log.next();
-        let heads = batch::heads(M::VERSION, Contents::Snapshot, &encoded, self.entry_bytes);
+        let heads = batch::heads(M::VERSION, Contents::Snapshot, &encoded, self.snapshot_part_bytes());
         let last = heads.fold(first, |_, head| self.log.append(head, Bytes::new(), urgency));
         let (checkpoint, last_bytes) = (self.snapshots.checkpoint, encoded.len() as u64);
         let (pending, is_relief) = (Some((first, last)), urgency == Urgency::Relief);

@@ -58,7 +58,7 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         return None;
     }
     let servers = client.roster().keys().cloned().collect();
-    let answers = client.survey(log.id, log.record().log_start(), servers, copies).await;
+    let answers = client.survey(log.survey(), servers, copies).await;
 
     let followers = followers();
     for follower in followers.iter().filter(|follower| follower.health == Health::LeftBehind) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
 use anabranch_registry::records::{Ledger, LogRecord, Member};
-use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Tail, Urgency};
+use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Survey, Tail, Urgency};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -202,6 +202,12 @@ impl Takeover<'_> {
     async fn survey(&self, enough: usize) -> Answers {
         self.client.roster_known().await;
         let servers = self.client.roster().keys().cloned().collect();
-        self.client.survey(self.log, self.record.log_start(), servers, enough).await
+        self.client
+            .survey(
+                Survey { log: self.log, start: self.record.log_start(), snapshot_bytes: 0 },
+                servers,
+                enough,
+            )
+            .await
     }
 }

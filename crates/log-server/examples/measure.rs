@@ -38,7 +38,12 @@ struct Owner {
 
 impl Owner {
     async fn truncate(&self, lsn: Lsn) -> Result<BootId> {
-        Ok(self.peer.call(&Survey { log: LOG, start: LogStart { ledger: LEDGER, lsn } }).await?.identity.boot)
+        Ok(self
+            .peer
+            .call(&Survey { log: LOG, start: LogStart { ledger: LEDGER, lsn }, snapshot_bytes: 0 })
+            .await?
+            .identity
+            .boot)
     }
 
     /// Sends an entry each `interval`, as far as the window allows, and truncates all but the last `keep`.

@@ -3,6 +3,8 @@
 //! A tenth or more is kept in reserve, both of the budget and of the files that exist so far. So when the file system
 //! fills before the budget does, there is still room for the writes that let logs be truncated.
 
+use std::collections::BTreeMap;
+
 use anabranch_model::{LogId, Lsn};
 use anabranch_wire::calls::log_server::{Room, Urgency};
 
@@ -13,6 +15,8 @@ const RESERVE_SHARE: u64 = 10;
 /// small budget gives up to one part in `SMALL_RESERVE_SHARE`, for a reserve of this much.
 const WANTED_RESERVE_BYTES: u64 = 128 << 20;
 const SMALL_RESERVE_SHARE: u64 = 4;
+/// The reserve grows with the logs' snapshots, up to one part in this many.
+const LARGEST_RESERVE_SHARE: u64 = 2;
 /// Entries that only order things may use one part in this many of the reserve.
 const CONTROL_SHARE: u64 = 4;
 /// A file is nearly empty when less than one part in this many is still needed.
@@ -29,17 +33,19 @@ pub enum Fit {
 
 pub struct Budget {
     max_files: usize,
+    /// What each log that is here expects its next snapshot to take.
+    pub snapshot_bytes: BTreeMap<LogId, u64>,
     /// The last try to allocate a file failed.
     pub disk_is_full: bool,
 }
 
 impl Budget {
     pub fn new(max_files: usize) -> Self {
-        Self { max_files, disk_is_full: false }
+        Self { max_files, snapshot_bytes: BTreeMap::new(), disk_is_full: false }
     }
 
     pub fn fit(&self, journal: &Journal, after: Usage, urgency: Urgency) -> Fit {
-        let fits = |files| room_bytes(journal, files, after, urgency).is_some();
+        let fits = |files| self.room_bytes(journal, files, after, urgency).is_some();
         if !fits(self.file_limit(journal)) {
             Fit::No
         } else if fits(journal.files.count()) {
@@ -50,7 +56,8 @@ impl Budget {
     }
 
     pub fn room(&self, journal: &Journal) -> Room {
-        let room = |usage| room_bytes(journal, self.file_limit(journal), usage, Urgency::Data).unwrap_or(0);
+        let room =
+            |usage| self.room_bytes(journal, self.file_limit(journal), usage, Urgency::Data).unwrap_or(0);
         Room {
             free_bytes: room(journal.usage_after([])),
             total_bytes: room(Usage { files: 0, free_bytes: 0 }),
@@ -62,8 +69,8 @@ impl Budget {
     }
 
     /// Whether a write may soon have to wait for a file.
-    pub fn is_short_of_files(journal: &Journal) -> bool {
-        room_bytes(journal, journal.files.count(), journal.usage_after([]), Urgency::Data)
+    pub fn is_short_of_files(&self, journal: &Journal) -> bool {
+        self.room_bytes(journal, journal.files.count(), journal.usage_after([]), Urgency::Data)
             .is_none_or(|bytes| bytes < journal.geometry().file_bytes)
     }
 
@@ -86,18 +93,21 @@ impl Budget {
     fn file_limit(&self, journal: &Journal) -> usize {
         if self.disk_is_full { journal.files.count() } else { self.max_files }
     }
-}
 
-/// What `usage` leaves of so many files for writes of this urgency, or `None` if it is more than they may have.
-fn room_bytes(journal: &Journal, files: usize, usage: Usage, urgency: Urgency) -> Option<u64> {
-    let file_bytes = journal.geometry().file_bytes;
-    let all_bytes = files as u64 * file_bytes;
-    let reserve_bytes =
-        WANTED_RESERVE_BYTES.clamp(all_bytes / RESERVE_SHARE, all_bytes / SMALL_RESERVE_SHARE);
-    let withheld_bytes = match urgency {
-        Urgency::Data => reserve_bytes,
-        Urgency::Control => reserve_bytes - reserve_bytes / CONTROL_SHARE,
-        Urgency::Relief => 0,
-    };
-    (files.checked_sub(usage.files)? as u64 * file_bytes + usage.free_bytes).checked_sub(withheld_bytes)
+    /// What `usage` leaves of so many files for writes of this urgency, or `None` if it is more than they may have.
+    fn room_bytes(&self, journal: &Journal, files: usize, usage: Usage, urgency: Urgency) -> Option<u64> {
+        let file_bytes = journal.geometry().file_bytes;
+        let all_bytes = files as u64 * file_bytes;
+        let reserve_bytes =
+            WANTED_RESERVE_BYTES.clamp(all_bytes / RESERVE_SHARE, all_bytes / SMALL_RESERVE_SHARE);
+        let with_snapshots =
+            self.snapshot_bytes.values().fold(reserve_bytes, |sum, bytes| sum.saturating_add(*bytes));
+        let with_snapshots = with_snapshots.min(all_bytes / LARGEST_RESERVE_SHARE);
+        let withheld_bytes = match urgency {
+            Urgency::Data => with_snapshots,
+            Urgency::Control => with_snapshots - reserve_bytes / CONTROL_SHARE,
+            Urgency::Relief => 0,
+        };
+        (files.checked_sub(usage.files)? as u64 * file_bytes + usage.free_bytes).checked_sub(withheld_bytes)
+    }
 }

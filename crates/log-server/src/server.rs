@@ -178,6 +178,7 @@ impl State {
     fn survey(&mut self, survey: &Survey) -> Holdings {
         self.surveyed.insert(survey.log);
         self.store.truncate(survey.log, survey.start);
+        self.store.expect_snapshot(survey.log, survey.snapshot_bytes);
         let holdings = self.store.holdings(survey.log);
         Holdings { room: self.queue.less_waiting(holdings.room), ..holdings }
     }
@@ -225,7 +226,10 @@ async fn truncate_unsurveyed(shared: &Shared, registry: &Registry) -> Infallible
         let unsurveyed = shared.state.lock().take_unsurveyed();
         for log in unsurveyed {
             if let Ok(Some(record)) = registry.get::<LogRecord>(&log).await {
-                shared.update(|state| state.store.truncate(log, record.value.log_start()));
+                shared.update(|state| {
+                    state.store.truncate(log, record.value.log_start());
+                    state.store.expect_snapshot(log, 0);
+                });
             }
         }
     }

@@ -151,6 +151,14 @@ impl Store {
         }
     }
 
+    pub fn expect_snapshot(&mut self, id: LogId, bytes: u64) {
+        if self.index.log(id).ledgers.is_empty() {
+            self.budget.snapshot_bytes.remove(&id);
+        } else if bytes > 0 {
+            self.budget.snapshot_bytes.insert(id, bytes);
+        }
+    }
+
     pub fn holdings(&mut self, id: LogId) -> Holdings {
         let log = self.index.log(id);
         let ledgers = log.ledgers.iter();
@@ -168,7 +176,8 @@ impl Store {
     }
 
     pub fn wants_file(&self) -> bool {
-        let needed = self.needs_file || self.budget.disk_is_full || Budget::is_short_of_files(&self.journal);
+        let needed =
+            self.needs_file || self.budget.disk_is_full || self.budget.is_short_of_files(&self.journal);
         needed && self.budget.allows_another_file(&self.journal)
     }
 

@@ -161,7 +161,11 @@ impl Auditor {
 
     /// Asks about a log that does not exist, since a server takes a survey for a sign of that log's owner.
     async fn survey(&self, server: &NodeName) -> Verdict<Holdings> {
-        let survey = Survey { log: LogId::Container(ContainerId(u32::MAX)), start: LogStart::default() };
+        let survey = Survey {
+            log: LogId::Container(ContainerId(u32::MAX)),
+            start: LogStart::default(),
+            snapshot_bytes: 0,
+        };
         self.peer(server).call(&survey).await.map_err(|error| error.to_string())
     }
 

@@ -146,7 +146,7 @@ impl Rig {
     fn survey(&self, server: &Node) -> Option<Holdings> {
         let settings = PeerSettings { cluster: None, patience: PATIENCE };
         let peer = Peer::new(&self.env, server.address.clone(), settings);
-        block_on(peer.call(&Survey { log: LOG, start: LogStart::default() })).ok()
+        block_on(peer.call(&Survey { log: LOG, start: LogStart::default(), snapshot_bytes: 0 })).ok()
     }
 
     /// Takes the log over and reads it. Each writer's entries lie together, and include all it saw acknowledged.

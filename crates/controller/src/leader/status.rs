@@ -38,8 +38,11 @@ pub async fn survey_log_servers(
     let servers = around.registry.list::<LogServerRecord>().await?.entries.into_iter();
     let surveys = servers.map(|(_, stored)| {
         let LogServerRecord { name, machine, address, identity, draining } = stored.value;
-        let survey =
-            around.peers.get(&address).call(&Survey { log: LogId::Controller, start: LogStart::default() });
+        let survey = around.peers.get(&address).call(&Survey {
+            log: LogId::Controller,
+            start: LogStart::default(),
+            snapshot_bytes: 0,
+        });
         survey.map(move |holdings| {
             let room =
                 holdings.ok().filter(|holdings| holdings.identity == identity).map(|holdings| holdings.room);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_model::Lsn;
-use anabranch_wire::calls::log_server::{Stored, Urgency};
+use anabranch_wire::calls::log_server::{Entry, LogStart, Stored, Survey, Urgency};
 
 use crate::rig::{BUDGET_BYTES, FILE_BYTES, PEN, Pen, QUIET, with_server};
 
@@ -38,6 +38,25 @@ fn each_urgency_goes_deeper_into_the_reserve_and_truncation_frees_it_all() {
             }
         });
     }
+}
+
+#[test]
+fn room_is_kept_for_a_snapshot_that_is_larger_than_the_usual_reserve() {
+    with_server(4, async |rig| {
+        let snapshot_bytes = BUDGET_BYTES / 5;
+        rig.append(PEN, 0).await;
+        let usual = rig.survey(PEN, 0).await.room;
+        let survey = Survey { log: PEN.log, start: LogStart::default(), snapshot_bytes };
+        assert_eq!(
+            rig.peer.call(&survey).await.unwrap().room.total_bytes,
+            usual.total_bytes - snapshot_bytes
+        );
+
+        let control = rig.fill(CONTROL, 1).await;
+        let relief = rig.fill(RELIEF, control).await;
+        let written_bytes: usize = PEN.entries(control..relief).iter().map(Entry::bytes).sum();
+        assert!(written_bytes as u64 > BUDGET_BYTES / 4, "{written_bytes}");
+    });
 }
 
 #[test]

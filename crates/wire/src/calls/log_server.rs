@@ -214,6 +214,9 @@ pub struct LogStart {
 pub struct Survey {
     pub log: LogId,
     pub start: LogStart,
+    /// About what the log's next snapshot will take, or 0 if the caller does not know. While the server holds any
+    /// of the log it adds this to its reserve, since the log cannot be truncated without one.
+    pub snapshot_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
