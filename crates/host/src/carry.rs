@@ -18,8 +18,9 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::container::{Container, Origin, Stranded};
 use crate::host::Host;
 
-/// How much of a shadow is copied in one step.
+/// How much of a shadow is copied in one step. A step may become one entry, so it must be small beside the log.
 const STEP_BYTES: u64 = 512 << 10;
+const STEPS_PER_LOG: u64 = 16;
 const SHADOWS_PER_COMMIT: usize = 64;
 const SHADOWS_IN_BACKGROUND: usize = 32;
 /// Successors may not have been created yet. If they take longer than this many tries, the commit does the work.
@@ -112,8 +113,14 @@ impl Host {
                     |target: &&Segment| Piece { segment: target.id, shadow, length: progress(target).1 };
                 return Ok(Ok(targets.iter().map(piece).filter(|piece| piece.length > Offset(0)).collect()));
             };
-            let events =
-                container.read_events(Origin::Shadow(shadow), from..length, STEP_BYTES, true).await?;
+            let events = container
+                .read_events(
+                    Origin::Shadow(shadow),
+                    from..length,
+                    STEP_BYTES.min(container.log_bytes() / STEPS_PER_LOG),
+                    true,
+                )
+                .await?;
             let to = events.range.end;
             let append = |target: &&Segment| {
                 let from = Some(progress(target).0).filter(|from| *from < to)?;
