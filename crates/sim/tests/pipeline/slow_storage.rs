@@ -218,6 +218,8 @@ fn snapshots_that_free_nothing_stay_out_of_the_reserve() {
         while load.room_bytes().await > 0 {
             load.rig.stream.tail().await.unwrap();
         }
+        // A half-full server rightly asks each quiet log for one, and the owners hear that at their next survey.
+        world.sleep(2 * SECOND).await;
         let before = world.count("snapshot_taken");
         load.use_up_the_reserve().await;
         assert_eq!(world.count("snapshot_taken"), before);
