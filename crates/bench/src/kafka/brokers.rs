@@ -24,7 +24,14 @@ pub fn start(count: u32, settings: &Settings, folder: &Path) -> Result<Site> {
     let brokers =
         ports.par_iter().enumerate().map(|(index, port)| start_one(index, port, &voters, settings, folder));
     let nodes = brokers.collect::<Result<_>>()?;
-    Ok(Site { nodes, etcd: Vec::new(), file_stores: 1, firewall: None, _rest: Box::new((ports, voters)) })
+    Ok(Site {
+        nodes,
+        etcd: Vec::new(),
+        file_stores: 1,
+        firewall: None,
+        certs: None,
+        _rest: Box::new((ports, voters)),
+    })
 }
 
 fn start_one(index: usize, port: &Port, voters: &[Port], settings: &Settings, run: &Path) -> Result<Node> {
