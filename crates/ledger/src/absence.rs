@@ -12,7 +12,7 @@
 //! In each case so many servers are fenced, or restarted, that the old owner has no quorum left. A server that has
 //! not answered says nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anabranch_model::{Lsn, NodeName};
@@ -26,6 +26,7 @@ pub(crate) struct Evidence<'a> {
     /// Every entry before this is known to have been acknowledged.
     acknowledged: Lsn,
     tails: BTreeMap<NodeName, Tail>,
+    given_up: BTreeSet<NodeName>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,11 +49,13 @@ fn standing(member: &Member, tail: &Tail) -> Standing {
 
 impl<'a> Evidence<'a> {
     pub fn new(ledger: &'a Ledger, checkpoint: Lsn) -> Self {
-        Self { ledger, acknowledged: ledger.first.max(checkpoint), tails: BTreeMap::new() }
+        let acknowledged = ledger.first.max(checkpoint);
+        Self { ledger, acknowledged, tails: BTreeMap::new(), given_up: BTreeSet::new() }
     }
 
     pub fn add(&mut self, server: NodeName, tail: Tail) {
         self.acknowledged = self.acknowledged.max(tail.acknowledged);
+        self.given_up.remove(&server);
         self.tails.insert(server, tail);
     }
 
@@ -60,6 +63,7 @@ impl<'a> Evidence<'a> {
     pub fn give_up_on(&mut self, server: &NodeName) {
         if let Some(tail) = self.tails.get_mut(server) {
             tail.held.clear();
+            self.given_up.insert(server.clone());
         }
     }
 
@@ -71,7 +75,7 @@ impl<'a> Evidence<'a> {
     pub fn unsettled(&self, has_waited: bool) -> Option<Range<Lsn>> {
         let certain = self.lacked_by(quorum(self.ledger.copies), Standing::Unrestarted);
         let unanimous = self.lacked_by(self.ledger.copies, Standing::Doubtful);
-        let all_answered = self.tails.len() == self.ledger.members.len();
+        let all_answered = self.tails.len() == self.ledger.members.len() && self.given_up.is_empty();
         let believed = self.believed_end().filter(|_| has_waited || all_answered);
         [certain, unanimous, believed].into_iter().flatten().min().map(|end| self.acknowledged..end)
     }

@@ -80,3 +80,14 @@ fn a_sole_copy_whose_server_answers_and_then_dies_is_not_waited_for_for_ever() {
     evidence.give_up_on(&name(0));
     assert_eq!(evidence.believed_end(), Some(Lsn(2)));
 }
+
+#[test]
+fn a_holder_that_was_given_up_before_the_others_answered_is_still_waited_for() {
+    let ledger = ledger(3, 3);
+    let mut evidence = evidence(&ledger, &[(Believable, 3), (Believable, 2), (Believable, 2)]);
+    evidence.give_up_on(&name(0));
+    assert_eq!(
+        [false, true].map(|waited| evidence.unsettled(waited)),
+        [3, 2].map(|end| Some(Lsn(0)..Lsn(end)))
+    );
+}
