@@ -128,6 +128,7 @@ impl<M: Machine> Replicated<M> {
                 self.log.client().env.count("snapshot_restored");
                 self.state = codec::decode(batch)?;
                 self.snapshots.last_bytes = batch.len() as u64;
+                (self.snapshots.record_bytes, self.snapshots.logged_bytes) = (0, 0);
             }
             Contents::Records => {
                 let mut offset = 0_u32;
@@ -262,10 +263,12 @@ impl<M: Machine> Replicated<M> {
         let Snapshots { checkpoint, last_bytes, replay_bytes, logged_bytes, .. } = self.snapshots;
         let (settings, progress) = (&self.log.client().settings, self.log.progress());
         let holds_log_back = oldest_body.is_none_or(|lsn| lsn > checkpoint) && self.log.next() > checkpoint;
-        // A large snapshot fills the files that it is in, so writing it again would only use the reserve.
+        // A large snapshot fills the files that it is in, so writing it again would only use the reserve, until
+        // as much has been logged after it. A server asks only for its older files, which may never reach that far.
         let is_large = last_bytes > progress.room.total_bytes / LARGE_SNAPSHOT_SHARE;
         let last_entries = batch::part_count(last_bytes as usize, self.snapshot_part_bytes()) as u64;
-        let unmovable = if is_large { checkpoint + last_entries } else { checkpoint };
+        let stays = is_large && logged_bytes <= last_bytes && self.snapshots.pending.is_none();
+        let unmovable = if stays { checkpoint + last_entries } else { checkpoint };
         if holds_log_back && progress.pinned_before.is_some_and(|lsn| lsn > unmovable) {
             return Some(Urgency::Relief);
         }

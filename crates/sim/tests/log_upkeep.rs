@@ -1,0 +1,124 @@
+//! One log on real servers: what its owner does about snapshots and missing copies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_ledger::{BodyPlace, Log, LogClient, LogSettings, Machine, Node, Replicated, Urgency};
+use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch};
+use anabranch_sim::{Auditor, Cluster, Shape};
+use anabranch_world::World;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+const BUDGET_BYTES: usize = 1 << 20;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Keeps the longest record.
+#[derive(Default, Serialize, Deserialize)]
+struct Longest(Vec<u8>);
+
+impl Machine for Longest {
+    const VERSION: u8 = 1;
+    type Record = Vec<u8>;
+
+    fn apply(&mut self, record: Vec<u8>, _: BodyPlace) {
+        if record.len() > self.0.len() {
+            self.0 = record;
+        }
+    }
+}
+
+async fn start(world: &World, log_servers: usize) -> (Arc<Cluster>, LogClient) {
+    let budget_bytes = BUDGET_BYTES as u64;
+    let shape = Shape { copies: 3, log_servers, file_bytes: 8 << 10, budget_bytes, believe_after: None };
+    let cluster = Cluster::start(world, shape).await;
+    let (id, address) = (cluster.id, world.node("owner").address(1));
+    let node = Node { name: "owner".parse().unwrap(), machine: "owner".parse().unwrap(), address };
+    let settings = LogSettings { entry_bytes: 4 << 10, replay_bytes: 64 << 10, ..LogSettings::default() };
+    let (sender, mut clients) = tokio::sync::mpsc::channel(1);
+    cluster.add("owner", move |env, registry| {
+        assert!(sender.try_send(LogClient::new(&env, &registry, id, node.clone(), settings.clone())).is_ok());
+        std::future::pending()
+    });
+    world.sleep(5 * SECOND).await;
+    (cluster, clients.recv().await.unwrap())
+}
+
+async fn take_over(client: &LogClient, id: LogId, epoch: u64) -> Log {
+    Log::take_over(client, id, OwnerEpoch(epoch), &drop).await.unwrap()
+}
+
+async fn recover(client: &LogClient, epoch: u64) -> Replicated<Longest> {
+    Replicated::recover(take_over(client, LogId::Controller, epoch).await, &drop).await.unwrap()
+}
+
+async fn append(log: &Log, bytes: usize) {
+    log.acknowledgement(log.append(Bytes::new(), vec![0; bytes].into(), Urgency::Data)).await.unwrap();
+}
+
+async fn compact_for(world: &World, machine: &mut Replicated<Longest>, seconds: u32) {
+    for _ in 0..10 * seconds {
+        machine.flush();
+        machine.compact();
+        world.sleep(SECOND / 10).await;
+    }
+}
+
+#[test]
+fn a_large_snapshot_is_not_rewritten_for_its_own_sake_but_the_records_after_it_are_truncated() {
+    World::run(0, async |world| {
+        let (_cluster, client) = start(&world, 3).await;
+        let neighbour = take_over(&client, LogId::Container(ContainerId(0)), 1).await;
+        append(&neighbour, BUDGET_BYTES / 10).await;
+        let mut machine = recover(&client, 1).await;
+        machine.propose(vec![0; BUDGET_BYTES / 6], Urgency::Control);
+        compact_for(&world, &mut machine, 10).await;
+        let snapshots = world.count("snapshot_taken");
+        compact_for(&world, &mut machine, 10).await;
+        assert_eq!(world.count("snapshot_taken"), snapshots);
+        assert!(machine.log().progress().pinned_before.is_some(), "the servers should be asking for one");
+
+        for _ in 0..200 {
+            machine.propose(vec![0; BUDGET_BYTES / 100], Urgency::Control);
+            compact_for(&world, &mut machine, 1).await;
+        }
+        compact_for(&world, &mut machine, 10).await;
+        assert_eq!(machine.durable(), machine.log().next());
+    });
+}
+
+/// On a full server, any more would be taken from the room that is left for merges and seals.
+#[test]
+fn a_new_owner_claims_no_more_room_for_its_snapshot_than_the_last_did() {
+    World::run(0, async |world| {
+        let (_cluster, client) = start(&world, 3).await;
+        let mut machine = recover(&client, 1).await;
+        machine.propose(vec![0; BUDGET_BYTES / 12], Urgency::Control);
+        compact_for(&world, &mut machine, 10).await;
+        assert!(machine.log().checkpoint() > Lsn(0));
+        let total_bytes = machine.log().progress().room.total_bytes;
+
+        machine = recover(&client, 2).await;
+        compact_for(&world, &mut machine, 10).await;
+        assert_eq!(machine.log().progress().room.total_bytes, total_bytes);
+    });
+}
+
+#[test]
+fn repair_waits_for_a_lost_server_once_a_round_and_not_once_a_ledger() {
+    const LEDGERS: u32 = 60;
+    World::run(0, async |world| {
+        let (cluster, client) = start(&world, 4).await;
+        let (member, spare) = (&cluster.log_servers[0], &cluster.log_servers[3]);
+        spare.crash();
+        for epoch in 1..=LEDGERS {
+            append(&take_over(&client, LogId::Controller, epoch.into()).await, 10).await;
+        }
+        let _log = take_over(&client, LogId::Controller, u64::from(LEDGERS) + 1).await;
+        spare.start();
+        member.lose_for_good();
+        world.sleep(LEDGERS * SECOND / 2).await;
+        assert!(world.count("ledger_stand_in_added") >= u64::from(LEDGERS));
+        Auditor::new(&cluster).all_copies().await.unwrap();
+    });
+}
