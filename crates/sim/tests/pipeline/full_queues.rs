@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_client::{Retention, ScalePlan, StreamSettings};
-use anabranch_sim::pipeline::Tuning;
+use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_world::World;
 
 use crate::rig::{AGES, Rig};
@@ -19,6 +19,27 @@ fn a_carry_finishes_though_the_relay_takes_only_part_of_each_step() {
         rig.deployment.finish("the commit", rig.commit(&mut transaction)).await;
         assert!(world.count("relay_turned_away") > 0);
         assert_eq!(rig.audit().await, 200);
+    });
+}
+
+#[test]
+fn a_shadow_that_is_larger_than_the_log_is_carried() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (512 << 10, 8 << 10);
+        (tuning.host.object_bytes, tuning.host.bulk_window_bytes) = (16 << 10, 8 << 10);
+        let rig = Rig::start(&world, tuning, 2).await;
+        let (mut transaction, author) = (rig.begin_filled(AGES, 0).await, rig.history.new_author());
+        for _ in 0..150 {
+            let Draft { id, key, payload } = rig.history.draft_hidden(author, &rig.stream, 0, 4000);
+            transaction.write(&rig.stream, key, payload).await.unwrap();
+            rig.history.enlist(id, transaction.id(), None);
+            rig.deployment.finish("a flush", transaction.flush()).await;
+        }
+        rig.stream.scale(ScalePlan::To(1)).await.unwrap();
+        rig.deployment.finish("the commit", rig.commit(&mut transaction)).await;
+        assert!(world.count("shadow_carried") > 0);
+        assert_eq!(rig.audit().await, 150);
     });
 }
 
