@@ -121,11 +121,15 @@ showed only once the one before was mended:
 
 1. The reserve knew nothing of snapshots. Owners now say how large their next will be, and servers keep that much more, up to half the budget.
 2. A half-full server asked for its older files back, and those held the latest snapshot. So the same 40 KB was written again every 50 ms.
-   A large snapshot is no longer moved for its own sake.
+   A large snapshot is now moved only once as much has been logged after it.
 3. Snapshots were cut to the size of entries, here 128 bytes, which more than doubled them on disk. Their parts are now 1 KB or more. That
    changes nothing at real settings.
 
 The limit has moved, not gone: a budget must still hold two of every snapshot with room to spare, and nothing forgets a stream's old segments.
+
+**One gap is open.** A server keeps those sizes only in memory. When all of a log's servers restart, that room looks free until the owners'
+next surveys, and a stopped throttle may open for so long. In the test of stopped storage, 32 KB came back and two appends of 20 KB in all
+got in. The usual reserve is not touched, but the room for a snapshot that is larger than it can be.
 
 Wrong turns:
 

@@ -75,6 +75,10 @@ impl Load {
         self.require_speed("a standstill", |speed| speed == 0).await;
     }
 
+    async fn backlog_bytes(&self) -> u64 {
+        self.rig.containers().await.iter().map(|it| it.backlog_bytes).sum()
+    }
+
     /// For data, on the fullest log server.
     async fn room_bytes(&self) -> u64 {
         let servers = self.rig.client.status().await.unwrap().log_servers;
@@ -141,20 +145,20 @@ fn writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarte
         assert!((SLOW_BYTES_PER_S * 8 / 10..SLOW_BYTES_PER_S * 12 / 10).contains(&speed), "{speed}");
 
         load.stop_storage().await;
-        let backlog_bytes: u64 = load.rig.containers().await.iter().map(|it| it.backlog_bytes).sum();
+        let backlog_bytes = load.backlog_bytes().await;
         assert!(backlog_bytes > BUDGET_BYTES / 2, "writers stopped at {backlog_bytes} bytes");
         let began = world.elapsed();
         load.require_takeover_of_first_host().await;
         assert!(world.elapsed() - began < 3 * SECOND);
 
-        // The throttle never quite closes while any room is left, so that much may still be taken, and no more.
-        let room_bytes = load.room_bytes().await;
+        let (backlog_bytes, room_bytes) = (load.backlog_bytes().await, load.room_bytes().await);
         assert!(room_bytes < BUDGET_BYTES / 20, "{room_bytes} bytes are left");
         let processes = load.rig.deployment.cluster.processes();
         processes.iter().for_each(|process| process.lose_power());
         processes.iter().for_each(|process| process.start());
-        let whole_rounds_bytes = room_bytes.next_multiple_of(u64::from(KEYS) * FILLER_BYTES as u64);
-        assert!(10 * load.bytes_per_s(10).await <= whole_rounds_bytes);
+        assert_eq!(load.bytes_per_s(10).await, 0);
+        // Restarted servers keep no room for snapshots until owners ask again, so a few appends may get in.
+        assert!(load.backlog_bytes().await - backlog_bytes <= room_bytes, "data went into the reserve");
         load.require_recovery().await;
     });
 }
@@ -233,9 +237,7 @@ fn a_hundred_new_owners_of_a_full_log_let_no_data_into_the_reserve() {
     World::run(0, async |world| {
         let load = Load::start(&world, Tuning::default()).await;
         load.stop_storage().await;
-        let backlog_bytes =
-            async || load.rig.containers().await.iter().map(|it| it.backlog_bytes).sum::<u64>();
-        let before_bytes = backlog_bytes().await;
+        let before_bytes = load.backlog_bytes().await;
         for _ in 0..100 {
             for host in load.rig.deployment.hosts() {
                 host.crash();
@@ -244,7 +246,7 @@ fn a_hundred_new_owners_of_a_full_log_let_no_data_into_the_reserve() {
             world.sleep(2 * SECOND).await;
         }
         world.sleep(10 * SECOND).await;
-        assert_eq!(backlog_bytes().await, before_bytes);
+        assert_eq!(load.backlog_bytes().await, before_bytes);
         load.require_recovery().await;
     });
 }
