@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anabranch_client::{Step, StoredEvent, Stream, Transaction, Worker, WorkerOptions};
 use anabranch_model::{Error, Result, StreamId};
+use anabranch_wire::calls::control::TxnStatus;
 
 use super::super::history::{Author, Draft};
 use super::super::tuning::millis;
@@ -115,11 +116,14 @@ impl Actor {
     fn commit_late(&mut self, transaction: Option<Transaction>, was_replaced: bool) {
         let Some(mut transaction) = transaction else { return };
         let (history, env) = (self.play.history.clone(), self.env.clone());
-        // A commit that was asked for before the replacement, with an unknown outcome, may have won.
-        let is_too_late = was_replaced && !history.notes().endings.contains_key(&transaction.id());
+        let (client, txn) = (self.client.clone(), transaction.id());
+        let was_asked = history.notes().endings.contains_key(&txn);
         let hang = self.env.sleep(self.rng.span(Duration::from_secs(4)));
         let commit = async move {
             hang.await;
+            // A commit that was asked for before the replacement may have won, but then it is no longer open.
+            let is_too_late =
+                was_replaced && (!was_asked || client.outcome(txn).await == Ok(TxnStatus::Open));
             history.ask_to_commit(transaction.id());
             let answer = transaction.commit().await;
             history.end(transaction.id(), &answer);
