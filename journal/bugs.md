@@ -39,6 +39,9 @@ What it was, what found it, and why earlier tests had not.
 - A container whose host's clock had been ahead by more than `--marks-for` starved any client that was busy with another container of the stream, even after the clock was put right. It refused the others' stamps as stale, and their answers reset the client's one clock before each retry. The client now keeps a clock for each container. Found by an independent check, reading; shown by `a_container_whose_clock_was_once_ahead_is_not_starved_by_a_clients_writes_to_others`. Any lull in the other writes lets the retry through, and hides it.
 - A container with more objects on one file store than a frame can name (about 850,000) could never list them, and from then on deleted none, whatever retention or a stream's deletion released. Listings are now streamed. Found by an independent check, reading; shown by `more_names_than_fit_in_a_frame_are_listed`. No test had listed so many.
 - A client kept stamping by a clock that had since been put back, for as long as its appends failed. In a secure cluster that is for ever, since a host turns away stamps over ten minutes ahead. After a failure it now takes the time that came with its latest routes. Found by an independent check, reading; shown by `after_a_failure_a_client_no_longer_stamps_by_a_clock_that_has_been_put_back`, though only by its stamps: the simulator has no secure clusters.
-- A snapshot that was larger than a log server's reserve stopped the cluster for good, and a half-full server had a large snapshot written again and again. Found by the `pipeline` scenario (seed 8573, 1 in 20,000); no earlier test had a state near the size of the budget. See [simulator.md](simulator.md). `room_is_kept_for_a_snapshot_that_is_larger_than_the_usual_reserve` guards the first; only that seed guards the second.
-- A carry sent up to 512 KB as one append whatever the log could hold, and with a 1 MB budget that entry could never be stored. A step is now at most a sixteenth of the log. Found by the `pipeline` scenario (seed 9490), which is its only guard; it needs a large shadow, a scale and a tiny budget together.
-- With a log server away, repair surveyed every server again for each short ledger, and each survey waited for the one that was away. So 40 ledgers took 40 s a round. One survey now serves a round. Found by the `ledger` scenario (seed 918), which is its only guard; it needs dozens of takeovers and a lost machine together.
+- A snapshot that was larger than a log server's reserve stopped the cluster for good, and a half-full server had a large snapshot written again and again. Found by the `pipeline` scenario (seed 8573, 1 in 20,000); no earlier test had a state near the size of the budget. See [simulator.md](simulator.md). `room_is_kept_for_a_snapshot_that_is_larger_than_the_usual_reserve` guards the first, and `a_large_snapshot_is_not_rewritten_for_its_own_sake_but_the_records_after_it_are_truncated` the second.
+- A carry sent up to 512 KB as one append whatever the log could hold, and with a 1 MB budget that entry could never be stored. A step is now at most a sixteenth of the log. Found by the `pipeline` scenario (seed 9490); it needs a large shadow, a scale and a tiny budget together. `a_shadow_that_is_larger_than_the_log_is_carried` guards it.
+- With a log server away, repair surveyed every server again for each short ledger, and each survey waited for the one that was away. So 40 ledgers took 40 s a round. One survey now serves a round. Found by the `ledger` scenario (seed 918); it needs dozens of takeovers and a lost machine together. `repair_waits_for_a_lost_server_once_a_round_and_not_once_a_ledger` guards it.
+- Leaving a large snapshot where it was could keep a log from being truncated. A server asks only for the older half of its files; if that ended inside the snapshot, the owner ignored it, and its records filled the server. A snapshot of a sixth of the budget was enough, beside a neighbour that kept a tenth. It now moves once as much has been logged after it. Found by an independent check, with `a_large_snapshot_is_not_rewritten_for_its_own_sake_but_the_records_after_it_are_truncated`; the seed that had shown the rewriting passed.
+- A new owner counted its snapshot twice in the room that it asked servers to keep, which on a full server comes out of the room for merges and seals. Found by an independent check, reading; shown by `a_new_owner_claims_no_more_room_for_its_snapshot_than_the_last_did`. No test had looked at the claim after a takeover.
+- A server that answered a takeover and then stayed away still counted towards "every member has answered". So the others were believed the moment that they came back, though the guarantees give it a whole wait from then. With one disk rolled back unnoticed, that would lose an entry which the takeover had been told of. Found by an independent check, reading; shown by `a_holder_that_was_given_up_before_the_others_answered_is_still_waited_for`. The model has no clock, and counts any server that is given up as failed.
