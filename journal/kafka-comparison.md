@@ -17,6 +17,9 @@
 - **Connecting to every broker at once** (`enable.sparse.connections=false`) was meant to keep connecting out of the measured
   time. In the one run with it that crashed a broker, workers hung until their transactions timed out, and then gave up. Without
   it, the same crash stalled them for 9 and 11 s in two runs. The cause was not found. Workers now also outlive a timeout.
+- **Verification of transactional writes** (`transaction.partition.verification.enable`) is off in the brokers, and not only because
+  it is less work. It was switched off after `crates/bench/tests/kafka.rs` had hung following a broker's crash. The root cause was
+  never found, so it is not known whether that setting, Kafka or this benchmark's clients were at fault.
 
 ## Not done
 
