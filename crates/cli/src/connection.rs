@@ -91,7 +91,7 @@ impl ClientArgs {
         };
         let addresses = self.connect.iter().map(Address::as_str).collect::<Vec<_>>().join(",");
         Err(anyhow!(
-            "no cluster is running at {addresses}: {reason}. Start one with `anabranch up`, or name one with --connect"
+            "no host answers at {addresses}: {reason}. Start a cluster with `anabranch up`, or name other hosts with --connect"
         ))
     }
 }

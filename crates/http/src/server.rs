@@ -30,7 +30,12 @@ pub async fn serve(
     routes: Router,
 ) -> Infallible {
     let routes = routes
-        .fallback(async || Failure::refusal(StatusCode::NOT_FOUND, "this node has nothing at that path"))
+        .fallback(async || {
+            Failure::refusal(
+                StatusCode::NOT_FOUND,
+                "this node has nothing at that path; a host lists its API in /openapi.json",
+            )
+        })
         .method_not_allowed_fallback(async || {
             Failure::refusal(StatusCode::METHOD_NOT_ALLOWED, "that path does not take this method")
         });

@@ -40,7 +40,9 @@ impl FromStr for Secret {
             let byte = |at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok();
             (0..digits.len()).step_by(2).map(byte).collect::<Option<Vec<_>>>()?.try_into().ok()
         };
-        parse().map(Self).ok_or_else(|| Error::Denied(format!("a token is {SECRET_PREFIX} and 64 digits")))
+        parse()
+            .map(Self)
+            .ok_or_else(|| Error::Denied(format!("a token is {SECRET_PREFIX} and 64 hex digits")))
     }
 }
 

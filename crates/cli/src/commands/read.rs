@@ -27,6 +27,7 @@ Examples:
   anabranch read payments --json | anabranch write copy --json"#
 )]
 pub struct Settings {
+    /// The stream to read
     stream: StreamName,
 
     /// Where to start: head (the oldest events), tail (only new ones), or a cut

@@ -39,6 +39,7 @@ enum Action {
     /// Lists the streams
     List,
     /// Shows a stream and its present segments
+    #[command(alias = "show")]
     Describe { stream: StreamName },
     /// Shows every scale that a stream has been through
     Epochs { stream: StreamName },

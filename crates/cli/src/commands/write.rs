@@ -28,6 +28,7 @@ Examples:
   anabranch write photos --key cat --raw < cat.jpg"#
 )]
 pub struct Settings {
+    /// The stream to write to, which `anabranch stream create` has made
     stream: StreamName,
 
     /// The key of events that bring none. Events with the same key are read in the order written

@@ -124,6 +124,6 @@ fn every_command_says_so_when_no_cluster_is_running() {
     let port = Port::reserve().unwrap();
     let shell = Shell::at(port.address());
     for words in ["status", "stream list", "write s", "read s", "cut s", "txn list", "group list"] {
-        shell.fails("", words, &format!("no cluster is running at {}", port.address()));
+        shell.fails("", words, &format!("no host answers at {}", port.address()));
     }
 }

@@ -33,7 +33,7 @@ impl Denial {
     pub fn error(self) -> Error {
         let reason = match self {
             Self::NoCredentials => {
-                "the cluster is secure; give a client its CA and a token, or a node --certs"
+                "the cluster is secure; give a client ANABRANCH_CA and ANABRANCH_TOKEN_FILE, or a node --certs"
             }
             Self::BadToken => "the token is unknown, or has been revoked",
             Self::NodesOnly => "this node serves only other nodes; connect to a host",
