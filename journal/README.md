@@ -1,0 +1,50 @@
+# The journal
+
+Why Anabranch is as it is: each problem, the options, and the guesses that were wrong. The entries are in reading order,
+and take the words of [the architecture](../docs/architecture.md) as known.
+
+## Start here
+
+- [job-and-target](job-and-target.md): the pipeline that it is built for, and how its goals rank.
+
+## The log
+
+- [ledger-protocol](ledger-protocol.md): four rules that differ from BookKeeper's, and why.
+- [ledger-model](ledger-model.md): what a model of that protocol found.
+- [journal-layout](journal-layout.md): how a log server lays out its disk.
+- [registry](registry.md): etcd and the embedded registry, and what they cost.
+- [failure-detection](failure-detection.md): deciding that a host or a leader has failed.
+
+## Streams and transactions
+
+- [containers](containers.md): runs, spans, marks and throttling in a host.
+- [long-term-storage](long-term-storage.md): making a put durable, and cheap.
+- [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
+- [one-record-scales](one-record-scales.md): why a scale is one record, and how commits and scales avoid starving each other.
+- [unsealed-shadows](unsealed-shadows.md): why a transaction may go on writing beside a sealed segment.
+- [commit-model](commit-model.md): what a model of commit, scale, carry and cut found.
+- [sharing-keys](sharing-keys.md): sharing a stream's keys among a group's members.
+- [autoscaling](autoscaling.md): following the load without flapping.
+
+## Using and running it
+
+- [python](python.md): waiting without the GIL, when a stage commits, and fork.
+- [http-and-metrics](http-and-metrics.md): why the HTTP API is a client, and how metrics are gathered.
+- [security](security.md): where rights are checked, and what TLS costs.
+- [draining](draining.md): restarting and replacing machines under load.
+
+## Speed
+
+- [benchmark](benchmark.md): the load, and a checker that is exact.
+- [floor](floor.md): the program with no logic that the score is measured against.
+- [kafka-comparison](kafka-comparison.md): running Kafka fairly.
+- [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
+- [wake-ups](wake-ups.md): where the CPU went, and what was tried.
+
+## Checking it
+
+- [simulator](simulator.md): whole clusters from one seed, and what they found.
+- [real-faults](real-faults.md): what real processes showed that the simulator cannot.
+- [power-loss](power-loss.md): cutting the power, with unsynced writes really dropped.
+- [audit](audit.md): an independent check, written from the public documents.
+- [bugs](bugs.md): each bug that a test found, and why earlier tests had not.
