@@ -156,6 +156,7 @@ fn an_append_finds_the_new_stream_that_has_taken_a_name() {
     }
 }
 
+/// An append that arrives once its owner knows of the loss is turned away. An earlier one is in the log, and in doubt.
 #[test]
 fn without_a_quorum_an_append_is_not_acknowledged_and_its_repeat_is_stored_once() {
     let mut site = site();
@@ -163,11 +164,31 @@ fn without_a_quorum_an_append_is_not_acknowledged_and_its_repeat_is_stored_once(
     api.succeeds("POST", r#"{"name": "s"}"#);
     api.succeeds("POST /s/events?writer=w&sequence=1", "1");
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.freeze().unwrap());
-    std::thread::scope(|scope| {
+    let reply = std::thread::scope(|scope| {
         scope.spawn(|| api.fails("GET /s/events", "", 503, "not_applied"));
-        api.fails("POST /s/events?writer=w&sequence=2", "2", 504, "unknown");
+        api.call("POST /s/events?writer=w&sequence=2", "2")
     });
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.resume().unwrap());
+    // It has the same key, so it comes after all that the log has kept.
+    crate::wait_until("a 200", || api.call("POST /s/events?writer=other&sequence=1", "0").status == 200);
+    let stored = || data(&api.succeeds("GET /s/events", ""));
+    match (reply.status, reply.json()["kind"].as_str()) {
+        (504, Some("unknown")) => {}
+        (503, Some("not_applied")) => assert_eq!(stored(), ["1", "0"], "{reply:?}"),
+        _ => panic!("{reply:?}"),
+    }
     crate::wait_until("a 200", || api.call("POST /s/events?writer=w&sequence=2", "2").status == 200);
-    assert_eq!(data(&api.succeeds("GET /s/events", "")), ["1", "2"]);
+    assert_eq!(Vec::from_iter(stored().into_iter().filter(|data| data != "0")), ["1", "2"]);
+}
+
+#[test]
+fn appends_go_on_without_a_controller_even_after_a_read_has_failed() {
+    let mut site = site();
+    let api = Api::at(&site, 0);
+    api.succeeds("POST", r#"{"name": "s"}"#);
+    api.succeeds("POST /s/events?writer=w&sequence=1", "1");
+    let controllers = site.cluster.nodes.iter_mut().filter(|node| node.role == Role::Controller);
+    controllers.for_each(|node| node.process.kill().unwrap());
+    api.fails("GET /s/events", "", 503, "not_applied");
+    api.succeeds("POST /s/events?writer=w&sequence=2", "2");
 }

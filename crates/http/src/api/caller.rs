@@ -102,10 +102,13 @@ impl FromRequestParts<Arc<Gateway>> for Target {
 }
 
 impl Target {
-    /// The stream that has the name now.
+    /// The stream that has the name now. Only a refusal makes it forget the last, so appends need no controller.
     pub async fn open(&self) -> Answer<Stream> {
-        self.caller.streams.0.lock().pop(&self.name);
-        let stream = self.caller.client.stream(self.name.as_str()).await.map_err(Failure::harmless)?;
+        let opened = self.caller.client.stream(self.name.as_str()).await.map_err(Failure::harmless);
+        if opened.as_ref().is_err_and(Failure::is_refusal) {
+            self.caller.streams.0.lock().pop(&self.name);
+        }
+        let stream = opened?;
         self.caller.streams.0.lock().put(self.name.clone(), stream.clone());
         Ok(stream)
     }
