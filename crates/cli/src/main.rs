@@ -1,16 +1,17 @@
 //! Runs one subcommand, and says what went wrong if it fails.
 
-mod allocator;
-
 use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
 use anabranch_cli::commands::Command;
 use anabranch_cli::output::LogFormat;
-use anabranch_cli::{output, settings};
+use anabranch_cli::{allocator, output, settings};
 use anyhow::{Context, Result};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A stream store for events that must never be lost, repeated or reordered.
 ///

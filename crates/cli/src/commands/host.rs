@@ -9,9 +9,11 @@ use clap::{Args, value_parser};
 
 use crate::logs::LogArgs;
 use crate::node::{NodeArgs, RegistryArgs, announce};
-use crate::units;
+use crate::{allocator, units};
 
 const MIN_MEMORY_BYTES: u64 = 200_000_000;
+/// A host with less has no room for what the allocator would hold to save CPU.
+const AMPLE_MEMORY_BYTES: u64 = 500_000_000;
 /// A writer costs a few hundred bytes, with its place in a snapshot, and a host may be given several containers.
 const MEMORY_BYTES_PER_WRITER: u64 = 2000;
 
@@ -72,6 +74,9 @@ pub fn run(settings: &Settings) -> Result<()> {
         ..defaults
     };
     ensure!(chosen.memory_bytes >= MIN_MEMORY_BYTES, "a host needs --memory of at least 200MB");
+    if memory_bytes < AMPLE_MEMORY_BYTES {
+        allocator::spare_memory();
+    }
     settings.node.run(async |env| {
         let storage = settings.long_term.connect(&env)?;
         let listener = settings.node.listen(&env).await?;
