@@ -95,9 +95,14 @@ impl Load {
         Duration::from_micros(self.tally.longest_wait_us.swap(0, Relaxed))
     }
 
+    /// Stops writing, without waiting.
+    pub fn wind_down(&self) {
+        self.tally.stop.store(true, Relaxed);
+    }
+
     /// Stops writing, and waits until all is acknowledged.
     pub fn stop(self, site: &Site) -> Result<Written> {
-        self.tally.stop.store(true, Relaxed);
+        self.wind_down();
         site.run(self.awaiting)?;
         site.run(self.writing)?;
         let events = self.tally.acknowledged.load(Relaxed);

@@ -1,10 +1,13 @@
 //! Long-term storage falls behind, and writers are slowed rather than anything overflowing.
 
-use anabranch_client::{Client, Status, StreamSettings};
+use std::iter::zip;
+
+use anabranch_client::{Client, Status, Stream, StreamSettings};
 use anabranch_drills::{Load, Shape, Site};
 use anabranch_processes::{Role, wait_for};
 use anabranch_storage::file_store::Conditions;
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 
 use crate::BINARY;
 
@@ -83,18 +86,32 @@ fn many_eager_clients_all_get_on_while_storage_is_slow_and_memory_stays_within_b
         site.run(client.stream(&format!("events-{index}")))
     };
     let streams = (0..CLIENTS).map(connect).collect::<Result<Vec<_>>>()?;
-    let _loads: Vec<_> = streams.iter().map(|stream| Load::start(&site, stream, shape)).collect();
+    let loads: Vec<_> = streams.iter().map(|stream| Load::start(&site, stream, shape)).collect();
     site.wait_for_containers("throttling", |all| all.iter().all(|it| it.throttled))?;
 
-    let stored = || anyhow::Ok(Vec::from_iter(site.run(site.client.streams())?.iter().map(|it| it.bytes)));
-    let before = stored()?;
-    let gains = wait_for("a log's worth more", || {
-        let gains =
-            Vec::from_iter(stored()?.iter().zip(&before).map(|(now, before)| now.saturating_sub(*before)));
-        Ok((gains.iter().sum::<u64>() > LOG_BYTES).then_some(gains))
-    })?;
-    ensure!(gains.iter().all(|gain| *gain > LOG_BYTES / CLIENTS / 4), "some starve: {gains:?}");
+    let before = segment_lengths(&site, &streams)?;
+    let gains_once = |what, is_enough: fn(&[u64]) -> bool| {
+        wait_for(what, || {
+            let lengths = zip(segment_lengths(&site, &streams)?, &before);
+            let gains = Vec::from_iter(lengths.map(|(now, before)| now.saturating_sub(*before)));
+            Ok(is_enough(&gains).then_some(gains))
+        })
+    };
+    let gains = gains_once("a log's worth more", |gains| gains.iter().sum::<u64>() > LOG_BYTES)?;
+    let shares = gains.chunks(gains.len() / streams.len()).map(|segments| segments.iter().sum::<u64>());
+    ensure!(shares.min() > Some(LOG_BYTES / CLIENTS / 4), "some starve: {gains:?}");
+    gains_once("a gain in every segment", |gains| !gains.contains(&0))?;
+    require_within_budgets(&site)?;
+
+    site.set_storage(Conditions::default())?;
+    loads.iter().for_each(Load::wind_down);
+    loads.into_iter().try_for_each(|load| load.stop(&site)?.check(&site))?;
     require_within_budgets(&site)
+}
+
+fn segment_lengths(site: &Site, streams: &[Stream]) -> Result<Vec<u64>> {
+    let descriptions = site.run(try_join_all(streams.iter().map(Stream::describe)))?;
+    Ok(descriptions.iter().flat_map(|it| &it.segments).map(|it| it.length.0).collect())
 }
 
 #[test]
