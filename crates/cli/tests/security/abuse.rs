@@ -86,10 +86,18 @@ fn thousands_stalled_half_way_through_huge_frames_leave_every_role_bounded_and_s
     )
 }
 
+/// Both have the same limits. Only the larger uses huge pages, so only there does a barely touched buffer show.
 #[test]
 fn a_host_that_wakes_to_thousands_of_half_sent_frames_at_once_stays_bounded() -> Result<()> {
+    ["--memory=200MB", "--memory=500MB"].into_iter().try_for_each(wake_to_half_sent_frames)
+}
+
+fn wake_to_half_sent_frames(memory: &str) -> Result<()> {
     Rig::run(
-        |plan| plan,
+        |mut plan| {
+            plan.flags.insert(Role::Host, vec![memory.into()]);
+            plan
+        },
         async |rig| {
             let start =
                 Request { body: vec![1; 32 << 10], ..Request::of(GetRoutes) }.announcing(1, 0, 4 * MB);
