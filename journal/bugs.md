@@ -45,3 +45,8 @@ What it was, what found it, and why earlier tests had not.
 - Leaving a large snapshot where it was could keep a log from being truncated. A server asks only for the older half of its files; if that ended inside the snapshot, the owner ignored it, and its records filled the server. A snapshot of a sixth of the budget was enough, beside a neighbour that kept a tenth. It now moves once as much has been logged after it. Found by an independent check, with `a_large_snapshot_is_not_rewritten_for_its_own_sake_but_the_records_after_it_are_truncated`; the seed that had shown the rewriting passed.
 - A new owner counted its snapshot twice in the room that it asked servers to keep, which on a full server comes out of the room for merges and seals. Found by an independent check, reading; shown by `a_new_owner_claims_no_more_room_for_its_snapshot_than_the_last_did`. No test had looked at the claim after a takeover.
 - A server that answered a takeover and then stayed away still counted towards "every member has answered". So the others were believed the moment that they came back, though the guarantees give it a whole wait from then. With one disk rolled back unnoticed, that would lose an entry which the takeover had been told of. Found by an independent check, reading; shown by `a_holder_that_was_given_up_before_the_others_answered_is_still_waited_for`. The model has no clock, and counts any server that is given up as failed.
+- A snapshot that was larger than a log server's reserve stopped the cluster for good, and a half-full server had a large snapshot written again and again. Found by the `pipeline` scenario (seed 8573, 1 in 20,000); no earlier test had a state near the size of the budget. See [simulator.md](simulator.md). `room_is_kept_for_a_snapshot_that_is_larger_than_the_usual_reserve` guards the first; only that seed guards the second.
+- A carry sent up to 512 KB as one append whatever the log could hold, and with a 1 MB budget that entry could never be stored. A step is now at most a sixteenth of the log. Found by the `pipeline` scenario (seed 9490), which is its only guard; it needs a large shadow, a scale and a tiny budget together.
+- With a log server away, repair surveyed every server again for each short ledger, and each survey waited for the one that was away. So 40 ledgers took 40 s a round. One survey now serves a round. Found by the `ledger` scenario (seed 918), which is its only guard; it needs dozens of takeovers and a lost machine together.
+- Hosts given 200 MB took up to 223 MB with 24 eager clients. About 80 MB of that was huge pages and freed memory that the allocator kept. A host with under 500 MB now has neither ([small-hosts](small-hosts.md)). Found by `many_eager_clients_all_get_on_while_storage_is_slow_and_memory_stays_within_budget`, which had been passing with little to spare, and printed no figure that would have shown it.
+- Over HTTP, a read that could not reach the controller made the host forget the stream, so appends to it failed too until a controller was back. Now only a refusal makes it forget. Found when the test without a quorum got 503 for 504, its read having overtaken its append; shown by `appends_go_on_without_a_controller_even_after_a_read_has_failed`. That test was also wrong to insist on 504: an append that arrives 3 s after the loss is truly not applied. It now checks that a 503 is true, and catches a planted false one.

@@ -27,6 +27,7 @@ storage capped at 20 MB/s, and then of the one host left with all three containe
 | writers of one tiny event | 214 MB | 93 and 143 MB in two runs | 513 MB | 248 and 220 MB |
 | 4 clients with 8 MiB events | 232 MB | 222 MB | 281 MB | 326 MB |
 
+(These are from before [small hosts](small-hosts.md) gave up huge pages.)
 So at this, the smallest setting, `--memory` is still not a hard limit. Each container's uploads and log window take
 about 64 MB whatever it is, and each connection may hold one whole request.
 
