@@ -18,7 +18,7 @@ data or journal. A file that is written just before, and never synced, must be g
 
 ## Results
 
-Under `anabranch-audit load`, at commit 174fe24 with a change to how clients gather and hosts relay, on a machine that was badly
+Under `anabranch-audit load`, shortly before commit e8a6368 and with a trial change to how hosts relay, on a machine that was badly
 overloaded. Each run ends with a cut of all machines, from which one never comes back, so progress and the final read rest on the others.
 
 | cluster | one machine | two | all | all, and one stays away | writes acknowledged | commits | verdict |
