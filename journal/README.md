@@ -40,6 +40,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [kafka-comparison](kafka-comparison.md): running Kafka fairly.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
+- [small-hosts](small-hosts.md): where a small host's memory went, and why it has no huge pages.
 
 ## Checking it
 
