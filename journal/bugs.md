@@ -50,3 +50,4 @@ What it was, what found it, and why earlier tests had not.
 - With a log server away, repair surveyed every server again for each short ledger, and each survey waited for the one that was away. So 40 ledgers took 40 s a round. One survey now serves a round. Found by the `ledger` scenario (seed 918), which is its only guard; it needs dozens of takeovers and a lost machine together.
 - Hosts given 200 MB took up to 223 MB with 24 eager clients. About 80 MB of that was huge pages and freed memory that the allocator kept. A host with under 500 MB now has neither ([small-hosts](small-hosts.md)). Found by `many_eager_clients_all_get_on_while_storage_is_slow_and_memory_stays_within_budget`, which had been passing with little to spare, and printed no figure that would have shown it.
 - Over HTTP, a read that could not reach the controller made the host forget the stream, so appends to it failed too until a controller was back. Now only a refusal makes it forget. Found when the test without a quorum got 503 for 504, its read having overtaken its append; shown by `appends_go_on_without_a_controller_even_after_a_read_has_failed`. That test was also wrong to insist on 504: an append that arrives 3 s after the loss is truly not applied. It now checks that a 503 is true, and catches a planted false one.
+- A caller that sent a malformed request and then closed its sending side once got no answer. The server closed as soon as it saw the end of the input, whatever was still queued, and now sends that first. Found by `a_malformed_or_oversized_frame_or_a_wrong_version_gets_a_clear_error_and_harms_nothing`, once, on a very busy machine. The cause is by reading: a test that froze the server, so that request and close arrived together, passed without the fix, and was dropped.

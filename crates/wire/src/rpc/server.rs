@@ -167,13 +167,11 @@ impl Server {
                 tracing::warn!(%error, "closing a connection");
                 self.env.count("connection_rejected");
                 session.outbox.push_error(Header::new(Kind::Goodbye, 0), &error);
-                let part = async {
-                    // Closing with bytes unread would reset the connection, and might destroy the goodbye.
-                    while inbox.take(1 << 10).await.is_ok() {}
-                    session.outbox.drained_to(0).await;
-                };
-                self.env.timeout(GOODBYE_WITHIN, part).await;
+                // Closing with bytes unread would reset the connection, and might destroy the goodbye.
+                self.env.timeout(GOODBYE_WITHIN, async { while inbox.take(1 << 10).await.is_ok() {} }).await;
             }
+            // A caller that has finished sending may still be listening.
+            self.env.timeout(GOODBYE_WITHIN, session.outbox.drained_to(0)).await;
         };
         tokio::select! {
             biased;
