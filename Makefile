@@ -23,7 +23,7 @@ test: tools lint
 
 # The Python package, installed as a user would, against a real cluster. PYTEST takes pytest's arguments.
 test-python:
-	cargo build --locked -p anabranch-cli
+	cargo build --locked
 	@python/tools/install dev
 	cd python && $(VENV)/ruff format --check && $(VENV)/ruff check && $(VENV)/mypy
 	cd target && $(VENV)/stubtest anabranch._native
