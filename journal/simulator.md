@@ -73,6 +73,8 @@ one entry at a time.
 
 Wrong turns:
 
+- Seed 18367 "made no progress" because its storage outage never ended. The order to begin it had waited in a paused file store's socket,
+  and was read after the order to end it. The scenario now gives the second order twice.
 - The first injector let a second machine go for good once the first one's entries had been truncated, though no spare
   had replaced it. That is a lost majority, and it accounted for the failures to find a quorum that were traced.
 - The first fix for the dead server's copy restarted the 30 s wait whenever the believed end moved down. The next run

@@ -61,6 +61,9 @@ async fn run(world: World) {
         () = add_host(deployment, storm.length, rng.fork()) => {}
     }
     deployment.set_storage(Conditions::default()).await;
+    // A file store that was paused reads its old connections in any order, so a fault may arrive after its end.
+    world.sleep(Duration::from_millis(100)).await;
+    deployment.set_storage(Conditions::default()).await;
     trial.play.calm_down();
     deployment.require("a round by every actor", async || trial.play.all_finished()).await;
     let trimmed_until = trial.end_retention().await;
