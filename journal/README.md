@@ -41,6 +41,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
 - [small-hosts](small-hosts.md): where a small host's memory went, and why it has no huge pages.
+- [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
 
 ## Checking it
 
