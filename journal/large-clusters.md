@@ -21,7 +21,9 @@ connection. Each answer was then compared with the last, every host against ever
 
 - **A relayed request that is merely slow asks another host once in 2 s.** Its own host notices a lost owner, and an error still brings the
   quick questions. In a stall of 4 s a terminal made 11 connections, and now makes at most 2. Stalls after a crash, a freeze and an isolation
-  stayed under 1.3 s in the simulator. The third run was not repeated, so it is not known whether this alone would save it.
+  stayed under 1.3 s in the simulator. With this change the third run drained, with every event verified and one host wrongly
+  declared down. The kernel then had 17,000 closed sockets, not 262,000. That is one run each, and the first had more rivals for the CPU
+  (the power cuts ran beside it), so it does not prove that the change was the cure.
 - **A transaction goes on gathering while its appends would be under 8 KB,** if there are more than four. By arithmetic, a Fenwick worker
   would have sent each of 256 segments an append of about two events, seven or more times in a transaction. It now sends two or three times.
   The price is that it hears of a scale later, so more of its events are carried. The saving was not measured. The first version could wait for
