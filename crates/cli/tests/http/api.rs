@@ -178,7 +178,21 @@ fn without_a_quorum_an_append_is_not_acknowledged_and_its_repeat_is_stored_once(
         _ => panic!("{reply:?}"),
     }
     crate::wait_until("a 200", || api.call("POST /s/events?writer=w&sequence=2", "2").status == 200);
-    assert_eq!(Vec::from_iter(stored().into_iter().filter(|data| data != "0")), ["1", "2"]);
+    let stored = stored();
+    assert!(stored == ["1", "2", "0"] || stored == ["1", "0", "2"], "{stored:?}");
+}
+
+#[test]
+fn an_append_in_doubt_is_answered_as_unknown_and_its_prompt_repeat_is_stored_once() {
+    let mut site = site();
+    let api = Api::at(&site, 0);
+    api.succeeds("POST", r#"{"name": "s"}"#);
+    api.succeeds("POST /s/events?writer=w&sequence=1", "1");
+    (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.freeze().unwrap());
+    api.fails("POST /s/events?writer=w&sequence=2", "2", 504, "unknown");
+    (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.resume().unwrap());
+    crate::wait_until("a 200", || api.call("POST /s/events?writer=w&sequence=2", "2").status == 200);
+    assert_eq!(data(&api.succeeds("GET /s/events", "")), ["1", "2"]);
 }
 
 #[test]
