@@ -51,3 +51,5 @@ What it was, what found it, and why earlier tests had not.
 - Hosts given 200 MB took up to 223 MB with 24 eager clients. About 80 MB of that was huge pages and freed memory that the allocator kept. A host with under 500 MB now has neither ([small-hosts](small-hosts.md)). Found by `many_eager_clients_all_get_on_while_storage_is_slow_and_memory_stays_within_budget`, which had been passing with little to spare, and printed no figure that would have shown it.
 - Over HTTP, a read that could not reach the controller made the host forget the stream, so appends to it failed too until a controller was back. Now only a refusal makes it forget. Found when the test without a quorum got 503 for 504, its read having overtaken its append; shown by `appends_go_on_without_a_controller_even_after_a_read_has_failed`. That test was also wrong to insist on 504: an append that arrives 3 s after the loss is truly not applied. It now checks that a 503 is true, and catches a planted false one.
 - A caller that sent a malformed request and then closed its sending side once got no answer. The server closed as soon as it saw the end of the input, whatever was still queued, and now sends that first. Found by `a_malformed_or_oversized_frame_or_a_wrong_version_gets_a_clear_error_and_harms_nothing`, once, on a very busy machine. The cause is by reading: a test that froze the server, so that request and close arrived together, passed without the fix, and was dropped.
+- A throttled container let in an append of any size once it had any credit. One that was larger than the room left could not be stored, held up the records behind it, and the cluster stopped for good. Now it waits until it is at most half the room. Found by the `pipeline` scenario (seeds 22283 and 28872), beyond the 20,000 that had been run; `an_append_that_is_large_beside_the_room_left_waits_while_small_ones_go_on` checks the rule.
+- A lane that emptied forgot what it had been given, so under throttling one that sent large appends singly got a turn for each, and terminals starved. Found by the same scenario (seed 27226), which is its only guard.

@@ -29,6 +29,8 @@ pub(super) struct Admission {
     lanes: BTreeMap<Lane, Queue>,
     /// What the last lane to go had been given. A new lane starts level with it.
     given_bytes: u64,
+    /// Empty lanes that have been given more than that. A large append is paid for even if it came alone.
+    ahead: BTreeMap<Lane, u64>,
     held_bytes: u64,
     limit_bytes: u64,
 }
@@ -41,7 +43,7 @@ struct Queue {
 
 impl Admission {
     pub fn new(limit_bytes: u64) -> Self {
-        Self { lanes: BTreeMap::new(), given_bytes: 0, held_bytes: 0, limit_bytes }
+        Self { lanes: BTreeMap::new(), given_bytes: 0, ahead: BTreeMap::new(), held_bytes: 0, limit_bytes }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -55,7 +57,8 @@ impl Admission {
     /// Queues an append, or fails it if memory is short and its lane has its share. Gives whether the lane is new.
     pub fn push(&mut self, lane: Lane, mut pending: Pending, env: &Env) -> bool {
         let share_bytes = self.limit_bytes / (self.lanes.len() as u64).max(1);
-        let new_queue = || Queue { appends: VecDeque::new(), given_bytes: self.given_bytes, held_bytes: 0 };
+        let given_bytes = self.ahead.remove(&lane).unwrap_or(0).max(self.given_bytes);
+        let new_queue = || Queue { appends: VecDeque::new(), given_bytes, held_bytes: 0 };
         let queue = self.lanes.entry(lane).or_insert_with(new_queue);
         if self.held_bytes > self.limit_bytes && queue.held_bytes > share_bytes {
             env.count("append_turned_away");
@@ -72,8 +75,8 @@ impl Admission {
         queue.appends.len() == 1
     }
 
-    pub fn pop(&mut self, has_room: impl Fn(Lane) -> bool) -> Option<Pending> {
-        let open = self.lanes.iter_mut().filter(|(lane, _)| has_room(**lane));
+    pub fn pop(&mut self, has_room: impl Fn(Lane, &Pending) -> bool) -> Option<Pending> {
+        let open = self.lanes.iter_mut().filter(|(lane, queue)| has_room(**lane, &queue.appends[0]));
         let (&lane, queue) = open.min_by_key(|(_, queue)| queue.given_bytes)?;
         let pending = queue.appends.pop_front().expect("an empty lane is removed");
         self.given_bytes = self.given_bytes.max(queue.given_bytes);
@@ -81,6 +84,8 @@ impl Admission {
         queue.held_bytes -= pending.held_bytes();
         self.held_bytes -= pending.held_bytes();
         if queue.appends.is_empty() {
+            self.ahead.insert(lane, queue.given_bytes);
+            self.ahead.retain(|_, given_bytes| *given_bytes > self.given_bytes);
             self.lanes.remove(&lane);
         }
         Some(pending)

@@ -144,7 +144,7 @@ impl Core {
         };
         let was_gathering = self.machine.has_open_batch();
         match lane {
-            Ok(lane) if !self.admission.is_waiting(lane) && self.has_room(lane) => {
+            Ok(lane) if !self.admission.is_waiting(lane) && self.has_room(lane, &pending) => {
                 self.admit(pending);
                 !was_gathering
             }
@@ -156,8 +156,8 @@ impl Core {
         }
     }
 
-    fn has_room(&self, lane: Lane) -> bool {
-        has_room(&self.machine, &self.throttle, &self.settings, lane)
+    fn has_room(&self, lane: Lane, pending: &Pending) -> bool {
+        has_room(&self.machine, &self.throttle, &self.settings, lane, pending)
     }
 
     fn admit(&mut self, Pending { append, events, slot }: Pending) {
@@ -197,8 +197,9 @@ impl Core {
         if self.throttle.update(now, progress.room, index_use) {
             self.env.count("throttle_engaged");
         }
-        while let Some(pending) =
-            self.admission.pop(|lane| has_room(&self.machine, &self.throttle, &self.settings, lane))
+        while let Some(pending) = self
+            .admission
+            .pop(|lane, next| has_room(&self.machine, &self.throttle, &self.settings, lane, next))
         {
             self.admit(pending);
         }
@@ -261,7 +262,15 @@ impl Core {
     }
 }
 
-fn has_room(machine: &Replicated<State>, throttle: &Throttle, settings: &Settings, lane: Lane) -> bool {
+fn has_room(
+    machine: &Replicated<State>,
+    throttle: &Throttle,
+    settings: &Settings,
+    lane: Lane,
+    pending: &Pending,
+) -> bool {
     let window_bytes = settings.bulk_window_bytes * if lane.is_direct { DIRECT_WINDOWS } else { 1 };
-    throttle.allows() && machine.log().unacknowledged_bytes() + (machine.open_bytes() as u64) < window_bytes
+    throttle.allows()
+        && throttle.has_room_for(pending.events.len())
+        && machine.log().unacknowledged_bytes() + (machine.open_bytes() as u64) < window_bytes
 }
