@@ -41,7 +41,7 @@ believed servers could outvote the one that answered *with* the entry. Belief no
 ## The reserve has two layers
 
 With one reserve, a long outage of long-term storage lets the controller's records use it up, at one disk block each. Then
-tiering's record cannot be written, and nothing can ever be freed. So records that only order things may use half of the
+tiering's record cannot be written, and nothing can ever be freed. So records that only order things may use only part of the
 reserve, and those that free room may use it all. A ledger is a prefix, so an entry is sent with the urgency of the most
 urgent one behind it.
 

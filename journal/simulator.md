@@ -117,6 +117,14 @@ The reserve is still finite. With storage down and the log full, every takeover 
 server cannot tell the takeover that will help from those that will not. In one run, 16 takeovers of the controller and up to 11
 of each of 8 containers used up 25 KB. That is stated in the guarantees, and the reserve of small budgets was raised.
 
+**100,000 seeds, and three that are open.** Seeds 0 to 99,999 were run at 6e5bda1, at about 100 a second on 32 busy cores. None broke a
+promise. Three made no progress in the time allowed after healing, all with a nearly full log, so `make soak` fails on them:
+
+- 29644: a container is left with a backlog of 197 KB in a 512 KB budget, and nothing moves. It looks like one append that was let in while half the
+  log was free, when no limit on its size applies.
+- 43939 and 81676: a container stays throttled with a backlog of 2 MB in a 4 MB budget, with one upload of tiny objects at a time. Every actor but some
+  terminals finishes. Why those starve has not been traced.
+
 **Snapshots against the budget.** In the first 20,000 seeds, seed 8573 stopped for good, with nothing lost. A minute of storm had grown
 the controller's snapshot past 37 KB, and it needed more than the whole reserve of a 512 KB budget. Three things were wrong, and each
 showed only once the one before was mended:
