@@ -10,7 +10,7 @@ directories had never had their power cut.
 
 | | for | against |
 | --- | --- | --- |
-| separate machines, whose power is cut | the real thing | none could be had when this was done |
+| separate machines, whose power is cut | the real thing | none could be had at first |
 | a file system for each "machine", shut down without flushing | the real kernel and ext4; anyone with root can run it | one kernel, one clock and loopback; peers get a reset and not silence |
 
 The second is `scripts/power-loss`. It kills a machine's processes, and then gives its ext4 `EXT4_IOC_SHUTDOWN` without a flush of
@@ -30,9 +30,20 @@ overloaded. Each run ends with a cut of all machines, from which one never comes
 **The check can fail.** With `fsync` and `fdatasync` replaced by functions that do nothing (`LD_PRELOAD`), three cuts were enough.
 A takeover said that a log server had "restarted with an old or empty disk", the store stopped serving, and the audit reported broken progress.
 
-## What this does not show
+## On separate machines
+
+Later, at 6e5bda1, five virtual machines had their power cut six times in 150 s, under `anabranch-audit load` from a sixth: one machine
+twice, two together once, and all five three times. A file that each machine wrote without syncing was empty after every cut. Three clusters shared the machines.
+
+| cluster | writes acknowledged | commits | scales | verdict |
+| --- | --- | --- | --- | --- |
+| 3 machines, etcd, the file store | 190,703 | 2,709 | 339 | every promise kept |
+| 5 machines, `--copies 5`, etcd, the file store | 182,389 | 2,549 | 308 | every promise kept |
+| 1 machine, the embedded registry, a directory | 185,312 | 2,481 | 304 | every promise kept |
+
+## What neither shows
 
 - The journal writes with direct I/O, and such a write to a block that is already allocated survives this kind of cut, synced or not.
   So the journal's sync after each write is tested only by the simulator, and a disk's own cache by nothing.
 - No block is ever torn.
-- In the third row, the machine with the registry and the directory loses power only together with the others.
+- In the third row of the first table, the machine with the registry and the directory loses power only together with the others.
