@@ -12,6 +12,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [ledger-protocol](ledger-protocol.md): four rules that differ from BookKeeper's, and why.
 - [ledger-model](ledger-model.md): what a model of that protocol found.
 - [journal-layout](journal-layout.md): how a log server lays out its disk.
+- [room](room.md): one rule for what may enter a log that is filling up.
 - [registry](registry.md): etcd and the embedded registry, and what they cost.
 - [failure-detection](failure-detection.md): deciding that a host or a leader has failed.
 

@@ -45,11 +45,10 @@ What it was, what found it, and why earlier tests had not.
 - Leaving a large snapshot where it was could keep a log from being truncated. A server asks only for the older half of its files; if that ended inside the snapshot, the owner ignored it, and its records filled the server. A snapshot of a sixth of the budget was enough, beside a neighbour that kept a tenth. It now moves once as much has been logged after it. Found by an independent check, with `a_large_snapshot_is_not_rewritten_for_its_own_sake_but_the_records_after_it_are_truncated`; the seed that had shown the rewriting passed.
 - A new owner counted its snapshot twice in the room that it asked servers to keep, which on a full server comes out of the room for merges and seals. Found by an independent check, reading; shown by `a_new_owner_claims_no_more_room_for_its_snapshot_than_the_last_did`. No test had looked at the claim after a takeover.
 - A server that answered a takeover and then stayed away still counted towards "every member has answered". So the others were believed the moment that they came back, though the guarantees give it a whole wait from then. With one disk rolled back unnoticed, that would lose an entry which the takeover had been told of. Found by an independent check, reading; shown by `a_holder_that_was_given_up_before_the_others_answered_is_still_waited_for`. The model has no clock, and counts any server that is given up as failed.
-- A snapshot that was larger than a log server's reserve stopped the cluster for good, and a half-full server had a large snapshot written again and again. Found by the `pipeline` scenario (seed 8573, 1 in 20,000); no earlier test had a state near the size of the budget. See [simulator.md](simulator.md). `room_is_kept_for_a_snapshot_that_is_larger_than_the_usual_reserve` guards the first; only that seed guards the second.
-- A carry sent up to 512 KB as one append whatever the log could hold, and with a 1 MB budget that entry could never be stored. A step is now at most a sixteenth of the log. Found by the `pipeline` scenario (seed 9490), which is its only guard; it needs a large shadow, a scale and a tiny budget together.
-- With a log server away, repair surveyed every server again for each short ledger, and each survey waited for the one that was away. So 40 ledgers took 40 s a round. One survey now serves a round. Found by the `ledger` scenario (seed 918), which is its only guard; it needs dozens of takeovers and a lost machine together.
 - Hosts given 200 MB took up to 223 MB with 24 eager clients. About 80 MB of that was huge pages and freed memory that the allocator kept. A host with under 500 MB now has neither ([small-hosts](small-hosts.md)). Found by `many_eager_clients_all_get_on_while_storage_is_slow_and_memory_stays_within_budget`, which had been passing with little to spare, and printed no figure that would have shown it.
 - Over HTTP, a read that could not reach the controller made the host forget the stream, so appends to it failed too until a controller was back. Now only a refusal makes it forget. Found when the test without a quorum got 503 for 504, its read having overtaken its append; shown by `appends_go_on_without_a_controller_even_after_a_read_has_failed`. That test was also wrong to insist on 504: an append that arrives 3 s after the loss is truly not applied. It now checks that a 503 is true, and catches a planted false one.
 - A caller that sent a malformed request and then closed its sending side once got no answer. The server closed as soon as it saw the end of the input, whatever was still queued, and now sends that first. Found by `a_malformed_or_oversized_frame_or_a_wrong_version_gets_a_clear_error_and_harms_nothing`, once, on a very busy machine. The cause is by reading: a test that froze the server, so that request and close arrived together, passed without the fix, and was dropped.
-- A throttled container let in an append of any size once it had any credit. One that was larger than the room left could not be stored, held up the records behind it, and the cluster stopped for good. Now it waits until it is at most half the room. Found by the `pipeline` scenario (seeds 22283 and 28872), beyond the 20,000 that had been run; `an_append_that_is_large_beside_the_room_left_waits_while_small_ones_go_on` checks the rule.
-- A lane that emptied forgot what it had been given, so under throttling one that sent large appends singly got a turn for each, and terminals starved. Found by the same scenario (seed 27226), which is its only guard.
+- A throttled container let in an append of any size once it had any credit. One that was larger than the room left could not be stored, held up the records behind it, and the cluster stopped for good. Now it waits until it is at most half the room. Found by the `pipeline` scenario (seeds 22283 and 28872), beyond the 20,000 that had been run. That rule has since been replaced: see below.
+- A lane that emptied forgot what it had been given, so under throttling one that sent large appends singly got a turn for each, and terminals starved. Found by the same scenario (seed 27226). `a_lane_pays_for_a_large_append_even_if_it_came_alone`.
+- An append of 197 KB was let into a log with 204 KB free, since no limit on size applied while half the log was free. It was slow to store, the log rolled, each roll stored it again, and the reserve was gone. A limit alone would have left such an append waiting for ever, so it is now sent back to be cut down ([room](room.md)). Found by the `pipeline` scenario (seed 29644); `a_writers_appends_are_cut_down_to_the_room_in_the_log`, and the same for a transaction's. The `ledger` scenario had been testing a different rule from the hosts'.
+- A host read 2 MB of its log to get one entry, into a cache that kept 13 KB of it, and so read it all again for the next. Tiering fell to one entry a second, and writers were throttled to match. It now reads ahead only what the cache can keep. Found by the `pipeline` scenario (seeds 43939 and 81676); `a_backlog_that_is_larger_than_the_cache_is_not_read_again_for_every_entry`. It takes a tiny cache, a long backlog and a slow network together. The same runs showed lanes paying for repeats that stored nothing.

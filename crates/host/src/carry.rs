@@ -18,9 +18,8 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::container::{Container, Origin, Stranded};
 use crate::host::Host;
 
-/// How much of a shadow is copied in one step. A step may become one entry, so it must be small beside the log.
+/// How much of a shadow is copied in one step. It is less if a target has no room for that.
 const STEP_BYTES: u64 = 512 << 10;
-const STEPS_PER_LOG: u64 = 16;
 const SHADOWS_PER_COMMIT: usize = 64;
 const SHADOWS_IN_BACKGROUND: usize = 32;
 /// Successors may not have been created yet. If they take longer than this many tries, the commit does the work.
@@ -97,7 +96,7 @@ impl Host {
         let keys = container.inspect(|state| state.segment(shadow.origin).map(|segment| segment.range))?;
         let targets: Vec<_> = targets.iter().filter(|target| target.range.overlaps(keys)).collect();
         assert!(covers(&targets, keys), "the controller's targets cover the shadows");
-        let mut known = Known::new();
+        let (mut known, mut step_bytes) = (Known::new(), STEP_BYTES);
         loop {
             for (&target, &heard) in self.carries.known.lock().get(&shadow).into_iter().flatten() {
                 known.insert(target, heard.max(known.get(&target).copied().unwrap_or_default()));
@@ -113,14 +112,8 @@ impl Host {
                     |target: &&Segment| Piece { segment: target.id, shadow, length: progress(target).1 };
                 return Ok(Ok(targets.iter().map(piece).filter(|piece| piece.length > Offset(0)).collect()));
             };
-            let events = container
-                .read_events(
-                    Origin::Shadow(shadow),
-                    from..length,
-                    STEP_BYTES.min(container.log_bytes() / STEPS_PER_LOG),
-                    true,
-                )
-                .await?;
+            let events =
+                container.read_events(Origin::Shadow(shadow), from..length, step_bytes, true).await?;
             let to = events.range.end;
             let append = |target: &&Segment| {
                 let from = Some(progress(target).0).filter(|from| *from < to)?;
@@ -136,7 +129,13 @@ impl Host {
                     events,
                 ))
             };
-            let heard = self.send_carried(targets.iter().filter_map(append).collect()).await?;
+            let heard = match self.send_carried(targets.iter().filter_map(append).collect()).await {
+                Err(Error::NoRoom { limit_bytes }) if limit_bytes < step_bytes => {
+                    step_bytes = limit_bytes / 2;
+                    continue;
+                }
+                heard => heard?,
+            };
             self.carries.known.lock().entry(shadow).or_default().extend(&heard);
             known.extend(heard);
         }

@@ -36,6 +36,12 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
+    #[cfg(test)]
+    pub fn unheard() -> Self {
+        let answer = Answer { outcomes: vec![None], stamp: Timestamp(0), deliver: Some(Box::new(drop)) };
+        Self { answer: Arc::new(Mutex::new(answer)), index: 0 }
+    }
+
     pub fn fill(self, outcome: Outcome) {
         self.answer.lock().outcomes[self.index] = Some(outcome);
     }

@@ -122,12 +122,13 @@ impl Log {
         self.unacknowledged_bytes() <= self.shared.client.settings.max_unacknowledged_bytes
     }
 
-    /// Whether a quorum has room for more [`Urgency::Data`]. Append none without it, or a stricter rule of your own.
+    /// The one rule for [`Urgency::Data`]: the most that may be added in one piece, after `unsent_bytes` that the
+    /// caller has gathered. `None` means nothing, until the log has acknowledged something or been truncated.
     ///
-    /// Data that waits for room is carried into the reserve by any urgent entry behind it, and by a takeover. So
-    /// each new owner would use up more of the reserve, until none could take over or truncate.
-    pub fn has_room(&self) -> bool {
-        self.shared.window.lock().has_room()
+    /// Data that a server has no room for holds up the entries that would free some, and is then carried into the
+    /// reserve by them, or by a takeover. So it must wait outside the log.
+    pub fn allowance(&self, unsent_bytes: u64) -> Option<u64> {
+        self.shared.window.lock().allowance(unsent_bytes)
     }
 
     /// Waits until the entry `lsn` is acknowledged.

@@ -12,7 +12,7 @@ use crate::LogClient;
 use crate::log::Shared;
 
 /// A read gives about this much at most.
-const READ_BYTES: u32 = 2 << 20;
+const READ_BYTES: u64 = 2 << 20;
 /// The next server is asked too, after this share of the patience.
 const HEDGES_PER_PATIENCE: u32 = 4;
 
@@ -27,6 +27,11 @@ impl LogReader {
 
     /// Gives one or more entries from the start of `entries`. Fails if no server can give the first one now.
     pub async fn read(&self, entries: Range<Lsn>, parts: Parts) -> Result<Vec<Entry>> {
+        self.read_up_to(entries, parts, u64::MAX).await
+    }
+
+    /// As [`LogReader::read`], but stops after the entry that takes it to `max_bytes`.
+    pub async fn read_up_to(&self, entries: Range<Lsn>, parts: Parts, max_bytes: u64) -> Result<Vec<Entry>> {
         let log = &self.0;
         assert!(
             !entries.is_empty() && entries.end <= log.progress.borrow().acknowledged,
@@ -47,7 +52,7 @@ impl LogReader {
         let mut servers: Vec<_> = ledger.servers().cloned().collect();
         servers.sort_by_cached_key(|server| (log.silent.lock().contains(server), is_remote(server)));
         LedgerRead { client: &log.client, log: log.id, ledger: ledger.number, servers }
-            .read(entries.start..end, parts)
+            .read(entries.start..end, parts, max_bytes)
             .await
     }
 }
@@ -61,9 +66,10 @@ pub(crate) struct LedgerRead<'a> {
 }
 
 impl LedgerRead<'_> {
-    pub async fn read(&self, entries: Range<Lsn>, parts: Parts) -> Result<Vec<Entry>> {
+    pub async fn read(&self, entries: Range<Lsn>, parts: Parts, max_bytes: u64) -> Result<Vec<Entry>> {
         let LogClient { env, settings, .. } = self.client;
-        let request = Read { log: self.log, ledger: self.ledger, entries, parts, max_bytes: READ_BYTES };
+        let max_bytes = max_bytes.min(READ_BYTES) as u32;
+        let request = Read { log: self.log, ledger: self.ledger, entries, parts, max_bytes };
         let mut untried = self.servers.iter();
         let mut reads = FuturesUnordered::new();
         loop {

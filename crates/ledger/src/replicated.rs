@@ -204,6 +204,11 @@ impl<M: Machine> Replicated<M> {
         self.records.len() + self.bodies.len()
     }
 
+    /// The largest body that may be proposed now as [`Urgency::Data`]. See [`Log::allowance`].
+    pub fn allowance(&self) -> Option<u64> {
+        self.log.allowance(self.open_bytes() as u64)
+    }
+
     /// Sends the open batch to the log.
     pub fn flush(&mut self) {
         let Some(urgency) = self.urgency.take() else { return };

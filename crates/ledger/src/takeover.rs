@@ -194,7 +194,9 @@ impl Takeover<'_> {
         let source = LedgerRead { client: self.client, log: self.log, ledger: ledger.number, servers };
         let mut read = Vec::new();
         while (read.len() as u64) < entries.end - entries.start {
-            read.extend(source.read(entries.start + read.len() as u64..entries.end, Parts::Whole).await?);
+            read.extend(
+                source.read(entries.start + read.len() as u64..entries.end, Parts::Whole, u64::MAX).await?,
+            );
         }
         Ok(read)
     }

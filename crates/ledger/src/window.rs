@@ -14,6 +14,9 @@ use crate::settings::quorum;
 
 /// Roughly what keeping an entry costs beyond its own bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
+/// Data may take one part in this many of the free room at a time. Other logs are counting on the same room, and each
+/// roll stores again what is unacknowledged.
+const ALLOWANCE_SHARE: u64 = 4;
 
 pub(crate) struct Window {
     /// The unacknowledged entries, and before them those that a slower member lacks.
@@ -162,11 +165,9 @@ impl Window {
             .unwrap_or_default()
     }
 
-    /// Whether a quorum, when last heard from, had room for more than is in flight.
-    pub fn has_room(&self) -> bool {
-        let (ledger, in_flight_bytes) = (self.newest_ledger(), self.unacknowledged_bytes());
-        ledger.followers.iter().filter(|follower| follower.room.free_bytes > in_flight_bytes).count()
-            >= ledger.quorum
+    pub fn allowance(&self, unsent_bytes: u64) -> Option<u64> {
+        let limit_bytes = self.room().free_bytes / ALLOWANCE_SHARE;
+        (self.unacknowledged_bytes() + unsent_bytes < limit_bytes).then_some(limit_bytes)
     }
 
     pub fn append(&mut self, head: Bytes, body: Bytes, urgency: Urgency) -> Lsn {

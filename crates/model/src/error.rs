@@ -26,6 +26,8 @@ pub enum Error {
     NotLeader,
     #[error("container {0} is not served here at present; try again")]
     NotOwner(ContainerId),
+    #[error("the log has room for appends of at most {limit_bytes} bytes at present; try again")]
+    NoRoom { limit_bytes: u64 },
 
     #[error("lost the connection to {address} ({reason}); the request may have taken effect")]
     ConnectionLost { address: Address, reason: String },
@@ -85,9 +87,11 @@ pub enum AbortReason {
 impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Unreachable { .. } | Self::Unavailable(_) | Self::NotLeader | Self::NotOwner(_) => {
-                ErrorKind::NotApplied
-            }
+            Self::Unreachable { .. }
+            | Self::Unavailable(_)
+            | Self::NotLeader
+            | Self::NotOwner(_)
+            | Self::NoRoom { .. } => ErrorKind::NotApplied,
             Self::ConnectionLost { .. } | Self::Interrupted(_) | Self::Forgotten(_) => ErrorKind::Unknown,
             Self::Invalid(_)
             | Self::Malformed(_)

@@ -33,6 +33,14 @@ pub trait Appender: Send + 'static {
     fn is_idle(&self) -> bool;
 }
 
+/// What to cut a lane's appends down to, if this one was too large for the room. The room may shrink further.
+pub fn smaller_append_bytes(outcome: &Outcome) -> Option<usize> {
+    match outcome {
+        Outcome::Failed(Error::NoRoom { limit_bytes }) => Some(*limit_bytes as usize / 2),
+        _ => None,
+    }
+}
+
 pub struct Parcel {
     pub ticket: Ticket,
     pub body: Vec<Bytes>,

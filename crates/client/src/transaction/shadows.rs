@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Epoch, Error, Event, Offset, SegmentId, StreamMap};
+use anabranch_model::{ContainerId, Epoch, Error, Event, EventHeader, Offset, SegmentId, StreamMap};
 use anabranch_wire::calls::control::Enlisted;
 use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome, Source};
 use bytes::Bytes;
 
-use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, Ticket};
+use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, Ticket, smaller_append_bytes};
 
 /// Beyond this, the fuller half of what is being gathered is sent.
 const MAX_GATHERED_BYTES: usize = 4 << 20;
@@ -217,7 +217,8 @@ impl Appender for Shadows {
         };
         self.gates.answered(ticket, matches!(outcome, Outcome::Shadow { .. }), now);
         let Some(lane) = self.lanes.get_mut(&segment).filter(|_| self.halt.is_none()) else { return };
-        let current = ticket.pass == Some(lane.pass);
+        let was_cut = smaller_append_bytes(&outcome).is_some_and(|most_bytes| lane.cut_down(most_bytes));
+        let current = was_cut || ticket.pass == Some(lane.pass);
         match outcome {
             Outcome::Shadow { mark, sealed, .. } => {
                 let stored_bytes = lane.acknowledge_through(mark);
@@ -305,7 +306,23 @@ impl Lane {
         }
     }
 
-    /// Gives the bytes newly acknowledged. Appends are resent exactly as they were, so a mark never splits one.
+    /// Splits the appends between events. Tells whether any was, in which case the lane must start again.
+    fn cut_down(&mut self, most_bytes: usize) -> bool {
+        let count = self.appends.len();
+        for mut rest in std::mem::take(&mut self.appends) {
+            let mut end = 0;
+            while let Some(header) = EventHeader::peek(&rest[end..]) {
+                if end > 0 && end + header.event_bytes() > most_bytes {
+                    self.appends.push_back(rest.split_to(std::mem::take(&mut end)));
+                }
+                end += header.event_bytes();
+            }
+            self.appends.push_back(rest);
+        }
+        self.appends.len() > count
+    }
+
+    /// Gives the bytes newly acknowledged. Appends are never joined, so a mark never splits one.
     fn acknowledge_through(&mut self, mark: Offset) -> usize {
         let before = self.acknowledged;
         while let Some(end) = self.appends.front().map(|bytes| self.acknowledged + bytes.len() as u64)

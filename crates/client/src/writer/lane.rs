@@ -63,11 +63,13 @@ pub struct Lane {
     /// How many of them this pass has sent.
     sent: usize,
     pub pass: Pass,
+    /// Appends are no larger than this, unless one event is.
+    pub append_bytes: usize,
 }
 
 impl Lane {
     pub fn new(segment: Segment, pass: Pass) -> Self {
-        Self { segment, events: VecDeque::with_capacity(1), sent: 0, pass }
+        Self { segment, events: VecDeque::with_capacity(1), sent: 0, pass, append_bytes: MAX_APPEND_BYTES }
     }
 
     pub fn is_all_sent(&self) -> bool {
@@ -86,7 +88,7 @@ impl Lane {
         dose: Dose,
         stamp: Timestamp,
     ) -> Option<Parcel> {
-        let (from, most_bytes) = if dose == Dose::Probe { (0, 0) } else { (self.sent, MAX_APPEND_BYTES) };
+        let (from, most_bytes) = if dose == Dose::Probe { (0, 0) } else { (self.sent, self.append_bytes) };
         self.events.get(self.sent)?;
         let first = self.events[from].sequence;
         let previous = from.checked_sub(1).map_or(Sequence(0), |before| self.events[before].sequence);

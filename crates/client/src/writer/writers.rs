@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use super::lane::{Lane, Pending};
 use super::queue::{Failure, Queue, Terrain};
-use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, StoreClock, Ticket};
+use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, StoreClock, Ticket, smaller_append_bytes};
 
 /// An event that comes longer than this after the last is unlikely to get company, so it does not wait for any.
 const BUSY_WITHIN_LINGERS: u32 = 4;
@@ -181,6 +181,9 @@ impl Appender for Writers {
 fn judge(lane: &mut Lane, append: &Sequenced, pass: Option<Pass>, outcome: Outcome) -> Verdict {
     let unknown = matches!(&outcome, Outcome::Failed(error) if error.kind() == ErrorKind::Unknown);
     let in_doubt = lane.answered(append, unknown);
+    if let Some(append_bytes) = smaller_append_bytes(&outcome) {
+        lane.append_bytes = append_bytes;
+    }
     let (leads, current) = (lane.is_led_by(append), pass == Some(lane.pass));
     match outcome {
         Outcome::Mark(Mark { sequence, sealed }) => {

@@ -29,15 +29,15 @@ pub(super) struct Admission {
     lanes: BTreeMap<Lane, Queue>,
     /// What the last lane to go had been given. A new lane starts level with it.
     given_bytes: u64,
-    /// Empty lanes that have been given more than that. A large append is paid for even if it came alone.
+    /// Lanes that have been given more than that. A large append is paid for even if it came alone.
     ahead: BTreeMap<Lane, u64>,
     held_bytes: u64,
     limit_bytes: u64,
 }
 
+#[derive(Default)]
 struct Queue {
     appends: VecDeque<Pending>,
-    given_bytes: u64,
     held_bytes: u64,
 }
 
@@ -57,9 +57,7 @@ impl Admission {
     /// Queues an append, or fails it if memory is short and its lane has its share. Gives whether the lane is new.
     pub fn push(&mut self, lane: Lane, mut pending: Pending, env: &Env) -> bool {
         let share_bytes = self.limit_bytes / (self.lanes.len() as u64).max(1);
-        let given_bytes = self.ahead.remove(&lane).unwrap_or(0).max(self.given_bytes);
-        let new_queue = || Queue { appends: VecDeque::new(), given_bytes, held_bytes: 0 };
-        let queue = self.lanes.entry(lane).or_insert_with(new_queue);
+        let queue = self.lanes.entry(lane).or_default();
         if self.held_bytes > self.limit_bytes && queue.held_bytes > share_bytes {
             env.count("append_turned_away");
             pending.slot.fail(Error::Unavailable("the stream is being throttled".into()));
@@ -75,24 +73,70 @@ impl Admission {
         queue.appends.len() == 1
     }
 
-    pub fn pop(&mut self, has_room: impl Fn(Lane, &Pending) -> bool) -> Option<Pending> {
-        let open = self.lanes.iter_mut().filter(|(lane, queue)| has_room(**lane, &queue.appends[0]));
-        let (&lane, queue) = open.min_by_key(|(_, queue)| queue.given_bytes)?;
+    /// Gives the next append, among the lanes that are `open`.
+    pub fn pop(&mut self, is_open: impl Fn(Lane) -> bool) -> Option<(Lane, Pending)> {
+        let open = self.lanes.keys().copied().filter(|lane| is_open(*lane));
+        let lane = open.min_by_key(|lane| self.given_to(*lane))?;
+        let queue = self.lanes.get_mut(&lane)?;
         let pending = queue.appends.pop_front().expect("an empty lane is removed");
-        self.given_bytes = self.given_bytes.max(queue.given_bytes);
-        queue.given_bytes += pending.events.len() as u64;
         queue.held_bytes -= pending.held_bytes();
         self.held_bytes -= pending.held_bytes();
         if queue.appends.is_empty() {
-            self.ahead.insert(lane, queue.given_bytes);
-            self.ahead.retain(|_, given_bytes| *given_bytes > self.given_bytes);
             self.lanes.remove(&lane);
         }
-        Some(pending)
+        Some((lane, pending))
+    }
+
+    /// Notes what came of a lane's turn. A repeat stores nothing, so it costs its lane nothing.
+    pub fn charge(&mut self, lane: Lane, stored_bytes: u64) {
+        self.given_bytes = self.given_to(lane);
+        self.ahead.insert(lane, self.given_bytes + stored_bytes);
+        self.ahead.retain(|_, given_bytes| *given_bytes > self.given_bytes);
+    }
+
+    fn given_to(&self, lane: Lane) -> u64 {
+        self.ahead.get(&lane).copied().unwrap_or(self.given_bytes)
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Pending> + use<> {
         self.held_bytes = 0;
         std::mem::take(&mut self.lanes).into_values().flat_map(|queue| queue.appends)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::{ContainerId, Offset, SegmentId};
+    use anabranch_world::World;
+
+    use super::*;
+    use crate::write::Slot;
+
+    const LARGE: Lane = Lane { is_direct: true, stream: StreamId(1) };
+    const SMALL: Lane = Lane { is_direct: true, stream: StreamId(2) };
+
+    fn pending(bytes: u32) -> Pending {
+        let source =
+            Source::Shadow { txn: Default::default(), participant: Default::default(), offset: Offset(0) };
+        let append = Append { container: ContainerId(0), segment: SegmentId(0), bytes, source };
+        Pending { append, events: vec![0; bytes as usize].into(), slot: Slot::unheard() }
+    }
+
+    #[test]
+    fn a_lane_pays_for_a_large_append_even_if_it_came_alone() {
+        World::run(0, async |world| {
+            let mut admission = Admission::new(u64::MAX);
+            let send = |admission: &mut Admission, lane| {
+                admission.push(lane, pending(if lane == LARGE { 1000 } else { 100 }), &world.env())
+            };
+            assert!(send(&mut admission, LARGE) && send(&mut admission, SMALL));
+            let turns = (0..110).map(|_| {
+                let (lane, pending) = admission.pop(|_| true).unwrap();
+                admission.charge(lane, pending.events.len() as u64);
+                send(&mut admission, lane);
+                lane
+            });
+            assert_eq!(turns.filter(|lane| *lane == LARGE).count(), 10);
+        });
     }
 }

@@ -144,7 +144,10 @@ impl Core {
         };
         let was_gathering = self.machine.has_open_batch();
         match lane {
-            Ok(lane) if !self.admission.is_waiting(lane) && self.has_room(lane, &pending) => {
+            Ok(lane)
+                if !self.admission.is_waiting(lane)
+                    && is_open(&self.machine, &self.throttle, &self.settings, lane) =>
+            {
                 self.admit(pending);
                 !was_gathering
             }
@@ -156,11 +159,15 @@ impl Core {
         }
     }
 
-    fn has_room(&self, lane: Lane, pending: &Pending) -> bool {
-        has_room(&self.machine, &self.throttle, &self.settings, lane, pending)
-    }
-
-    fn admit(&mut self, Pending { append, events, slot }: Pending) {
+    /// Gives the bytes stored. An append that is too large for the room goes back to be cut down, since it might
+    /// otherwise wait for ever.
+    fn admit(&mut self, Pending { append, events, slot }: Pending) -> u64 {
+        let limit_bytes = self.machine.allowance().unwrap_or(0);
+        if events.len() as u64 > limit_bytes {
+            self.env.count("append_too_large_for_the_room");
+            slot.fail(Error::NoRoom { limit_bytes });
+            return 0;
+        }
         let state = self.machine.state();
         let counts = !matches!(append.source, Source::Carried { .. })
             && state.segment(append.segment).is_ok_and(|segment| !segment.is_sealed());
@@ -169,8 +176,12 @@ impl Core {
         let Verdict { record, outcome } = match state.judge(&append, &events, self.settings.max_writers, saw)
         {
             Ok(verdict) => verdict,
-            Err(error) => return slot.fail(error),
+            Err(error) => {
+                slot.fail(error);
+                return 0;
+            }
         };
+        let stored_bytes = if record.is_some() { events.len() as u64 } else { 0 };
         slot.raise_stamp(state.marks().fresh_stamp());
         let lsn = if let Some(record) = record {
             load.into_iter().for_each(|load| load.note_bytes(append.bytes));
@@ -184,6 +195,7 @@ impl Core {
             self.reveal(append.segment, lsn);
         }
         self.waiters.push_back((lsn, Waiter::Append(slot, outcome)));
+        stored_bytes
     }
 
     /// Does all that time and the log's progress allow, and says when to come back if nothing else happens.
@@ -197,11 +209,11 @@ impl Core {
         if self.throttle.update(now, progress.room, index_use) {
             self.env.count("throttle_engaged");
         }
-        while let Some(pending) = self
-            .admission
-            .pop(|lane, next| has_room(&self.machine, &self.throttle, &self.settings, lane, next))
+        while let Some((lane, pending)) =
+            self.admission.pop(|lane| is_open(&self.machine, &self.throttle, &self.settings, lane))
         {
-            self.admit(pending);
+            let stored_bytes = self.admit(pending);
+            self.admission.charge(lane, stored_bytes);
         }
         if self.machine.has_open_batch() && self.beat.take(&self.env) {
             self.machine.flush();
@@ -262,15 +274,10 @@ impl Core {
     }
 }
 
-fn has_room(
-    machine: &Replicated<State>,
-    throttle: &Throttle,
-    settings: &Settings,
-    lane: Lane,
-    pending: &Pending,
-) -> bool {
+/// Whether it may be this lane's turn.
+fn is_open(machine: &Replicated<State>, throttle: &Throttle, settings: &Settings, lane: Lane) -> bool {
     let window_bytes = settings.bulk_window_bytes * if lane.is_direct { DIRECT_WINDOWS } else { 1 };
     throttle.allows()
-        && throttle.has_room_for(pending.events.len())
+        && machine.allowance().is_some()
         && machine.log().unacknowledged_bytes() + (machine.open_bytes() as u64) < window_bytes
 }

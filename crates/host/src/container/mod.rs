@@ -133,11 +133,6 @@ impl Container {
         Some(self.core.lock()).filter(|core| core.is_serving()).ok_or(Error::NotOwner(self.id))
     }
 
-    /// The most that its log can hold.
-    pub fn log_bytes(&self) -> u64 {
-        self.progress.borrow().room.total_bytes
-    }
-
     pub fn inspect<T>(&self, look: impl FnOnce(&State) -> T) -> T {
         look(self.core.lock().state())
     }

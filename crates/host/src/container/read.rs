@@ -233,7 +233,9 @@ impl Container {
         }
         self.env.count("entry_fetched");
         let durable = self.progress.borrow().acknowledged;
-        let entries = reader.read(lsn..durable, Parts::Whole).await?;
+        // What the cache cannot keep until it is used would be read again for every entry.
+        let ahead_bytes = self.cache.lock().fetched_budget_bytes() / 2;
+        let entries = reader.read_up_to(lsn..durable, Parts::Whole, ahead_bytes).await?;
         let body = entries[0].body.clone();
         self.cache.lock().add_fetched_entries(entries.into_iter().map(|entry| (entry.info.lsn, entry.body)));
         Ok(body)

@@ -95,22 +95,3 @@ fn a_key_with_most_of_the_events_is_noticed_and_even_traffic_is_not() {
     assert!((share(7) - 0.7).abs() < 0.02);
     assert!(share(0) < 0.01);
 }
-
-#[test]
-fn an_append_that_is_large_beside_the_room_left_waits_while_small_ones_go_on() {
-    #[expect(clippy::disallowed_methods, reason = "only differences from it are used")]
-    let start = Instant::now();
-    let mut throttle = Throttle::new(start);
-    throttle.update(
-        start + Duration::from_secs(1),
-        Room { free_bytes: 100_000, total_bytes: 1_000_000 },
-        0.0,
-    );
-    assert!(throttle.allows() && throttle.has_room_for(1000) && !throttle.has_room_for(170_000));
-    throttle.update(
-        start + Duration::from_secs(2),
-        Room { free_bytes: 600_000, total_bytes: 1_000_000 },
-        0.0,
-    );
-    assert!(throttle.has_room_for(400_000));
-}

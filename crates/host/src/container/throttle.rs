@@ -23,13 +23,12 @@ pub(super) struct Throttle {
     bytes_per_s: Option<f64>,
     /// Negative after an append that was larger than what had been saved.
     credit_bytes: f64,
-    free_bytes: u64,
     updated: Instant,
 }
 
 impl Throttle {
     pub fn new(now: Instant) -> Self {
-        Self { bytes_per_s: None, credit_bytes: 0.0, free_bytes: 0, updated: now }
+        Self { bytes_per_s: None, credit_bytes: 0.0, updated: now }
     }
 
     /// `index_use` is the share of the index's room that is taken. Gives whether limiting has just begun.
@@ -40,7 +39,7 @@ impl Throttle {
         let rate = (free < LIMITED_BELOW).then(|| total_bytes * free / HORIZON_S * free / LIMITED_BELOW);
         let earned = |rate: f64| rate * now.duration_since(self.updated).as_secs_f64();
         self.credit_bytes = rate.map_or(0.0, |rate| (self.credit_bytes + earned(rate)).min(rate * BURST_S));
-        (self.free_bytes, self.updated) = (room.free_bytes, now);
+        self.updated = now;
         std::mem::replace(&mut self.bytes_per_s, rate).is_none() && rate.is_some()
     }
 
@@ -50,11 +49,6 @@ impl Throttle {
 
     pub fn allows(&self) -> bool {
         !self.is_limiting() || self.credit_bytes > 0.0
-    }
-
-    /// An entry that the servers have no room for would hold up every record behind it, and then take the reserve.
-    pub fn has_room_for(&self, bytes: usize) -> bool {
-        !self.is_limiting() || bytes as u64 <= self.free_bytes / 2
     }
 
     /// When to look again, if nothing is allowed now.

@@ -73,7 +73,19 @@ fn an_unacknowledged_entry_is_as_urgent_as_any_behind_it() {
 
 #[test]
 fn a_new_owner_of_a_full_log_has_no_room_for_data_that_would_sink_into_the_reserve() {
-    let has_room = |rooms: [Room; 3]| Window::new(&ledger(OLD, Lsn(0), "abc"), rooms.into(), 0).has_room();
-    assert!(has_room([FULL, ROOMY, ROOMY]));
-    assert!(!has_room([FULL, FULL, ROOMY]));
+    let allowance = |rooms: [Room; 3]| Window::new(&ledger(OLD, Lsn(0), "abc"), rooms.into(), 0).allowance(0);
+    assert!(allowance([ROOMY, ROOMY, ROOMY]).is_some());
+    assert_eq!(allowance([FULL, ROOMY, ROOMY]), None);
+}
+
+#[test]
+fn all_the_data_that_is_allowed_could_be_stored_twice() {
+    let room = Room { free_bytes: 100_000, total_bytes: 150_000 };
+    for unsent_bytes in (0..room.free_bytes).step_by(1000) {
+        let mut window = Window::new(&ledger(OLD, Lsn(0), "abc"), vec![room; 3], 0);
+        window.append(Bytes::new(), vec![0; 5000].into(), Urgency::Data);
+        let allowed = window.allowance(unsent_bytes);
+        assert!(allowed.is_none_or(|bytes| 2 * (5000 + unsent_bytes + bytes) <= room.free_bytes));
+        assert!(allowed.is_some() || unsent_bytes > 10_000);
+    }
 }

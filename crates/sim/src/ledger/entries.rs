@@ -57,8 +57,10 @@ async fn follow(owner: &Owner, log: &Log) -> Stopped {
 async fn write(owner: &Owner, log: &Log) -> Infallible {
     let mut rng = owner.rng();
     loop {
-        for _ in (0..owner.burst(&mut rng)).take_while(|_| log.is_ready() && log.has_room()) {
-            let (item, body_bytes) = (rng.u64(..), owner.body_bytes(&mut rng));
+        for limit_bytes in
+            (0..owner.burst(&mut rng)).map_while(|_| log.allowance(0).filter(|_| log.is_ready()))
+        {
+            let (item, body_bytes) = (rng.u64(..), owner.body_bytes(&mut rng).min(limit_bytes as usize));
             let place = owner.contest.history.lock().proposed(owner.epoch, item);
             // The item is there twice, so that one is whole on the disk wherever the journal splits the entry.
             let head = Bytes::from([item, body_bytes as u64, item].map(u64::to_be_bytes).concat());

@@ -137,8 +137,8 @@ impl Load<'_> {
 
     fn write(&mut self) {
         for _ in 0..self.owner.burst(&mut self.rng) {
-            if self.chain.log().is_ready() && self.chain.log().has_room() {
-                let body_bytes = self.owner.body_bytes(&mut self.rng);
+            if let Some(limit_bytes) = self.chain.allowance().filter(|_| self.chain.log().is_ready()) {
+                let body_bytes = self.owner.body_bytes(&mut self.rng).min(limit_bytes as usize);
                 self.propose(false, body_bytes, Urgency::Data);
             }
         }

@@ -4,6 +4,7 @@ pub const UNCOMMON: &[&str] = &[
     "abort_came_too_late",
     "append_not_stored",
     "append_stale",
+    "append_too_large_for_the_room",
     "append_turned_away",
     "block_fetched",
     "call_followed_container",

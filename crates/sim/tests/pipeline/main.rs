@@ -3,6 +3,7 @@
 mod crash_points;
 mod frozen_owner;
 mod full_queues;
+mod little_room;
 mod moving_bytes;
 mod refusals;
 mod rig;

@@ -1,0 +1,71 @@
+//! A log or a cache that is small beside what is written may slow the writers, but must not stop them.
+
+use std::time::Duration;
+
+use anabranch_sim::pipeline::{Draft, Tuning};
+use anabranch_storage::file_store::Conditions;
+use anabranch_wire::calls::events::MAX_APPEND_BYTES;
+use anabranch_world::World;
+
+use crate::rig::{AGES, Rig};
+
+const EVENTS: u32 = 200;
+const FILLER_BYTES: usize = 4000;
+
+async fn with_a_log_smaller_than_an_append(world: &World) -> Rig {
+    let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+    (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (MAX_APPEND_BYTES as u64, 8 << 10);
+    tuning.host.object_bytes = 16 << 10;
+    Rig::start(world, tuning, 1).await
+}
+
+#[test]
+fn a_writers_appends_are_cut_down_to_the_room_in_the_log() {
+    World::run(0, async |world| {
+        let rig = with_a_log_smaller_than_an_append(&world).await;
+        rig.deployment.finish("writing", rig.write(EVENTS, FILLER_BYTES)).await;
+        assert!(world.count("append_too_large_for_the_room") > 0);
+        assert_eq!(world.count("log_server_full"), 0);
+        assert_eq!(rig.audit().await, EVENTS as usize);
+    });
+}
+
+#[test]
+fn a_transactions_appends_are_cut_down_to_the_room_in_the_log() {
+    World::run(0, async |world| {
+        let rig = with_a_log_smaller_than_an_append(&world).await;
+        let (mut transaction, author) = (rig.begin_filled(AGES, 0).await, rig.history.new_author());
+        for key in 0..EVENTS {
+            let Draft { id, key, payload } = rig.history.draft_hidden(author, &rig.stream, key, FILLER_BYTES);
+            transaction.write(&rig.stream, key, payload).await.unwrap();
+            rig.history.enlist(id, transaction.id(), None);
+        }
+        rig.deployment.finish("the commit", rig.commit(&mut transaction)).await;
+        assert!(world.count("append_too_large_for_the_room") > 0);
+        assert_eq!(world.count("log_server_full"), 0);
+        assert_eq!(rig.audit().await, EVENTS as usize);
+    });
+}
+
+/// The network carries the backlog in seconds, and would take many minutes to carry what follows each entry too.
+#[test]
+fn a_backlog_that_is_larger_than_the_cache_is_not_read_again_for_every_entry() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.host.memory_bytes, tuning.host.object_bytes, tuning.host.uploads) = (512 << 10, 2 << 10, 1);
+        let rig = Rig::start(&world, tuning, 1).await;
+        rig.deployment.set_storage(Conditions { write_bytes_per_s: Some(0), ..Conditions::default() }).await;
+        for _ in 0..900 {
+            rig.deployment.finish("writing", rig.write(1, FILLER_BYTES)).await;
+        }
+        let (latency, buffer_bytes) = (Duration::from_millis(5), 8 << 10);
+        world.set_conditions(anabranch_world::Conditions { latency, buffer_bytes, ..Default::default() });
+        rig.deployment.set_storage(Conditions::default()).await;
+        let has_drained = async || match rig.containers().await[0].backlog_bytes {
+            0 => Ok(()),
+            bytes => Err(format!("{bytes} bytes are left")),
+        };
+        rig.deployment.require("an empty backlog", has_drained).await;
+        assert!(world.count("entry_fetched") > 0);
+    });
+}

@@ -1,0 +1,33 @@
+# One rule for room
+
+Three of 100,000 simulated seeds made no progress, all with a nearly full log ([simulator](simulator.md)). The guess was one cause, in the
+rule for letting appends in. Tracing every admission, upload and snapshot of those seeds showed two causes, and only one was that.
+
+## An append that barely fits
+
+Seed 29644 let 197 KB into 204 KB of room. The entry was slow to store, so its servers were shunned and the log rolled, every half second.
+A roll sends what is unacknowledged again, under a new ledger, and servers store it again. So data needs several times its own size.
+
+There were three rules: the throttle's limit on size, which applied only below half; the carry's step, a sixteenth of its own log; and
+`Log::has_room`, which only the simulator called. Now there is `Log::allowance`: data may take a quarter of the fullest member's free room at
+a time. The throttle only sets the pace.
+
+The hard part is an append that is over the allowance. A client makes them of up to 256 KB, whatever the log can hold.
+
+| option | why not |
+| --- | --- |
+| It waits at the host | for ever, if the log is too small. And under a steady throttle, small appends keep the room from ever growing to fit it |
+| Everything waits behind it | other logs on the same servers use the room, and the whole container starves |
+| The host stores a part | an append names only its first and last sequence numbers, so no mark could say which part |
+| Scale appends down in the simulator | it would hide the case, and budgets are the operator's to choose |
+
+So it goes back, as `NoRoom` with the allowance, and the writer, transaction or carry cuts it between events. With the smallest default budget
+that happens to nothing under 700 KB, since the throttle has stopped by then. A lone event that is over the allowance is retried until there is room, or its deadline passes.
+
+The reserve, the room kept for snapshots and the rule for moving a large snapshot stay. They are about what frees room, and no rule for data replaces them.
+
+## A cache smaller than one read
+
+Seeds 43939 and 81676 looked like unfair throttling. The throttle was right: tiering was draining about one entry a second. Each entry that the cache
+lacked cost a read of 2 MB, hedged to the other servers, and the cache kept 13 KB of it. Reading ahead only what the cache can keep drains a backlog of 3.6 MB in under 24 simulated
+seconds, where before 3.0 MB were left after 150.
