@@ -23,6 +23,11 @@ pub struct Settings {
     pub transaction_linger: Duration,
     /// The most that a transaction has in flight to one stream. A burst beyond it would delay other writers.
     pub transaction_window_bytes: u32,
+    /// How long a host may hold a worker's events, if the commit is not near, to write them straight to long-term
+    /// storage and spare the log. Sixteen windows may be in flight meanwhile.
+    pub transaction_leisure: Duration,
+    /// A smaller call than this is never held, since keeping it waiting would cost more than the log does.
+    pub leisurely_call_bytes: u32,
 }
 
 impl Default for Settings {
@@ -36,6 +41,8 @@ impl Default for Settings {
             call_deadline: Some(Duration::from_secs(15)),
             transaction_linger: Duration::from_secs(2),
             transaction_window_bytes: 2 << 20,
+            transaction_leisure: Duration::from_secs(2),
+            leisurely_call_bytes: 64 << 10,
         }
     }
 }

@@ -132,7 +132,11 @@ impl<'a> Scene<'a> {
                 newest_stamp: Timestamp(self.calls),
             }),
         };
-        let write = Write { relayed: false, appends: vec![Append { container, segment, bytes, source }; 2] };
+        let write = Write {
+            relayed: false,
+            leisure_ms: 0,
+            appends: vec![Append { container, segment, bytes, source }; 2],
+        };
         let written = self.caller.call_with(write, events.repeat(2).into()).await?;
         if let (Source::Shadow { .. }, Outcome::Shadow { length, .. }) = (source, written.outcomes.first()?) {
             self.receipt.shadows.retain(|it| it.0 != segment);

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::{Error, KeyRange, Offset, Result, Segment, SegmentId, ShadowId};
 use anabranch_platform::Backoff;
@@ -146,7 +147,7 @@ impl Host {
         self.env.count("shadow_carried");
         let targets: Vec<_> = appends.iter().map(|(append, _)| append.segment).collect();
         let (deliver, written) = oneshot::channel();
-        self.write(appends.into_iter(), false, |written| drop(deliver.send(written)));
+        self.write(appends.into_iter(), false, Duration::ZERO, |written| drop(deliver.send(written)));
         let outcomes = written.await.expect("every write is answered").outcomes;
         let heard = |(target, outcome)| match outcome {
             Outcome::Shadow { mark, length, .. } => Ok((target, (mark, length))),

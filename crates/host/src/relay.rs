@@ -110,7 +110,11 @@ impl Host {
             return;
         }
         let held_bytes = appends.iter().map(Pending::held_bytes).sum();
-        let write = Write { relayed: true, appends: appends.iter().map(|pending| pending.append).collect() };
+        let write = Write {
+            relayed: true,
+            leisure_ms: 0,
+            appends: appends.iter().map(|pending| pending.append).collect(),
+        };
         let (body, slots): (Vec<_>, Vec<_>) =
             appends.into_iter().map(|pending| (pending.events, pending.slot)).unzip();
         let peers = if is_direct { &self.relay.prompt } else { &self.relay.bulk };

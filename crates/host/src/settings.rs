@@ -71,6 +71,11 @@ impl Settings {
         self.memory_bytes / 32
     }
 
+    /// For one container's appends that wait to bypass the log.
+    pub(crate) fn bypass_bytes(&self) -> u64 {
+        self.memory_bytes / 24
+    }
+
     /// For one container's extents in the log. Their number also bounds a snapshot, and so a takeover's time.
     pub(crate) fn max_logged_extents(&self) -> u64 {
         (self.memory_bytes / 512).min(2_000_000)

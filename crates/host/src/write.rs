@@ -4,6 +4,7 @@
 //! nothing can be left unanswered.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::{Error, MAX_EVENT_BYTES, Result, Timestamp};
 use anabranch_platform::Timing;
@@ -78,7 +79,8 @@ impl Host {
                 let appends =
                     request.appends.into_iter().map(|append| (append, body.split_to(append.bytes as usize)));
                 let (env, arrived) = (self.env.clone(), self.env.now());
-                self.write(appends, request.relayed, move |written| {
+                let leisure = Duration::from_millis(request.leisure_ms.into());
+                self.write(appends, request.relayed, leisure, move |written| {
                     responder.reply(&written);
                     env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
                 });
@@ -92,6 +94,7 @@ impl Host {
         self: &Arc<Self>,
         appends: impl ExactSizeIterator<Item = (Append, Bytes)>,
         relayed: bool,
+        leisure: Duration,
         deliver: impl FnOnce(Written) + Send + 'static,
     ) {
         let answer = Answer {
@@ -103,7 +106,7 @@ impl Host {
         for (index, (append, events)) in appends.enumerate() {
             let pending = Pending { append, events, slot: Slot { answer: answer.clone(), index } };
             match self.container(append.container) {
-                Ok(container) => container.submit(pending),
+                Ok(container) => container.submit(pending, leisure),
                 Err(error) if relayed => pending.slot.fail(error),
                 Err(_) => self.relay_append(pending),
             }

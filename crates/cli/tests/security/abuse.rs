@@ -212,7 +212,8 @@ fn a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaite
         let (scene, env, host) = (Scene::set(rig).await?, attacker(rig).await?, &rig.hosts()[0]);
         let source = Source::Shadow { txn: scene.txn, participant: Default::default(), offset: Offset(0) };
         let tiny = Append { container: scene.segment.container, segment: scene.segment.id, bytes: 0, source };
-        let swelling = Request::of(Write { relayed: false, appends: vec![tiny; MAX_HEAD_BYTES / 8] });
+        let swelling =
+            Request::of(Write { relayed: false, leisure_ms: 0, appends: vec![tiny; MAX_HEAD_BYTES / 8] });
         assert!(matches!(swelling.ask(&env, host).await?, Some(Error::Unavailable(_))));
         let mut socket =
             raw::open(&env, host, &Request::of(GetRoutes).announcing(1, 0, u32::MAX as usize)).await?;

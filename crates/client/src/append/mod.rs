@@ -8,7 +8,7 @@ mod atlas;
 mod gates;
 mod pump;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Epoch, Error, Timestamp};
 use anabranch_wire::calls::events::{Append, Outcome};
@@ -44,6 +44,8 @@ pub fn smaller_append_bytes(outcome: &Outcome) -> Option<usize> {
 pub struct Parcel {
     pub ticket: Ticket,
     pub body: Vec<Bytes>,
+    /// How long the host may take over it.
+    pub leisure: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]

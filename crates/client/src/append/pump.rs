@@ -5,7 +5,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Epoch, Error, Result, WriterId};
 use anabranch_wire::calls::events::{Outcome, Source, Write, Written};
@@ -121,21 +121,26 @@ impl<A: Appender> Pump<A> {
         let mut parcels = parcels.into_iter().peekable();
         while let Some(container) = parcels.peek().map(|parcel| parcel.ticket.append.container) {
             let (mut tickets, mut body, mut bytes) = (Vec::new(), Vec::new(), 0);
+            let mut leisure = Duration::MAX;
             while bytes < FULL_CALL_BYTES
                 && let Some(parcel) = parcels.next_if(|parcel| parcel.ticket.append.container == container)
             {
                 bytes += parcel.ticket.append.bytes as usize;
+                leisure = leisure.min(parcel.leisure);
                 tickets.push(parcel.ticket);
                 body.extend(parcel.body);
             }
             let hosts = self.atlas.hosts.clone();
+            let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;
+            let leisure_ms = if is_large { leisure.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
             let sent = hosts.route(need(container, tickets[0], bytes)).map(|route| {
                 let appends = tickets.iter().map(|ticket| ticket.append).collect();
-                (route.peer.call_with(&Write { relayed: route.direct, appends }, &body), route)
+                (route.peer.call_with(&Write { relayed: route.direct, leisure_ms, appends }, &body), route)
             });
             let reply = async move {
                 let (reply, route) = sent?;
-                let (written, _) = hosts.attend(&route, Wait::Suspicious, reply).await?;
+                let wait = if leisure_ms > 0 { Wait::Expected } else { Wait::Suspicious };
+                let (written, _) = hosts.attend(&route, wait, reply).await?;
                 written.outcomes.iter().find_map(failure).inspect(|error| hosts.note_error(&route, error));
                 Ok(written)
             };

@@ -1,12 +1,13 @@
 //! Transactions: events for any streams, which appear all together or not at all.
 
+mod pacing;
 mod shadows;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_model::{AbortReason, CommitNumber, Error, Event, Offset, Result, SegmentId, StreamId, TxnId};
 use anabranch_wire::calls::control::{
@@ -14,12 +15,14 @@ use anabranch_wire::calls::control::{
 };
 use bytes::BytesMut;
 
-use crate::Stream;
 use crate::append::Pump;
 use crate::hosts::Hosts;
-use shadows::{Halt, Pacing, Shadows};
+use crate::{Settings, Stream};
+use pacing::Pacing;
+use shadows::{Halt, Shadows};
 
-/// One participant's part in a transaction. It may be of any size, and holds about 8 MiB a stream in memory.
+/// One participant's part in a transaction. It may be of any size, and holds about 8 MiB a stream in memory,
+/// or up to 40 after [`Transaction::expect_flush_in`].
 ///
 /// Dropping it tells the store nothing, so a transaction that is still open stays so until it times out.
 pub struct Transaction {
@@ -44,10 +47,12 @@ impl Transaction {
         // Participants that began together must not all send together.
         let linger = hosts.settings.transaction_linger / 1024 * (512 + (hosts.env.random() % 512) as u32);
         let window_bytes = hosts.settings.transaction_window_bytes as usize;
+        let Settings { transaction_leisure, write_deadline, .. } = hosts.settings;
+        let longest_leisure = transaction_leisure.min(write_deadline.unwrap_or(Duration::MAX) / 4);
         Self {
             hosts: hosts.clone(),
             who,
-            pacing: Pacing { linger, window_bytes, flush_at: None },
+            pacing: Pacing { linger, longest_leisure, window_bytes, flush_at: None },
             streams: BTreeMap::new(),
             scratch: BytesMut::new(),
             advances: Vec::new(),
@@ -139,8 +144,10 @@ impl Transaction {
         self.hosts.insist(&Abort { txn: self.id() }).await
     }
 
-    pub(crate) fn expect_flush(&mut self, at: Instant) {
-        self.pacing.flush_at = Some(at);
+    /// Says when the flush or the commit will come. Call it before writing. Until shortly before then, events take a
+    /// slower way that costs the store far less. An earlier flush is still safe, but has more to wait for.
+    pub fn expect_flush_in(&mut self, span: Duration) {
+        self.pacing.flush_at = self.hosts.env.now().checked_add(span);
     }
 
     pub(crate) fn set_advance(&mut self, advance: Option<Advance>) {

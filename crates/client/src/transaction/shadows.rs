@@ -4,7 +4,7 @@
 //! event stays with the segment that it was gathered for, sealed or not. Epochs only go forward and older segments'
 //! shadows are merged first, so each key's events keep their order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,26 +13,19 @@ use anabranch_wire::calls::control::Enlisted;
 use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome, Source};
 use bytes::Bytes;
 
+use super::pacing::Pacing;
 use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, Ticket, smaller_append_bytes};
 
 /// Beyond this, the fuller half of what is being gathered is sent.
 const MAX_GATHERED_BYTES: usize = 4 << 20;
-/// Beyond this, writes wait.
-const MAX_UNACKNOWLEDGED_BYTES: usize = 2 * MAX_GATHERED_BYTES;
-/// So little is gathered in this time that it can wait for the flush.
-const LAST_STRETCH: Duration = Duration::from_millis(300);
+/// With more than this outside the window, writes wait.
+const MAX_UNSENT_BYTES: usize = 6 << 20;
+/// Hosts are told to hurry once appends have waited this long for those at leisure to leave the window.
+const MAX_HELD_UP: Duration = Duration::from_millis(100);
 /// Every append costs the store about the same, so many small ones go on gathering when their time is up.
 const FEW_APPENDS: usize = 4;
 const SMALL_APPEND_BYTES: usize = 8 << 10;
 const MOST_EXTENSIONS: u8 = 15;
-
-#[derive(Clone, Copy)]
-pub struct Pacing {
-    pub linger: Duration,
-    pub window_bytes: usize,
-    /// When the flush is expected, if that is known.
-    pub flush_at: Option<Instant>,
-}
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Halt {
@@ -57,6 +50,9 @@ pub struct Shadows {
     unacknowledged_bytes: usize,
     /// When the window last began to fill, or last moved.
     moved_at: Option<Instant>,
+    /// Nothing is sent at leisure until all that is queued has been acknowledged.
+    is_hurried: bool,
+    hurry_at: Option<Instant>,
     halt: Option<Halt>,
 }
 
@@ -67,6 +63,8 @@ struct Lane {
     appends: VecDeque<Bytes>,
     sent: usize,
     pass: Pass,
+    /// Its host may be holding them.
+    is_at_leisure: bool,
     gathered: Vec<u8>,
 }
 
@@ -86,12 +84,14 @@ impl Shadows {
             window_bytes: 0,
             unacknowledged_bytes: 0,
             moved_at: None,
+            is_hurried: false,
+            hurry_at: None,
             halt: None,
         }
     }
 
     pub fn has_room(&self) -> bool {
-        self.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES
+        self.unacknowledged_bytes - self.window_bytes < MAX_UNSENT_BYTES
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -127,6 +127,27 @@ impl Shadows {
     }
 
     pub fn flush(&mut self, now: Instant) {
+        self.hurry(now);
+        self.stop_gathering(now);
+    }
+
+    /// One append without leisure ends the wait for all in its container, so each is sent one again.
+    fn hurry(&mut self, now: Instant) {
+        (self.is_hurried, self.hurry_at) = (!self.is_flushed(), None);
+        let mut told = BTreeSet::new();
+        for (&segment, lane) in &mut self.lanes {
+            if std::mem::take(&mut lane.is_at_leisure) && lane.sent > 0 && told.insert(lane.container) {
+                lane.sent -= 1;
+                self.gates.enqueue(lane.container, segment, now);
+            }
+        }
+    }
+
+    fn leisure(&self, now: Instant) -> Duration {
+        if self.is_hurried { Duration::ZERO } else { self.pacing.leisure(now) }
+    }
+
+    fn stop_gathering(&mut self, now: Instant) {
         (self.gathering_until, self.extensions) = (None, 0);
         self.queue_from(0);
         self.fill_window(now);
@@ -155,10 +176,10 @@ impl Shadows {
 
     /// Waits until the window is half empty, so that appends go several to a call.
     fn fill_window(&mut self, now: Instant) {
-        if self.window_bytes > self.pacing.window_bytes / 2 {
-            return;
-        }
-        while self.window_bytes <= self.pacing.window_bytes
+        let limit_bytes = self.pacing.window_bytes_at(self.leisure(now));
+        let has_room = self.window_bytes <= limit_bytes / 2;
+        while has_room
+            && self.window_bytes <= limit_bytes
             && let Some((segment, bytes)) = self.queued.pop_front()
         {
             let lane = self.lanes.get_mut(&segment).expect("lanes are never removed");
@@ -166,6 +187,10 @@ impl Shadows {
             self.window_bytes += bytes.len();
             self.moved_at.get_or_insert(now);
             lane.appends.push_back(bytes);
+            self.hurry_at = None;
+        }
+        if !self.queued.is_empty() && !self.is_hurried {
+            self.hurry_at.get_or_insert(now + MAX_HELD_UP);
         }
     }
 
@@ -175,6 +200,7 @@ impl Shadows {
             self.unacknowledged_bytes -= bytes;
             self.moved_at = (self.window_bytes > 0).then_some(now);
             self.fill_window(now);
+            self.is_hurried &= self.window_bytes > 0;
         }
     }
 
@@ -188,7 +214,7 @@ impl Shadows {
 
 impl Appender for Shadows {
     fn due(&self) -> Option<Instant> {
-        self.gates.due().into_iter().chain(self.gathering_until).min()
+        self.gates.due().into_iter().chain(self.gathering_until).chain(self.hurry_at).min()
     }
 
     fn take(&mut self, now: Instant) -> Vec<Parcel> {
@@ -197,14 +223,18 @@ impl Appender for Shadows {
                 self.extensions += 1;
                 self.gathering_until = Some(self.pacing.gather_until(now));
             } else {
-                self.flush(now);
+                self.stop_gathering(now);
             }
         }
-        let mut parcels = Vec::new();
+        if self.hurry_at.is_some_and(|at| at <= now) {
+            self.hurry(now);
+        }
+        let (mut parcels, leisure) = (Vec::new(), self.leisure(now));
         self.gates.release(now, |segment, dose| {
             let before = parcels.len();
             let lane = self.lanes.get_mut(&segment).expect("lanes are never removed");
-            lane.send(self.who, segment, dose, &mut parcels);
+            let leisure = if dose == Dose::All { leisure } else { Duration::ZERO };
+            lane.send(self.who, segment, dose, leisure, &mut parcels);
             parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()
         });
         parcels
@@ -260,20 +290,18 @@ impl Appender for Shadows {
     }
 }
 
-impl Pacing {
-    /// Gathering gets shorter as the flush comes near, so that the flush has little left to send.
-    fn gather_until(self, now: Instant) -> Instant {
-        match self.flush_at.map(|at| at.saturating_duration_since(now)) {
-            Some(left) if left > LAST_STRETCH => now + self.linger.min(left * 3 / 4),
-            _ => now + self.linger,
-        }
-    }
-}
-
 impl Lane {
     fn new(container: ContainerId) -> Self {
         let (appends, pass) = (VecDeque::new(), Pass::default());
-        Self { container, acknowledged: Offset(0), appends, sent: 0, pass, gathered: Vec::new() }
+        Self {
+            container,
+            acknowledged: Offset(0),
+            appends,
+            sent: 0,
+            pass,
+            is_at_leisure: false,
+            gathered: Vec::new(),
+        }
     }
 
     /// Makes an append of what has been gathered, and gives its size.
@@ -285,7 +313,14 @@ impl Lane {
         bytes
     }
 
-    fn send(&mut self, who: Enlisted, segment: SegmentId, dose: Dose, parcels: &mut Vec<Parcel>) {
+    fn send(
+        &mut self,
+        who: Enlisted,
+        segment: SegmentId,
+        dose: Dose,
+        leisure: Duration,
+        parcels: &mut Vec<Parcel>,
+    ) {
         let (wanted, pass) = match dose {
             _ if self.sent == self.appends.len() => return,
             Dose::All => (std::mem::replace(&mut self.sent, self.appends.len())..self.sent, Some(self.pass)),
@@ -295,12 +330,13 @@ impl Lane {
             }
             Dose::Probe => (0..1, None),
         };
+        self.is_at_leisure = !leisure.is_zero();
         let mut offset = self.acknowledged;
         for (index, bytes) in self.appends.iter().enumerate().take(wanted.end) {
             if index >= wanted.start {
                 let source = Source::Shadow { txn: who.txn, participant: who.participant, offset };
                 let append = Append { container: self.container, segment, bytes: bytes.len() as u32, source };
-                parcels.push(Parcel { ticket: Ticket { append, pass }, body: vec![bytes.clone()] });
+                parcels.push(Parcel { ticket: Ticket { append, pass }, body: vec![bytes.clone()], leisure });
             }
             offset += bytes.len() as u64;
         }

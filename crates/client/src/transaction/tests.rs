@@ -7,11 +7,17 @@ use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome, Source};
 use bytes::Bytes;
 use fastrand::Rng;
 
-use super::shadows::{Halt, Pacing, Shadows};
+use super::pacing::Pacing;
+use super::shadows::{Halt, Shadows};
 use crate::append::{Appender, Layout, Parcel};
 use crate::testing::{Epochs, KEYS, SECOND, by_key, event, padded_event, some_instant, take_any};
 
-const PACING: Pacing = Pacing { linger: Duration::from_secs(2), window_bytes: 2 << 20, flush_at: None };
+const PACING: Pacing = Pacing {
+    linger: Duration::from_secs(2),
+    longest_leisure: Duration::from_secs(2),
+    window_bytes: 2 << 20,
+    flush_at: None,
+};
 
 /// The store's rules on shadows.
 struct Store {
@@ -59,7 +65,8 @@ impl Store {
 fn the_receipt_is_true_and_keys_keep_their_order_whatever_the_network_and_the_scales_do() {
     for seed in 0..3000 {
         let (mut rng, mut now) = (Rng::with_seed(seed), some_instant());
-        let pacing = Pacing { linger: SECOND / 20, window_bytes: rng.usize(..500), flush_at: None };
+        let flush_at = rng.bool().then(|| now + SECOND * rng.u32(..5));
+        let pacing = Pacing { linger: SECOND / 20, window_bytes: rng.usize(..500), flush_at, ..PACING };
         let (mut store, mut shadows) = Store::new(&[4], pacing);
         let (mut written, mut requests, mut replies) = (Vec::new(), Vec::new(), Vec::new());
         for step in 0.. {
@@ -135,6 +142,42 @@ fn gathering_gets_shorter_as_the_flush_comes_near() {
         shadows.push(now, &event(0, ms));
     }
     assert_eq!(sent_at_ms, [2000, 4000, 5500, 5875]);
+}
+
+#[test]
+fn appends_are_at_leisure_only_until_shortly_before_the_flush() {
+    let start = some_instant();
+    let (_, mut shadows) = Store::new(&[], Pacing { flush_at: Some(start + SECOND * 6), ..PACING });
+    let leisure_ms = [0, 2000, 4000, 5500].map(|ms| {
+        shadows.push(start + Duration::from_millis(ms), &event(0, ms));
+        shadows.take(shadows.due().unwrap())[0].leisure.as_millis()
+    });
+    assert_eq!(leisure_ms, [2000, 1900, 400, 25]);
+}
+
+#[test]
+fn an_early_flush_tells_each_container_to_hurry_with_one_append() {
+    let now = some_instant();
+    let (_, mut shadows) = Store::new(&[], Pacing { flush_at: Some(now + SECOND * 60), ..PACING });
+    (0..3000).for_each(|number| shadows.push(now, &padded_event(0, number, 1000)));
+    let now = now + PACING.linger;
+    let held = shadows.take(now);
+    assert!(held.len() > 10 && held.iter().all(|parcel| parcel.leisure == PACING.longest_leisure));
+
+    shadows.flush(now);
+    let [again] = &shadows.take(now)[..] else { panic!("one append should be sent again") };
+    assert_eq!((again.ticket.append, again.leisure), (held[held.len() - 1].ticket.append, Duration::ZERO));
+}
+
+#[test]
+fn a_window_that_is_full_of_appends_at_leisure_is_soon_hurried() {
+    let now = some_instant();
+    let (_, mut shadows) = Store::new(&[], Pacing { flush_at: Some(now + SECOND * 60), ..PACING });
+    while shadows.has_room() {
+        shadows.push(now, &padded_event(0, 0, 100_000));
+    }
+    assert!(shadows.take(now).iter().all(|parcel| !parcel.leisure.is_zero()));
+    assert_eq!(shadows.take(now + SECOND / 5)[0].leisure, Duration::ZERO);
 }
 
 #[test]

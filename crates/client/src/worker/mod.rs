@@ -310,7 +310,7 @@ impl Worker {
             let request = Begin { attempt, timeout, member, round: shared.then_some(round) };
             let hosts = self.source.hosts();
             let mut transaction = Transaction::new(hosts, hosts.insist(&request).await?);
-            transaction.expect_flush(tick.due);
+            transaction.expect_flush_in(tick.due.saturating_duration_since(hosts.env.now()));
             self.work().transaction = Some(transaction);
         }
         Ok(self.work().transaction.as_mut().expect("it has just been begun"))

@@ -1,7 +1,7 @@
 //! One writer's unacknowledged events for one segment, and what is known of each one's fate.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, ErrorKind, Event, Result, Segment, Sequence, Timestamp, WriterId};
 use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Sequenced, Source};
@@ -117,7 +117,7 @@ impl Lane {
         });
         let Segment { id: segment, container, .. } = self.segment;
         let append = Append { container, segment, bytes: bytes as u32, source: Source::Writer(sequenced) };
-        Some(Parcel { ticket: Ticket { append, pass }, body })
+        Some(Parcel { ticket: Ticket { append, pass }, body, leisure: Duration::ZERO })
     }
 
     /// Notes that an append was answered. Tells whether any of its events is in doubt.

@@ -17,13 +17,14 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::admission::{Admission, Lane};
+use super::bypass::{Bypass, Held, Party};
 use super::cache::Cache;
 use super::load::Load;
 use super::tails::Tails;
 use super::throttle::Throttle;
 use crate::Settings;
 use crate::beat::Beat;
-use crate::state::{Record, State, Verdict};
+use crate::state::{Record, State, Tiered, Verdict};
 use crate::write::{Pending, Slot};
 
 /// Appends outside transactions may have this many times the bulk window in flight.
@@ -37,6 +38,7 @@ pub(super) struct Core {
     standing: Standing,
     admission: Admission,
     throttle: Throttle,
+    pub bypass: Bypass,
     /// Each with the entry that it waits for, in order.
     waiters: VecDeque<(Lsn, Waiter)>,
     pub tails: Tails,
@@ -70,6 +72,7 @@ impl Core {
             standing: Standing::Serving,
             admission: Admission::new(settings.queue_bytes()),
             throttle: Throttle::new(env.now()),
+            bypass: Bypass::default(),
             waiters: VecDeque::new(),
             tails: Tails::new(machine.state()),
             loads: FxHashMap::default(),
@@ -135,8 +138,70 @@ impl Core {
         receiver
     }
 
+    /// Keeps an append for an object, or gives it back if it should take the log.
+    pub fn hold(&mut self, pending: Pending, leisure: Duration) -> Option<Pending> {
+        let Some(party) = self.party(&pending).filter(|_| !leisure.is_zero()) else { return Some(pending) };
+        let now = self.env.now();
+        let has_time = self.bypass.holds(party) || !self.bypass.is_ripe(now + leisure, now);
+        let has_room =
+            !self.throttle.is_limiting() && self.bypass.held_bytes() < self.settings.bypass_bytes();
+        // The answer is how a participant hears of a seal.
+        let is_open = self.state().segment(pending.append.segment).is_ok_and(|segment| !segment.is_sealed());
+        let may_wait = self.is_serving() && is_open && has_time && has_room;
+        let Some(keys) = may_wait.then(|| self.state().keys(&pending.append, &pending.events)).flatten()
+        else {
+            return Some(pending);
+        };
+        self.bypass.hold(party, Held { pending, keys, due: now + leisure, place: None });
+        None
+    }
+
+    fn party(&self, Pending { append, .. }: &Pending) -> Option<Party> {
+        let Source::Shadow { txn, participant, .. } = append.source else { return None };
+        Some((self.state().segment(append.segment).ok()?.stream, txn, participant))
+    }
+
+    /// Sends what a party has held through the log. Gives whether there was anything.
+    pub fn divert(&mut self, party: Party) -> bool {
+        let was_held = self.bypass.holds(party);
+        if was_held {
+            self.env.count("bypass_given_up");
+            self.bypass.release(party).for_each(|pending| _ = self.take_in(pending));
+        }
+        was_held
+    }
+
+    /// Records an object that has become durable, and the held appends that are in it.
+    pub fn note_tiered(&mut self, tiered: Tiered) {
+        let stored = tiered.object.map(|(object, _)| self.bypass.take_stored(tiered.stream, object));
+        self.propose(Record::Tiered(tiered), Urgency::Relief);
+        for Held { pending, keys, place, .. } in stored.into_iter().flatten() {
+            let place = place.expect("it is in the object");
+            let verdict = self.state().judge_bypassing(&pending.append, place);
+            let Some(Verdict { record: Some(record), outcome }) =
+                verdict.filter(|_| !self.throttle.is_limiting())
+            else {
+                self.take_in(pending);
+                continue;
+            };
+            self.env.count("log_bypassed");
+            if matches!(outcome, Outcome::Shadow { sealed: false, .. }) {
+                let load = self.loads.entry(pending.append.segment).or_default();
+                keys.into_iter().for_each(|key| load.note_event(key));
+                load.note_bytes(pending.append.bytes);
+            }
+            let lsn = self.propose(record, Urgency::Data);
+            self.waiters.push_back((lsn, Waiter::Append(pending.slot, outcome)));
+        }
+    }
+
     /// Takes an append, now or when there is room. Gives whether [`Core::step`] has anything new to think about.
     pub fn submit(&mut self, pending: Pending) -> bool {
+        let has_diverted = self.party(&pending).is_some_and(|party| self.divert(party));
+        self.take_in(pending) || has_diverted
+    }
+
+    fn take_in(&mut self, pending: Pending) -> bool {
         let segment = self.state().segment(pending.append.segment);
         let lane = match segment {
             _ if !self.is_serving() => Err(Error::NotOwner(self.id)),
@@ -269,7 +334,8 @@ impl Core {
     /// What was applied may yet become durable, and its dropped slot says so. What was queued never will.
     fn turn_away(&mut self) {
         self.waiters.clear();
-        self.admission.drain().for_each(|pending| pending.slot.fail(Error::NotOwner(self.id)));
+        let untouched = self.admission.drain().chain(self.bypass.drain());
+        untouched.for_each(|pending| pending.slot.fail(Error::NotOwner(self.id)));
         self.tails.wake_all();
     }
 }

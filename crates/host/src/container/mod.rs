@@ -4,6 +4,7 @@
 //! back until the log has caught up.
 
 mod admission;
+mod bypass;
 mod cache;
 mod collect;
 mod core;
@@ -25,6 +26,7 @@ mod tests;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use anabranch_ledger::{LogReader, Progress, Replicated, Stopped, Urgency};
 use anabranch_model::{ContainerId, Error, OwnerEpoch, Result, SegmentId, WriterId};
@@ -69,6 +71,8 @@ pub(crate) struct Container {
     core: Mutex<Core>,
     /// Tells the driver that there may be something to do.
     work: Notify,
+    /// Tells tiering that appends are waiting to bypass the log.
+    held: Notify,
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
     /// One read at a time, since each brings in what the next would probably have asked for.
@@ -86,6 +90,7 @@ impl Container {
             log_reader: machine.log().reader().into(),
             core: Mutex::new(Core::new(id, machine, &env, &settings)),
             work: Notify::new(),
+            held: Notify::new(),
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
             env,
@@ -137,8 +142,10 @@ impl Container {
         look(self.core.lock().state())
     }
 
-    pub fn submit(&self, pending: Pending) {
-        if self.core.lock().submit(pending) {
+    pub fn submit(&self, pending: Pending, leisure: Duration) {
+        let mut core = self.core.lock();
+        let Some(pending) = core.hold(pending, leisure) else { return self.held.notify_one() };
+        if core.submit(pending) {
             self.work.notify_one();
         }
     }

@@ -7,7 +7,7 @@ use anabranch_model::{ContainerId, Error, KeyHash, Offset, OwnerEpoch, SegmentId
 use bytes::{Bytes, BytesMut};
 
 use super::load::Load;
-use super::object::{BLOCK_BYTES, ObjectName, blank_blocks, blocks_of, write_at};
+use super::object::{BLOCK_BYTES, Draft, ObjectName, blocks_of};
 use super::throttle::Throttle;
 use crate::state::ObjectNumber;
 
@@ -18,10 +18,14 @@ const NAME: ObjectName = ObjectName {
     maker: OwnerEpoch(2),
 };
 
+/// Its first half is written in place, as the log's bytes are, and the rest is added.
 fn object_of(contents: &[u8]) -> Vec<Bytes> {
-    let mut blocks: Vec<_> = blank_blocks(contents.len() as u64).collect();
-    write_at(&mut blocks, 0, contents);
-    blocks.into_iter().zip(0..).map(|(block, index)| NAME.seal(index, block)).collect()
+    let (mut draft, (first, rest)) = (Draft::new(NAME), contents.split_at(contents.len() / 2));
+    while draft.add_zeros_up_to(first.len() as u64) > 0 {}
+    draft.write_at(0, first);
+    draft.add(rest);
+    while draft.seal_full_block() > 0 {}
+    draft.finish()
 }
 
 #[test]

@@ -3,12 +3,12 @@
 //! An object counts only when it is durable *and* a record names it. The log is truncated only when that record is
 //! durable too. Uploads overlap, and are recorded in the order in which they were planned.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::{Progress, Urgency};
+use anabranch_ledger::Progress;
 use anabranch_model::{Lsn, Result, StreamId};
 use anabranch_platform::{Backoff, Task};
 use bytes::Bytes;
@@ -17,12 +17,15 @@ use futures::stream::FuturesOrdered;
 
 use super::Container;
 use super::cache::BlockId;
-use super::object::{BLOCK_BYTES, ObjectName, blank_blocks, contents, write_at};
-use crate::state::{ObjectNumber, Plan, Record, State, Tiered};
+use super::core::Core;
+use super::object::{BLOCK_BYTES, Draft, ObjectName, contents};
+use crate::state::{ObjectNumber, Plan, State, Tiered};
 
 /// A backlog is looked at this many times in `tier_after`, and at least this often, since it may be growing fast.
 const LOOKS_PER_WAIT: u32 = 200;
 const LONGEST_BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+/// Appends that would make an object of less than this part of the usual size take the log instead.
+const SMALLEST_OBJECT_SHARE: u64 = 8;
 
 /// How far one stream's uploads have been planned.
 #[derive(Default)]
@@ -35,72 +38,108 @@ struct Cursor {
     waiting_since: Option<Instant>,
 }
 
+/// All that goes into one object.
+struct Cargo {
+    plan: Plan,
+    /// Events that bypass the log.
+    held: Vec<Bytes>,
+}
+
 pub(super) async fn tier(container: Arc<Container>) {
     let Container { env, settings, .. } = &*container;
     let mut progress = container.progress.clone();
     let mut cursors = BTreeMap::new();
     let mut uploads: FuturesOrdered<Task<(Tiered, Vec<Bytes>)>> = FuturesOrdered::new();
+    let mut began = VecDeque::new();
     loop {
-        let now = progress.borrow_and_update().clone();
+        let log = progress.borrow_and_update().clone();
         while uploads.len() < settings.uploads
-            && let Some(plan) = container.inspect(|state| plan_next(&container, state, &now, &mut cursors))
+            && let Some(cargo) = plan_next(&container, &log, &mut cursors)
         {
-            uploads.push_back(env.spawn(upload(container.clone(), plan)));
+            uploads.push_back(env.spawn(upload(container.clone(), cargo)));
+            began.push_back(env.now());
         }
-        let is_idle = container.inspect(State::oldest_body).is_none();
+        let is_holding = divert_overdue(&container, began.front().copied());
+        let is_idle = !is_holding && container.inspect(State::oldest_body).is_none();
         tokio::select! {
             biased;
             Some((tiered, blocks)) = uploads.next() => {
                 cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.is_paging &= !tiered.has_pages());
-                record(&container, tiered, &blocks);
+                let took = env.now() - began.pop_front().expect("each upload began");
+                record(&container, tiered, &blocks, took);
             }
+            () = container.held.notified() => {}
             _ = progress.changed(), if is_idle => {}
             () = env.sleep((settings.tier_after / LOOKS_PER_WAIT).min(LONGEST_BETWEEN_LOOKS)), if !is_idle => {}
         }
     }
 }
 
+/// Sends through the log what no object will store in time. Gives whether anything is still held.
+fn divert_overdue(container: &Container, oldest_upload: Option<Instant>) -> bool {
+    let (mut core, now) = (container.core.lock(), container.env.now());
+    let so_far = oldest_upload.map(|began| now - began).unwrap_or_default();
+    core.bypass.upload_time = core.bypass.upload_time.max(so_far);
+    for party in core.bypass.overdue(now) {
+        core.divert(party);
+        container.work.notify_one();
+    }
+    core.bypass.held_bytes() > 0
+}
+
 /// Plans an object for the stream with the oldest backlog, among those that are due.
 fn plan_next(
     container: &Container,
-    state: &State,
     log: &Progress,
     cursors: &mut BTreeMap<StreamId, Cursor>,
-) -> Option<Plan> {
-    let (settings, now) = (&container.settings, container.env.now());
+) -> Option<Cargo> {
+    let mut core = container.core.lock();
+    let (entries, stream) = due(container, &core, log, cursors).min_by_key(|(entries, _)| entries.start)?;
+    let (settings, cursor) = (&container.settings, cursors.get_mut(&stream)?);
+    let page_extents = (!cursor.is_paging).then_some(settings.page_extents);
+    let (object, has_held) = (cursor.next.1, core.bypass.waiting(stream, container.env.now()).bytes > 0);
+    let plan = core.state().plan(stream, &entries, (object, container.epoch), page_extents, has_held);
+    let held_at = (plan.event_bytes + plan.pages.len() as u64) as u32;
+    let held = core.bypass.place(stream, object, held_at, settings.object_bytes * 3 / 2);
+    let next_object = ObjectNumber(object.0 + u64::from(plan.record.object.is_some()));
+    let is_paging = cursor.is_paging || plan.record.has_pages();
+    *cursor = Cursor { next: (entries.end, next_object), is_paging, waiting_since: None };
+    Some(Cargo { plan, held })
+}
+
+/// The streams that should have an object made now, each with the entries that it would take.
+fn due(
+    container: &Container,
+    core: &Core,
+    log: &Progress,
+    cursors: &mut BTreeMap<StreamId, Cursor>,
+) -> impl Iterator<Item = (Range<Lsn>, StreamId)> {
+    let (settings, state, now) = (&container.settings, core.state(), container.env.now());
     // Servers are shared, so a shortage of room may be another log's doing.
     let pinned_before = log.pinned_before.filter(|_| log.room.free_bytes < log.room.total_bytes / 2);
     let index_is_crowded = state.runs().logged_extents() > settings.max_logged_extents() / 2;
     cursors.retain(|stream, _| state.shelves().contains_key(stream));
-    let mut due: Vec<(Range<Lsn>, StreamId)> = Vec::new();
-    for (&stream, shelf) in state.shelves() {
+    state.shelves().iter().filter_map(move |(&stream, shelf)| {
         let cursor = cursors
             .entry(stream)
             .or_insert_with(|| Cursor { next: (Lsn(0), shelf.next_object()), ..Cursor::default() });
-        let Some((entries, bytes)) = shelf.next_batch(cursor.next.0..log.acknowledged, settings.object_bytes)
-        else {
-            continue;
-        };
-        let is_old = now >= *cursor.waiting_since.get_or_insert(now) + settings.tier_after;
-        // A small object is worth making early only if it is what holds the log back.
-        let blocks_the_log = (index_is_crowded || Some(entries.start) < pinned_before)
-            && Some(entries.start) == state.oldest_body();
-        if bytes >= settings.object_bytes || is_old || blocks_the_log {
-            due.push((entries, stream));
-        }
-    }
-    let (entries, stream) = due.into_iter().min_by_key(|(entries, _)| entries.start)?;
-    let cursor = cursors.get_mut(&stream)?;
-    let page_extents = (!cursor.is_paging).then_some(settings.page_extents);
-    let plan = state.plan(stream, &entries, (cursor.next.1, container.epoch), page_extents);
-    let next_object = ObjectNumber(cursor.next.1.0 + u64::from(plan.record.object.is_some()));
-    let is_paging = cursor.is_paging || plan.record.has_pages();
-    *cursor = Cursor { next: (entries.end, next_object), is_paging, waiting_since: None };
-    Some(plan)
+        let held = core.bypass.waiting(stream, now);
+        let logged = shelf.next_batch(cursor.next.0..log.acknowledged, settings.object_bytes);
+        let is_pressing = logged.as_ref().is_some_and(|(entries, _)| {
+            let is_old = now >= *cursor.waiting_since.get_or_insert(now) + settings.tier_after;
+            // A small object is worth making early only if it is what holds the log back.
+            let blocks_the_log = (index_is_crowded || Some(entries.start) < pinned_before)
+                && Some(entries.start) == state.oldest_body();
+            is_old || blocks_the_log
+        });
+        let (entries, logged_bytes) = logged.unwrap_or((log.acknowledged..log.acknowledged, 0));
+        let enough_bytes = settings.object_bytes / if held.is_ripe { SMALLEST_OBJECT_SHARE } else { 1 };
+        (is_pressing || logged_bytes + held.bytes >= enough_bytes.max(1)).then_some((entries, stream))
+    })
 }
 
 /// Tries until the object is durable, or its stream is gone. Gives its record and its blocks.
-async fn upload(container: Arc<Container>, mut plan: Plan) -> (Tiered, Vec<Bytes>) {
+async fn upload(container: Arc<Container>, Cargo { mut plan, mut held }: Cargo) -> (Tiered, Vec<Bytes>) {
     let stream = plan.record.stream;
     let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new()) };
     let name = ObjectName { container: container.id, stream, number, maker };
@@ -111,7 +150,8 @@ async fn upload(container: Arc<Container>, mut plan: Plan) -> (Tiered, Vec<Bytes
     while container.inspect(|state| state.shelves().contains_key(&stream)) {
         let attempt = async {
             if blocks.is_empty() {
-                blocks = assemble(&container, &plan, name).await?;
+                blocks = assemble(&container, &plan, &held, name).await?;
+                held.clear();
             }
             container.storage.put(&name.to_string(), blocks.clone()).await
         };
@@ -126,34 +166,41 @@ async fn upload(container: Arc<Container>, mut plan: Plan) -> (Tiered, Vec<Bytes
 }
 
 /// Takes a turn for each block's worth of work.
-async fn assemble(container: &Container, plan: &Plan, name: ObjectName) -> Result<Vec<Bytes>> {
-    let mut blocks = Vec::new();
-    for block in blank_blocks(plan.event_bytes + plan.pages.len() as u64) {
-        blocks.push(block);
-        container.turns.wait().await;
+async fn assemble(
+    container: &Container,
+    plan: &Plan,
+    held: &[Bytes],
+    name: ObjectName,
+) -> Result<Vec<Bytes>> {
+    let mut draft = Draft::new(name);
+    let mut bytes_since_turn = 0;
+    let mut worked_on = async |bytes: usize| {
+        bytes_since_turn += bytes as u64;
+        if bytes_since_turn >= BLOCK_BYTES {
+            bytes_since_turn = 0;
+            container.turns.wait().await;
+        }
+    };
+    while let bytes @ 1.. = draft.add_zeros_up_to(plan.event_bytes) {
+        worked_on(bytes).await;
     }
-    let mut bytes_since_yield = 0;
     for copies in plan.copies.chunk_by(|a, b| a.within == b.within) {
         let body = container.entry_body(copies[0].within).await?;
         for copy in copies {
-            write_at(&mut blocks, copy.start, &body[copy.at as usize..][..copy.bytes as usize]);
-            bytes_since_yield += u64::from(copy.bytes);
+            draft.write_at(copy.start, &body[copy.at as usize..][..copy.bytes as usize]);
         }
-        if bytes_since_yield >= BLOCK_BYTES {
-            bytes_since_yield = 0;
-            container.turns.wait().await;
+        worked_on(copies.iter().map(|copy| copy.bytes as usize).sum()).await;
+    }
+    for bytes in [&plan.pages[..]].into_iter().chain(held.iter().map(|events| &events[..])) {
+        draft.add(bytes);
+        while let sealed_bytes @ 1.. = draft.seal_full_block() {
+            worked_on(sealed_bytes).await;
         }
     }
-    write_at(&mut blocks, plan.event_bytes, &plan.pages);
-    let mut sealed = Vec::new();
-    for (block, index) in blocks.into_iter().zip(0..) {
-        sealed.push(name.seal(index, block));
-        container.turns.wait().await;
-    }
-    Ok(sealed)
+    Ok(draft.finish())
 }
 
-fn record(container: &Container, tiered: Tiered, blocks: &[Bytes]) {
+fn record(container: &Container, tiered: Tiered, blocks: &[Bytes], took: Duration) {
     if tiered.has_pages() {
         container.env.count("index_paged_out");
     }
@@ -164,6 +211,8 @@ fn record(container: &Container, tiered: Tiered, blocks: &[Bytes]) {
             cache.add_block(BlockId { stream: tiered.stream, object, index }, contents(block), now);
         }
     }
-    container.core.lock().propose(Record::Tiered(tiered), Urgency::Relief);
+    let mut core = container.core.lock();
+    core.bypass.upload_time = took;
+    core.note_tiered(tiered);
     container.work.notify_one();
 }

@@ -7,11 +7,11 @@
 //! | a carried piece | the transaction is open, and `from` is as far as the piece has come | how far that is |
 
 use anabranch_ledger::BodyPlace;
-use anabranch_model::{Error, EventHeader, KeyHash, KeyRange, Offset, Result, SegmentId, ShadowId};
+use anabranch_model::{Error, EventHeader, KeyHash, KeyRange, Lsn, Offset, Result, SegmentId, ShadowId};
 use anabranch_wire::calls::events::{Append, Mark, Outcome, Sequenced, Source};
 
 use super::marks::MarkUpdate;
-use super::run::Run;
+use super::run::{Extent, ObjectNumber, Run, RunId};
 use super::{Record, SegmentState, Shadow, State};
 
 pub(crate) struct Verdict {
@@ -53,6 +53,26 @@ impl State {
             check_events(events, segment.range, saw)?;
         }
         Ok(verdict)
+    }
+
+    /// The keys of an append's events, unless it has none, or any that could not be stored.
+    pub fn keys(&self, append: &Append, events: &[u8]) -> Option<Vec<KeyHash>> {
+        let mut keys = Vec::new();
+        check_events(events, self.segment(append.segment).ok()?.range, |key| keys.push(key)).ok()?;
+        Some(keys).filter(|keys| !keys.is_empty())
+    }
+
+    /// For a shadow's append whose [`State::keys`] were sound, and which lies `at` this place in an object that has
+    /// been recorded. `None` means that it must take the log, where earlier events of the shadow still are.
+    pub fn judge_bypassing(&self, append: &Append, (within, at): (ObjectNumber, u32)) -> Option<Verdict> {
+        let Source::Shadow { txn, participant, offset } = append.source else { return None };
+        let (id, bytes) = (append.segment, append.bytes);
+        let shadow = ShadowId { txn, origin: id, participant };
+        let covers = offset..Offset(offset.0.saturating_add(bytes.into()));
+        let verdict = self.judge_shadow(id, self.segment(id).ok()?, shadow, covers, bytes.into());
+        let extent = Extent { start: offset.0, bytes, within, at };
+        let record = verdict.record.map(|_| Record::Bypassed { shadow, extent });
+        self.shadow(shadow).is_none_or(|run| run.logged.is_empty()).then_some(Verdict { record, ..verdict })
     }
 
     fn judge_writer(
@@ -122,16 +142,23 @@ impl State {
         mark: Offset,
         body: BodyPlace,
     ) {
-        let stream = self.segments[&id].stream;
-        let shadow = self
-            .shadows
-            .entry((shadow, id))
-            .or_insert_with(|| Shadow { run: self.runs.create(stream, id), mark });
-        shadow.mark = mark;
+        let run = self.advance_shadow(id, shadow, mark);
         if body.bytes > 0 {
-            self.runs.append(shadow.run, body);
-            self.shelves.entry(stream).or_default().note_logged(body);
+            self.runs.append(run, body);
+            self.shelves.entry(self.segments[&id].stream).or_default().note_logged(body);
         }
+    }
+
+    pub(super) fn append_bypassed(&mut self, shadow: ShadowId, extent: Extent<ObjectNumber>, lsn: Lsn) {
+        let run = self.advance_shadow(shadow.origin, shadow, Offset(extent.end()));
+        self.runs.append_tiered(run, extent, lsn);
+    }
+
+    fn advance_shadow(&mut self, id: SegmentId, shadow: ShadowId, mark: Offset) -> RunId {
+        let create = || Shadow { run: self.runs.create(self.segments[&id].stream, id), mark };
+        let shadow = self.shadows.entry((shadow, id)).or_insert_with(create);
+        shadow.mark = mark;
+        shadow.run
     }
 
     /// What a participant has written for a segment, if it has written anything and it has not been merged.

@@ -27,8 +27,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::append::Verdict;
 pub(crate) use self::archive::{Archived, Holder, Page, PageRef, locate_in};
 use self::marks::{MarkUpdate, Marks};
+use self::run::{Extent, RunId, Runs};
 pub(crate) use self::run::{Located, ObjectNumber, Whereabouts};
-use self::run::{RunId, Runs};
 pub(crate) use self::segment::SegmentState;
 pub(crate) use self::shelf::Shelf;
 pub(crate) use self::tiering::{Plan, Tiered};
@@ -70,6 +70,11 @@ pub(crate) enum Record {
         shadow: ShadowId,
         mark: Offset,
     },
+    /// Events for a shadow that are in an object already.
+    Bypassed {
+        shadow: ShadowId,
+        extent: Extent<ObjectNumber>,
+    },
     /// The next order.
     Order(Order),
     /// The controller has logged the results up to this order.
@@ -91,6 +96,7 @@ impl Machine for State {
         match record {
             Record::Append { segment, mark } => self.append(segment, &mark, body),
             Record::Shadow { segment, shadow, mark } => self.append_to_shadow(segment, shadow, mark, body),
+            Record::Bypassed { shadow, extent } => self.append_bypassed(shadow, extent, body.lsn),
             Record::Order(order) => self.obey(order),
             Record::Logged(logged) => self.lengths.retain(|(order, ..)| *order > logged),
             Record::Tiered(tiered) => self.note_tiered(&tiered),

@@ -64,6 +64,8 @@ pub(crate) struct Run {
     pub stream: StreamId,
     pub segment: SegmentId,
     pub length: u64,
+    /// The entry that last made it longer.
+    grown_in: Lsn,
     pub tiered: VecDeque<Extent<ObjectNumber>>,
     pub logged: VecDeque<Extent<Lsn>>,
 }
@@ -86,7 +88,7 @@ impl Run {
 
     /// Whether all of it is in entries before `durable`.
     pub fn is_durable(&self, durable: Lsn) -> bool {
-        self.logged.back().is_none_or(|extent| extent.within < durable)
+        self.grown_in < durable
     }
 }
 
@@ -129,7 +131,8 @@ impl Runs {
 
     pub(super) fn create(&mut self, stream: StreamId, segment: SegmentId) -> RunId {
         self.next.0 += 1;
-        let run = Run { stream, segment, length: 0, tiered: VecDeque::new(), logged: VecDeque::new() };
+        let (tiered, logged) = Default::default();
+        let run = Run { stream, segment, length: 0, grown_in: Lsn(0), tiered, logged };
         self.runs.insert(self.next, run);
         self.next
     }
@@ -160,7 +163,20 @@ impl Runs {
                     at: body.offset,
                 }),
             }
-            run.length += u64::from(body.bytes);
+            (run.length, run.grown_in) = (run.length + u64::from(body.bytes), body.lsn);
+        });
+    }
+
+    pub(super) fn append_tiered(&mut self, id: RunId, extent: Extent<ObjectNumber>, lsn: Lsn) {
+        self.change(id, |run| {
+            assert!(run.logged.is_empty() && run.length == extent.start, "what is tiered is a prefix");
+            match run.tiered.back_mut() {
+                Some(last) if last.within == extent.within && last.at + last.bytes == extent.at => {
+                    last.bytes += extent.bytes
+                }
+                _ => run.tiered.push_back(extent),
+            }
+            (run.length, run.grown_in) = (extent.end(), lsn);
         });
     }
 

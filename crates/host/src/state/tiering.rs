@@ -1,7 +1,7 @@
 //! What goes into an object, and what changes once it is durable.
 //!
-//! An object is the planned runs' bytes, sorted by segment, then any pages of the index. Between the plan and its
-//! record, runs may be merged, dropped or truncated. The record names runs, so it stays true through all of that.
+//! An object is the planned runs' bytes, sorted by segment, then any pages of the index, then any appends that
+//! bypass the log. Between the plan and its record, runs may be merged, dropped or truncated. The record names runs, so it stays true through all of that.
 
 use std::ops::Range;
 
@@ -41,13 +41,15 @@ pub(crate) struct Plan {
 impl State {
     /// Plans an object of what `stream` has in `entries`, which must be durable.
     ///
-    /// `page_extents` must be `None` while an earlier plan with pages is not yet recorded.
+    /// `page_extents` must be `None` while an earlier plan with pages is not yet recorded. `has_more` says that
+    /// the caller has bytes of its own to add at the end, so there will be an object in any case.
     pub fn plan(
         &self,
         stream: StreamId,
         entries: &Range<Lsn>,
         object: (ObjectNumber, OwnerEpoch),
         page_extents: Option<usize>,
+        has_more: bool,
     ) -> Plan {
         let record =
             Tiered { stream, before: entries.end, object: None, runs: Vec::new(), pages: Vec::new() };
@@ -67,7 +69,7 @@ impl State {
                 plan.event_bytes += u64::from(extent.bytes);
             }
         }
-        if plan.event_bytes > 0 {
+        if plan.event_bytes > 0 || has_more {
             plan.record.object = Some(object);
             if let Some(page_extents) = page_extents {
                 self.plan_pages(&mut plan, object.0, page_extents);

@@ -1,5 +1,6 @@
 //! The whole store in the simulator: the failures that it was built for, one by one.
 
+mod bypass;
 mod crash_points;
 mod frozen_owner;
 mod full_queues;

@@ -27,6 +27,9 @@ pub const MAX_APPEND_BYTES: usize = 256 << 10;
 pub struct Write {
     /// Set by a host that relays it, or a client that takes this host for the owner. It is then not relayed.
     pub relayed: bool,
+    /// How long shadows' appends may wait to go straight to long-term storage, which costs far less than the log. An
+    /// append with no leisure ends the wait for all of its participant's earlier ones to that stream and container.
+    pub leisure_ms: u16,
     pub appends: Vec<Append>,
 }
 

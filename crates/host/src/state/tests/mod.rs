@@ -77,8 +77,13 @@ impl Bench {
     fn upload(&mut self, page_extents: usize) -> Option<Plan> {
         let shelf = &self.state.shelves()[&STREAM];
         let (entries, _) = shelf.next_batch(Lsn(0)..Lsn(u64::MAX), u64::MAX)?;
-        let plan =
-            self.state.plan(STREAM, &entries, (shelf.next_object(), OwnerEpoch(1)), Some(page_extents));
+        let plan = self.state.plan(
+            STREAM,
+            &entries,
+            (shelf.next_object(), OwnerEpoch(1)),
+            Some(page_extents),
+            false,
+        );
         let copies = plan
             .copies
             .iter()

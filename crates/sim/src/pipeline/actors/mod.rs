@@ -118,6 +118,8 @@ impl Play {
                 call_deadline: deadline(rng),
                 transaction_linger: millis(rng, &[1, 50, 2000]),
                 transaction_window_bytes: rng.pick(&[100, 2 << 20]),
+                transaction_leisure: millis(rng, &[0, 300, 2000]),
+                leisurely_call_bytes: rng.pick(&[0, 500]),
             };
             if let Ok(client) = Client::connect_with(env, &self.hosts, settings).await {
                 return client;

@@ -1,0 +1,38 @@
+//! How long a transaction's events may wait, here and at their host, without delaying the commit.
+
+use std::time::{Duration, Instant};
+
+/// So little is gathered in this time that it can wait for the flush.
+const LAST_STRETCH: Duration = Duration::from_millis(300);
+/// Leisure ends this long before the flush, which leaves time for the log.
+const LEISURE_ENDS_BEFORE: Duration = Duration::from_millis(100);
+/// Appends at leisure delay no one, but are long in flight.
+const WINDOWS_AT_LEISURE: usize = 16;
+
+#[derive(Clone, Copy)]
+pub struct Pacing {
+    pub linger: Duration,
+    pub longest_leisure: Duration,
+    pub window_bytes: usize,
+    /// When the flush is expected, if that is known.
+    pub flush_at: Option<Instant>,
+}
+
+impl Pacing {
+    /// Gathering gets shorter as the flush comes near, so that the flush has little left to send.
+    pub fn gather_until(self, now: Instant) -> Instant {
+        match self.flush_at.map(|at| at.saturating_duration_since(now)) {
+            Some(left) if left > LAST_STRETCH => now + self.linger.min(left * 3 / 4),
+            _ => now + self.linger,
+        }
+    }
+
+    pub fn leisure(self, now: Instant) -> Duration {
+        let left = self.flush_at.map(|at| at.saturating_duration_since(now + LEISURE_ENDS_BEFORE));
+        left.unwrap_or_default().min(self.longest_leisure)
+    }
+
+    pub fn window_bytes_at(self, leisure: Duration) -> usize {
+        self.window_bytes * if leisure.is_zero() { 1 } else { WINDOWS_AT_LEISURE }
+    }
+}

@@ -1,0 +1,132 @@
+//! Holds transactions' appends that are in no hurry, so that they can go straight into an object.
+//!
+//! A long transaction's events are tiered, and gone from the log, well before its commit. Writing them there three
+//! times would protect nothing that had been promised. What is held here has been neither applied nor answered, so it
+//! may be lost, or be sent through the log after all. That is done whenever an object would be late or small.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use anabranch_model::{KeyHash, Participant, SegmentId, StreamId, TxnId};
+use bytes::Bytes;
+
+use crate::state::ObjectNumber;
+use crate::write::Pending;
+
+/// An upload begins this long before it is due, on top of twice what one takes.
+const SLACK: Duration = Duration::from_millis(100);
+
+/// One participant's appends to one stream. They stay in order, so they take the log all together or not at all.
+pub(super) type Party = (StreamId, TxnId, Participant);
+
+pub(super) struct Held {
+    pub pending: Pending,
+    /// Of its events, which have been checked.
+    pub keys: Vec<KeyHash>,
+    /// When it must be on its way to the log, if it is not in an object by then.
+    pub due: Instant,
+    /// The object that is being made of it, and where it is in that.
+    pub place: Option<(ObjectNumber, u32)>,
+}
+
+/// What a stream has that is in no object yet.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Waiting {
+    pub bytes: u64,
+    /// Some of it can wait no longer for company.
+    pub is_ripe: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Bypass {
+    parties: BTreeMap<Party, VecDeque<Held>>,
+    held_bytes: u64,
+    /// How long an upload is expected to take.
+    pub upload_time: Duration,
+}
+
+impl Bypass {
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    pub fn holds(&self, party: Party) -> bool {
+        self.parties.contains_key(&party)
+    }
+
+    /// Whether an upload that began any later than about `now` might not be done by `due`.
+    pub fn is_ripe(&self, due: Instant, now: Instant) -> bool {
+        due <= now + 2 * self.upload_time + SLACK
+    }
+
+    pub fn hold(&mut self, party: Party, held: Held) {
+        self.held_bytes += held.pending.held_bytes();
+        self.parties.entry(party).or_default().push_back(held);
+    }
+
+    pub fn waiting(&self, stream: StreamId, now: Instant) -> Waiting {
+        let of_stream = self.parties.iter().filter(|((of, ..), _)| *of == stream).flat_map(|(_, all)| all);
+        of_stream.filter(|held| held.place.is_none()).fold(Waiting::default(), |sum, held| Waiting {
+            bytes: sum.bytes + held.pending.events.len() as u64,
+            is_ripe: sum.is_ripe || self.is_ripe(held.due, now),
+        })
+    }
+
+    /// Gives a stream's waiting appends places in `object`, from `at` on, by segment, and gives their events.
+    pub fn place(
+        &mut self,
+        stream: StreamId,
+        object: ObjectNumber,
+        mut at: u32,
+        limit_bytes: u64,
+    ) -> Vec<Bytes> {
+        let of_stream = self.parties.iter_mut().filter(|((of, ..), _)| *of == stream);
+        let mut taken: Vec<(SegmentId, &mut Held)> = Vec::new();
+        let mut taken_bytes = 0;
+        for held in of_stream.flat_map(|(_, all)| all).filter(|held| held.place.is_none()) {
+            if taken_bytes >= limit_bytes {
+                break;
+            }
+            taken_bytes += held.pending.events.len() as u64;
+            taken.push((held.pending.append.segment, held));
+        }
+        taken.sort_by_key(|(segment, _)| *segment);
+        let place = |(_, held): (_, &mut Held)| {
+            held.place = Some((object, at));
+            at += held.pending.append.bytes;
+            held.pending.events.clone()
+        };
+        taken.into_iter().map(place).collect()
+    }
+
+    /// Takes out what is still held of an object that has become durable.
+    pub fn take_stored(&mut self, stream: StreamId, object: ObjectNumber) -> Vec<Held> {
+        let mut stored = Vec::new();
+        self.parties.retain(|(of, ..), all| {
+            let is_in_it = |held: &mut Held| *of == stream && held.place.is_some_and(|(it, _)| it == object);
+            stored.extend(std::iter::from_fn(|| all.pop_front_if(is_in_it)));
+            !all.is_empty()
+        });
+        self.held_bytes -= stored.iter().map(|held| held.pending.held_bytes()).sum::<u64>();
+        stored
+    }
+
+    /// The parties that must take the log: an upload is late, or should have begun and has not.
+    pub fn overdue(&self, now: Instant) -> Vec<Party> {
+        let is_overdue = |all: &VecDeque<Held>| {
+            all.iter().any(|held| held.due <= now || (all[0].place.is_none() && self.is_ripe(held.due, now)))
+        };
+        self.parties.iter().filter(|(_, all)| is_overdue(all)).map(|(party, _)| *party).collect()
+    }
+
+    pub fn release(&mut self, party: Party) -> impl Iterator<Item = Pending> + use<> {
+        let all = self.parties.remove(&party).unwrap_or_default();
+        self.held_bytes -= all.iter().map(|held| held.pending.held_bytes()).sum::<u64>();
+        all.into_iter().map(|held| held.pending)
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = Pending> + use<> {
+        self.held_bytes = 0;
+        std::mem::take(&mut self.parties).into_values().flatten().map(|held| held.pending)
+    }
+}
