@@ -8,11 +8,15 @@ Outcome = Literal["open", "committing", "committed", "aborted", "forgotten"]
 
 
 class Autoscale(NamedTuple):
-    """Splits and merges a stream's segments, so that each takes about `events_per_s`."""
+    """Splits and merges a stream's segments, so that each takes about `events_per_s`.
+
+    A rise is followed within `react_s` seconds, and a fall within twice that.
+    """
 
     min_segments: int
     max_segments: int
     events_per_s: float
+    react_s: int = 15
 
 
 @dataclass(frozen=True)

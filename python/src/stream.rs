@@ -21,16 +21,17 @@ use crate::writer::{NamedWriter, Writer};
 pub struct StreamOptions {
     retain_seconds: Option<f64>,
     retain_bytes: Option<u64>,
-    autoscale: Option<(u32, u32, f64)>,
+    autoscale: Option<(u32, u32, f64, u32)>,
 }
 
 impl StreamOptions {
     pub fn settings(self) -> PyResult<StreamSettings> {
         let age = self.retain_seconds.map(seconds).transpose()?;
-        let autoscale = self.autoscale.map(|(min_segments, max_segments, events_per_s)| Autoscale {
+        let autoscale = self.autoscale.map(|(min_segments, max_segments, events_per_s, react_s)| Autoscale {
             min_segments,
             max_segments,
             events_per_s,
+            react_s,
         });
         Ok(StreamSettings { retention: Retention { age, bytes: self.retain_bytes }, autoscale })
     }

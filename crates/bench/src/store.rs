@@ -55,10 +55,20 @@ pub async fn wait_for_hosts(client: &Client, workload: &Workload) -> Result<()> 
 
 pub async fn create(client: &Client, workload: &Workload, stream: u32) -> Result<Stream> {
     let audit = workload.stages.audit.filter(|_| stream == workload.audit_stream());
+    // A stage writes a whole commit of the stage before it at once. Only stream 0 is held to `react_s`.
+    let bursts_every = workload
+        .stages
+        .rows
+        .iter()
+        .take(stream.saturating_sub(1) as usize)
+        .map(|row| row.commit_every)
+        .max()
+        .unwrap_or_default();
     let autoscale = workload.autoscale.filter(|_| audit.is_none()).map(|autoscale| Autoscale {
         min_segments: autoscale.min_segments,
         max_segments: autoscale.max_segments,
         events_per_s: autoscale.events_per_s,
+        react_s: (autoscale.react.max(bursts_every * 3 / 2).as_secs() as u32).min(Autoscale::MAX_REACT_S),
     });
     let settings =
         StreamSettings { retention: Retention { age: workload.retention, bytes: None }, autoscale };

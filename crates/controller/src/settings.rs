@@ -24,8 +24,8 @@ pub struct Settings {
     pub outcome_memory: Duration,
     /// How often a stream with a retention limit is cut and truncated.
     pub retention_interval: Duration,
-    /// Autoscaling averages load over this long. Make it a multiple of the interval at which stages commit.
-    pub load_window: Duration,
+    /// How often segments' load is sampled, for autoscaling and placement.
+    pub sample_interval: Duration,
     /// How long a client that waits for a stream's next epoch is held before it is told to ask again.
     pub map_wait: Duration,
     /// Past this rate, orders and verifications wait to be sent in larger batches.
@@ -71,7 +71,7 @@ impl Default for Settings {
             sweep_interval: Duration::from_secs(1),
             outcome_memory: Duration::from_secs(600),
             retention_interval: Duration::from_secs(5),
-            load_window: Duration::from_secs(10),
+            sample_interval: Duration::from_secs(1),
             map_wait: Duration::from_secs(2),
             host_calls_per_s: 4000,
             log_writes_per_s: 500,

@@ -269,6 +269,7 @@ fn draw_settings(dice: &mut Dice) -> StreamSettings {
     let age = dice.pick(&[None, Some(Duration::ZERO), Some(SECOND), Some(Duration::MAX)]);
     let retention = Retention { age, bytes: dice.pick(&[None, Some(0), Some(u64::MAX)]) };
     let events_per_s = dice.pick(&[100.0, 0.0, -1.0, f64::MIN_POSITIVE, f64::MAX, f64::INFINITY, f64::NAN]);
-    let autoscale = dice.pick(&[None, Some(Autoscale { min_segments: 1, max_segments: 4, events_per_s })]);
+    let autoscale =
+        dice.pick(&[None, Some(Autoscale { min_segments: 1, max_segments: 4, events_per_s, react_s: 0 })]);
     StreamSettings { retention, autoscale }
 }

@@ -53,6 +53,19 @@ pub struct Autoscale {
     pub max_segments: u32,
     /// What one segment should take.
     pub events_per_s: f64,
+    /// A rise is followed within this time, and a fall within twice this. Load is averaged over two thirds of it, so
+    /// make that a multiple of the interval between any bursts, such as a stage's commits.
+    #[serde(default = "default_react_s")]
+    pub react_s: u32,
+}
+
+impl Autoscale {
+    pub const DEFAULT_REACT_S: u32 = 15;
+    pub const MAX_REACT_S: u32 = 600;
+}
+
+fn default_react_s() -> u32 {
+    Autoscale::DEFAULT_REACT_S
 }
 
 /// The next event for the keys in `range` is at or after `offset` in `segment`.

@@ -22,10 +22,6 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     outcome_memory: Option<Duration>,
 
-    /// How long autoscaling averages load over. Make it a multiple of the stages' commit interval. By default, 10s
-    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
-    load_window: Option<Duration>,
-
     /// How long a host must be down before segments are moved out of its containers. By default, 2m
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     retire_time: Option<Duration>,
@@ -45,7 +41,6 @@ pub fn run(settings: &Settings) -> Result<()> {
     let chosen = anabranch_controller::Settings {
         patience: settings.patience.unwrap_or(defaults.patience),
         outcome_memory: settings.outcome_memory.unwrap_or(defaults.outcome_memory),
-        load_window: settings.load_window.unwrap_or(defaults.load_window),
         retire_time: settings.retire_time.unwrap_or(defaults.retire_time),
         log: settings.logs.settings(),
         ..defaults

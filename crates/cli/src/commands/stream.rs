@@ -83,6 +83,10 @@ struct Changes {
     /// The events a second that automatic scaling aims to give each segment [default: 5000]
     #[arg(long, value_name = "EVENTS")]
     segment_rate: Option<u32>,
+
+    /// How soon automatic scaling follows a rise. Make two thirds of it a multiple of any stage's commit interval [default: 15s]
+    #[arg(long, value_parser = units::duration, value_name = "DURATION")]
+    react_within: Option<Duration>,
 }
 
 type OrOff<T> = Option<T>;
@@ -107,18 +111,22 @@ impl Changes {
         settings.retention.age = self.retain_for.unwrap_or(settings.retention.age);
         settings.retention.bytes = self.retain_bytes.unwrap_or(settings.retention.bytes);
         if let Some(bounds) = self.autoscale {
-            let events_per_s =
-                settings.autoscale.map_or(DEFAULT_SEGMENT_EVENTS_PER_S.into(), |old| old.events_per_s);
+            let defaults = (DEFAULT_SEGMENT_EVENTS_PER_S.into(), Autoscale::DEFAULT_REACT_S);
+            let (events_per_s, react_s) =
+                settings.autoscale.map_or(defaults, |old| (old.events_per_s, old.react_s));
             settings.autoscale = bounds.map(|(min_segments, max_segments)| Autoscale {
                 min_segments,
                 max_segments,
                 events_per_s,
+                react_s,
             });
         }
-        match (&mut settings.autoscale, self.segment_rate) {
-            (Some(autoscale), Some(rate)) => autoscale.events_per_s = rate.into(),
-            (None, Some(_)) => bail!("--segment-rate is for a stream with --autoscale"),
-            (_, None) => {}
+        if let Some(autoscale) = &mut settings.autoscale {
+            autoscale.events_per_s = self.segment_rate.map_or(autoscale.events_per_s, f64::from);
+            autoscale.react_s =
+                self.react_within.map_or(Ok(autoscale.react_s), |it| it.as_secs().try_into())?;
+        } else if self.segment_rate.is_some() || self.react_within.is_some() {
+            bail!("--segment-rate and --react-within are for a stream with --autoscale");
         }
         Ok(settings)
     }
@@ -207,9 +215,11 @@ fn summary_row(stream: &StreamSummary) -> String {
     let limits: Vec<_> =
         age.into_iter().chain(settings.retention.bytes.map(|bytes| size(bytes).to_string())).collect();
     let retains = if limits.is_empty() { "everything".into() } else { limits.join(" or ") };
-    let autoscale =
-        settings.autoscale.map_or("off".into(), |Autoscale { min_segments, max_segments, events_per_s }| {
+    let autoscale = settings.autoscale.map_or(
+        "off".into(),
+        |Autoscale { min_segments, max_segments, events_per_s, .. }| {
             format!("{min_segments}..{max_segments} at {events_per_s}/s")
-        });
+        },
+    );
     format!("{name}\t{segments}\t{epoch}\t{}\t{events_per_s:.0}\t{retains}\t{autoscale}", size(*bytes))
 }

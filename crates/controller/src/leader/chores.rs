@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::{Autoscale, StreamId};
 
 use super::Leader;
-use crate::policy::{Autoscaler, SAMPLES_PER_WINDOW, Sample, Spread};
+use crate::policy::{Autoscaler, Sample, Spread};
 use crate::state::{PlacementChange, Record, State, Stream, Uptime};
 
 pub struct Chores {
@@ -61,9 +61,7 @@ impl Leader {
         if lap(&mut self.chores.swept, settings.sweep_interval, now).is_some() {
             self.propose_any(self.state().admit_sweep(now - settings.outcome_memory));
         }
-        if let Some(span) =
-            lap(&mut self.chores.sampled, settings.load_window / SAMPLES_PER_WINDOW as u32, now)
-        {
+        if let Some(span) = lap(&mut self.chores.sampled, settings.sample_interval, now) {
             let streams = &self.journal.state().streams;
             self.hosts.meter.sample(span, streams);
             self.hosts.spread = Spread::measure(streams, &self.hosts.meter);
@@ -97,7 +95,11 @@ impl Leader {
         cuts.into_iter().for_each(|cut| self.propose(cut));
     }
 
+    /// What a throttled store takes says nothing of the load, so such times are left out.
     fn autoscale(&mut self) {
+        if self.hosts.meter.was_throttled() {
+            return;
+        }
         let mut autoscalers = std::mem::take(&mut self.chores.autoscalers);
         let goals =
             self.state().streams.iter().filter_map(|stream| Some((stream.id(), stream.settings.autoscale?)));
@@ -110,7 +112,8 @@ impl Leader {
                     (reading.sampled_events_per_s, reading.hottest_key_share);
                 Sample { range: segment.range, events_per_s, hottest_key_share }
             });
-            if let Some(ranges) = autoscaler.step(&sample.collect::<Vec<_>>(), goal)
+            if let Some(ranges) =
+                autoscaler.step(&sample.collect::<Vec<_>>(), goal, self.around.settings.sample_interval)
                 && self.may_scale(stream)
             {
                 tracing::info!(stream = %stream.name, segments = ranges.len(), "scaling with the load");

@@ -3,15 +3,16 @@
 //! Load is averaged over a window as long as the commit interval, so that a stage's burst counts the same at any
 //! moment. A burst that comes early doubles a window for a moment, so splits go by load that has lasted a few
 //! samples, or by half the latest window. Merges go by the busiest recent window, at a threshold far below.
+//! Whatever the keys do, a stream is held to a few times the segments that its busiest recent window needed.
 //! History is kept by key range, and so outlives the segments that it was measured in.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use anabranch_model::{Autoscale, KeyRange};
 
 use crate::state::merge_cheapest;
 
-pub const SAMPLES_PER_WINDOW: usize = 10;
 /// Each scale makes open transactions carry, so there are at least this many samples between two.
 const SAMPLES_BETWEEN_SCALES: usize = 3;
 /// For how many samples a window can hold one burst too many.
@@ -24,15 +25,18 @@ const MERGE_BELOW: f64 = 0.7;
 const HOT_KEY_SHARE: f64 = 2.0 / 3.0;
 /// Merging waits until it would save one segment in this many.
 const MERGE_WORTH_ONE_IN: usize = 8;
+/// For each target of load. A stream with more segments than this comes down to half as many.
+const MOST_SEGMENTS: f64 = 3.0;
 
 #[derive(Default)]
 pub struct Autoscaler {
-    /// Events a second in each range. The newest first, and two windows at most.
-    samples: VecDeque<Vec<(KeyRange, f64)>>,
+    /// The newest first, and two windows at most.
+    samples: VecDeque<Vec<Sample>>,
+    window_samples: usize,
     samples_since_scale: usize,
 }
 
-/// A segment as last sampled.
+/// A segment in one interval.
 #[derive(Clone, Copy)]
 pub struct Sample {
     pub range: KeyRange,
@@ -40,53 +44,73 @@ pub struct Sample {
     pub hottest_key_share: f64,
 }
 
+impl Sample {
+    /// What a split could spread out.
+    fn divisible_events_per_s(&self) -> f64 {
+        let spread = if self.hottest_key_share > HOT_KEY_SHARE { 0.0 } else { 1.0 - self.hottest_key_share };
+        self.events_per_s * spread
+    }
+}
+
 /// Loads are in targets.
 struct Candidate {
     range: KeyRange,
     load: f64,
     peak_load: f64,
-    /// What a split could spread out.
     divisible_load: f64,
 }
 
 impl Autoscaler {
     /// Takes the next sample of every segment. Gives the ranges that the stream should have, if it should scale.
-    pub fn step(&mut self, segments: &[Sample], goal: Autoscale) -> Option<Vec<KeyRange>> {
-        self.samples
-            .push_front(segments.iter().map(|segment| (segment.range, segment.events_per_s)).collect());
-        self.samples.truncate(2 * SAMPLES_PER_WINDOW);
+    pub fn step(
+        &mut self,
+        segments: &[Sample],
+        goal: Autoscale,
+        interval: Duration,
+    ) -> Option<Vec<KeyRange>> {
+        let window = Duration::from_secs(goal.react_s.into()) * 2 / 3;
+        self.window_samples = (window.div_duration_f64(interval) as usize).max(JITTER_SAMPLES);
+        self.samples.push_front(segments.to_vec());
+        self.samples.truncate(2 * self.window_samples);
         self.samples_since_scale += 1;
         if self.samples_since_scale < SAMPLES_BETWEEN_SCALES {
             return None;
         }
-        let candidates: Vec<_> = segments.iter().map(|segment| self.weigh(segment, goal)).collect();
+        let candidates: Vec<_> = segments.iter().map(|segment| self.weigh(segment.range, goal)).collect();
         let (min, max) = (goal.min_segments as usize, goal.max_segments as usize);
         let needed = |load: f64| ((load / SPLIT_ABOVE).ceil() as usize).clamp(min, max);
-        let ranges = if candidates.len() > max {
-            Some(merge(&candidates, max, f64::INFINITY))
-        } else {
-            let peak_load = candidates.iter().map(|it| it.peak_load).sum();
-            split(&candidates, needed(candidates.iter().map(|it| it.load).sum()), max)
-                .or_else(|| self.merge_if_worthwhile(&candidates, needed(peak_load), max))
-        };
+        let wanted = self.weigh(KeyRange::ALL, goal).peak_load.max(min as f64);
+        let most = |share: f64| ((share * MOST_SEGMENTS * wanted).ceil() as usize).min(max);
+        let ranges =
+            if candidates.len() > if self.samples.len() < self.window_samples { max } else { most(1.0) } {
+                Some(merge(&candidates, most(0.5), f64::INFINITY))
+            } else {
+                let max = most(1.0);
+                let peak_load = candidates.iter().map(|it| it.peak_load).sum();
+                split(&candidates, needed(candidates.iter().map(|it| it.load).sum()), max)
+                    .or_else(|| self.merge_if_worthwhile(&candidates, needed(peak_load), max))
+            };
         ranges.inspect(|_| self.samples_since_scale = 0)
     }
 
-    fn weigh(&self, segment: &Sample, goal: Autoscale) -> Candidate {
-        let mut loads: Vec<_> =
-            self.samples.iter().map(|all| within(all, segment.range) / goal.events_per_s).collect();
-        loads.resize(2 * SAMPLES_PER_WINDOW, 0.0);
-        let mean = |window: &[f64]| window.iter().sum::<f64>() / window.len() as f64;
-        let windows = || loads.windows(SAMPLES_PER_WINDOW).map(mean);
-        let lasting = windows().take(JITTER_SAMPLES + 1).fold(f64::INFINITY, f64::min);
-        let load = lasting.max(mean(&loads[..SAMPLES_PER_WINDOW]) / 2.0);
-        let spread =
-            if segment.hottest_key_share > HOT_KEY_SHARE { 0.0 } else { 1.0 - segment.hottest_key_share };
+    fn weigh(&self, range: KeyRange, goal: Autoscale) -> Candidate {
+        // The mean of each window, the newest first.
+        let windows = |rate: fn(&Sample) -> f64| {
+            let mut loads: Vec<_> =
+                self.samples.iter().map(|all| within(all, range, rate) / goal.events_per_s).collect();
+            loads.resize(2 * self.window_samples, 0.0);
+            let mean = |window: &[f64]| window.iter().sum::<f64>() / window.len() as f64;
+            loads.windows(self.window_samples).map(mean).collect::<Vec<_>>()
+        };
+        let lasting = |windows: &[f64]| {
+            windows[..=JITTER_SAMPLES].iter().copied().fold(f64::INFINITY, f64::min).max(windows[0] / 2.0)
+        };
+        let all = windows(|sample| sample.events_per_s);
         Candidate {
-            range: segment.range,
-            load,
-            peak_load: windows().fold(0.0, f64::max),
-            divisible_load: load * spread,
+            range,
+            load: lasting(&all),
+            peak_load: all.into_iter().fold(0.0, f64::max),
+            divisible_load: lasting(&windows(Sample::divisible_events_per_s)),
         }
     }
 
@@ -96,12 +120,12 @@ impl Autoscaler {
         needed: usize,
         max: usize,
     ) -> Option<Vec<KeyRange>> {
-        if self.samples.len() < 2 * SAMPLES_PER_WINDOW {
+        if self.samples.len() < 2 * self.window_samples {
             return None;
         }
         let ranges = merge(candidates, needed, MERGE_BELOW);
         let saved = candidates.len() - ranges.len();
-        let split_lacks_room = candidates.len() == max && candidates.iter().any(Candidate::is_overloaded);
+        let split_lacks_room = candidates.len() >= max && candidates.iter().any(Candidate::is_overloaded);
         let worthwhile =
             saved * MERGE_WORTH_ONE_IN >= candidates.len() || ranges.len() == needed || split_lacks_room;
         (saved > 0 && worthwhile).then_some(ranges)
@@ -115,10 +139,10 @@ impl Candidate {
 }
 
 /// Takes events to be spread evenly over the keys of each sampled range.
-fn within(sample: &[(KeyRange, f64)], range: KeyRange) -> f64 {
-    let first = sample.partition_point(|(sampled, _)| sampled.end() <= range.start());
-    let overlaps = sample[first..].iter().map_while(|&(sampled, rate)| {
-        Some(rate * sampled.intersection(range)?.width() as f64 / sampled.width() as f64)
+fn within(samples: &[Sample], range: KeyRange, rate: fn(&Sample) -> f64) -> f64 {
+    let first = samples.partition_point(|sample| sample.range.end() <= range.start());
+    let overlaps = samples[first..].iter().map_while(|sample| {
+        Some(rate(sample) * sample.range.intersection(range)?.width() as f64 / sample.range.width() as f64)
     });
     overlaps.sum()
 }

@@ -15,6 +15,9 @@ pub struct Meter {
     /// Segments up to this one were counting before this leader was there to see it.
     inherited: SegmentId,
     gauges: BTreeMap<SegmentId, Gauge>,
+    /// Whether any container has said so since the last sample, and in it.
+    is_throttled: bool,
+    was_throttled: bool,
 }
 
 struct Gauge {
@@ -37,10 +40,16 @@ pub struct Reading {
 
 impl Meter {
     pub fn new(streams: &Streams) -> Self {
-        Self { inherited: streams.last_segment(), gauges: BTreeMap::new() }
+        Self {
+            inherited: streams.last_segment(),
+            gauges: BTreeMap::new(),
+            is_throttled: false,
+            was_throttled: false,
+        }
     }
 
     pub fn note(&mut self, container: &ContainerReport) {
+        self.is_throttled |= container.throttled;
         for &report in &container.segments {
             let nothing = SegmentReport { events: 0, bytes: 0, ..report };
             let gauge = self.gauges.entry(report.segment).or_insert_with(|| {
@@ -58,6 +67,7 @@ impl Meter {
 
     /// Ends a sample that lasted for `span`.
     pub fn sample(&mut self, span: Duration, streams: &Streams) {
+        self.was_throttled = std::mem::take(&mut self.is_throttled);
         self.gauges
             .retain(|&segment, _| streams.segment(segment).is_some_and(|life| life.final_length().is_none()));
         for Gauge { latest, events, bytes, reading, .. } in self.gauges.values_mut() {
@@ -67,6 +77,10 @@ impl Meter {
             reading.bytes_per_s += SMOOTHING * (rate(bytes) - reading.bytes_per_s);
             reading.hottest_key_share = latest.hottest_key_share.into();
         }
+    }
+
+    pub fn was_throttled(&self) -> bool {
+        self.was_throttled
     }
 
     pub fn reading(&self, segment: SegmentId) -> Reading {

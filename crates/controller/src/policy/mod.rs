@@ -9,7 +9,7 @@ mod spread;
 mod tests;
 mod timers;
 
-pub use autoscale::{Autoscaler, SAMPLES_PER_WINDOW, Sample};
+pub use autoscale::{Autoscaler, Sample};
 pub use meter::Meter;
 pub use pace::Pace;
 pub use roster::Roster;

@@ -207,7 +207,7 @@ pub(super) fn require_segment_count(count: usize, limits: &Limits) -> Result<()>
 }
 
 fn require_valid(settings: &StreamSettings, limits: &Limits) -> Result<()> {
-    let Some(Autoscale { min_segments, max_segments, events_per_s }) = settings.autoscale else {
+    let Some(Autoscale { min_segments, max_segments, events_per_s, react_s }) = settings.autoscale else {
         return Ok(());
     };
     require_segment_count(min_segments as usize, limits)?;
@@ -216,6 +216,12 @@ fn require_valid(settings: &StreamSettings, limits: &Limits) -> Result<()> {
         return Err(Error::Invalid(
             "autoscaling needs a minimum within its maximum, and a rate above 0".into(),
         ));
+    }
+    if react_s > Autoscale::MAX_REACT_S {
+        return Err(Error::Invalid(format!(
+            "autoscaling reacts within {} s at most",
+            Autoscale::MAX_REACT_S
+        )));
     }
     Ok(())
 }

@@ -100,7 +100,8 @@ fn events_leave_the_head_soon_after_their_age_and_not_before() {
 #[test]
 fn stream_scales_up_with_its_load_and_down_after_it() {
     run(1, 1, async |cluster @ Cluster { world, client }| {
-        let autoscale = Some(Autoscale { min_segments: 2, max_segments: 64, events_per_s: 50.0 });
+        let autoscale =
+            Some(Autoscale { min_segments: 2, max_segments: 64, events_per_s: 50.0, react_s: 15 });
         let settings = StreamSettings { autoscale, ..StreamSettings::default() };
         let stream = client.create_stream("payments", 2, settings).await.unwrap();
         let (env, mut writer) = (world.env(), stream.writer());

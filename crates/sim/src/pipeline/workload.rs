@@ -76,7 +76,8 @@ impl Workload {
     }
 
     pub fn draw_settings(&self, stream: &str, rng: &mut Rng) -> StreamSettings {
-        let autoscale = Autoscale { min_segments: 1, max_segments: self.most_segments, events_per_s: 3.0 };
+        let autoscale =
+            Autoscale { min_segments: 1, max_segments: self.most_segments, events_per_s: 3.0, react_s: 3 };
         let retention = if stream == TRIMMED { self.retention } else { Retention::default() };
         StreamSettings { retention, autoscale: rng.one_in(4).then_some(autoscale) }
     }

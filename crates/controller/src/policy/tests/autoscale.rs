@@ -1,23 +1,38 @@
+use std::time::Duration;
+
 use anabranch_model::{Autoscale, KeyRange};
 
 use crate::policy::{Autoscaler, Sample};
 
-const GOAL: Autoscale = Autoscale { min_segments: 16, max_segments: 256, events_per_s: 180.0 };
+const GOAL: Autoscale = Autoscale { min_segments: 16, max_segments: 256, events_per_s: 180.0, react_s: 15 };
+const SECOND: Duration = Duration::from_secs(1);
 const HOT_KEY: u64 = 123_456_789;
 
 /// Runs for some seconds, each with so many events spread evenly and so many for one key. Gives each one's segments.
 fn run(goal: Autoscale, seconds: usize, load: impl Fn(usize) -> (f64, f64)) -> Vec<Vec<KeyRange>> {
+    run_from(goal.min_segments, goal, seconds, load, |_| vec![HOT_KEY])
+}
+
+/// As [`run`], but each second has its own hot keys, which share that load.
+fn run_from(
+    segments: u32,
+    goal: Autoscale,
+    seconds: usize,
+    load: impl Fn(usize) -> (f64, f64),
+    hot_keys: impl Fn(usize) -> Vec<u64>,
+) -> Vec<Vec<KeyRange>> {
     let (mut autoscaler, mut rng) = (Autoscaler::default(), fastrand::Rng::with_seed(1));
-    let mut ranges: Vec<_> = KeyRange::ALL.divide(goal.min_segments).collect();
+    let mut ranges: Vec<_> = KeyRange::ALL.divide(segments).collect();
     let second = |second| {
-        let (even, hot) = load(second);
+        let ((even, hot), keys) = (load(second), hot_keys(second));
         let sample = |&range: &KeyRange| {
-            let hot = if (range.start()..range.end()).contains(&HOT_KEY) { hot } else { 0.0 };
-            let all =
-                hot + even * range.width() as f64 / KeyRange::ALL.width() as f64 * (0.8 + 0.4 * rng.f64());
+            let here = keys.iter().filter(|key| (range.start()..range.end()).contains(key)).count();
+            let hot = if here > 0 { hot / keys.len() as f64 } else { 0.0 };
+            let all = hot * here as f64
+                + even * range.width() as f64 / KeyRange::ALL.width() as f64 * (0.8 + 0.4 * rng.f64());
             Sample { range, events_per_s: all, hottest_key_share: hot / all.max(1.0) }
         };
-        if let Some(next) = autoscaler.step(&ranges.iter().map(sample).collect::<Vec<_>>(), goal) {
+        if let Some(next) = autoscaler.step(&ranges.iter().map(sample).collect::<Vec<_>>(), goal, SECOND) {
             ranges = next;
         }
         ranges.clone()
@@ -30,6 +45,24 @@ fn steps(history: &[Vec<KeyRange>]) -> Vec<(usize, usize)> {
     changed.map(|second| (second, history[second].len())).collect()
 }
 
+/// The bounds that `docs/workloads.md` sets, on what a second's sample leads to two seconds later.
+#[track_caller]
+fn assert_follows(goal: Autoscale, history: &[Vec<KeyRange>], load: impl Fn(usize) -> f64) {
+    let want =
+        |second| (load(second) / goal.events_per_s).clamp(goal.min_segments.into(), goal.max_segments.into());
+    let react = goal.react_s as usize;
+    for second in react..history.len() {
+        let lowest = (second - react..=second).map(want).fold(f64::MAX, f64::min);
+        let highest = (second.saturating_sub(2 * react)..=second).map(want).fold(0.0, f64::max);
+        let count = history[second - 2].len() as f64;
+        assert!(
+            (lowest / 2.0..=highest * 4.0).contains(&count),
+            "at {second} s with {goal:?}: {:?}",
+            steps(history)
+        );
+    }
+}
+
 /// From 3,000 events a second to 45,000 and back.
 fn evening(second: usize) -> f64 {
     let rise =
@@ -40,18 +73,38 @@ fn evening(second: usize) -> f64 {
 #[test]
 fn segments_follow_an_evening_up_and_down_in_a_few_steps() {
     let history = run(GOAL, 130, |second| (evening(second), 0.0));
-    let want = |second| (evening(second) / GOAL.events_per_s).clamp(16.0, 256.0);
-    for (second, ranges) in history.iter().enumerate().skip(15) {
-        let lowest = (second - 15..=second).map(want).fold(f64::MAX, f64::min);
-        let highest = (second.saturating_sub(30)..=second).map(want).fold(0.0, f64::max);
-        assert!(
-            (lowest / 2.0..=highest * 4.0).contains(&(ranges.len() as f64)),
-            "{} at {second} s",
-            ranges.len()
-        );
-    }
+    assert_follows(GOAL, &history, evening);
     println!("{:?}", steps(&history));
     assert!(steps(&history).len() <= 10 && history[105].len() <= 48);
+}
+
+#[test]
+fn steps_up_and_down_are_followed_in_the_time_asked_for_from_any_start() {
+    for react_s in 5..=30 {
+        let goal = Autoscale { min_segments: 1, react_s, ..GOAL };
+        let load = |second| [500.0, 40_000.0, 500.0, 9000.0][second / 70];
+        for segments in [1, 256] {
+            assert_follows(
+                goal,
+                &run_from(segments, goal, 280, |second| (load(second), 0.0), |_| Vec::new()),
+                load,
+            );
+        }
+    }
+}
+
+#[test]
+fn hot_keys_that_move_on_leave_no_trail_of_splits() {
+    for (count, drift_s) in [(1, 10), (3, 4), (10, 2), (10, 10), (50, 5)] {
+        let goal = Autoscale { min_segments: 2, ..GOAL };
+        let keys = |second: usize| {
+            let mut rng = fastrand::Rng::with_seed((second / drift_s) as u64);
+            (0..count).map(|_| rng.u64(..KeyRange::ALL.end())).collect()
+        };
+        let history = run_from(2, goal, 120, |_| (1000.0, 5000.0), keys);
+        println!("{count} keys every {drift_s} s: {:?}", steps(&history));
+        assert_follows(goal, &history, |_| 6000.0);
+    }
 }
 
 #[test]
@@ -89,5 +142,8 @@ fn idle_stream_comes_down_to_even_ranges_and_a_lowered_maximum_is_obeyed() {
         .map(|range| Sample { range, events_per_s: 1e4, hottest_key_share: 0.0 })
         .collect();
     let (mut autoscaler, goal) = (Autoscaler::default(), Autoscale { max_segments: 32, ..GOAL });
-    assert_eq!((0..5).find_map(|_| autoscaler.step(&busy, goal)).map(|ranges| ranges.len()), Some(32));
+    assert_eq!(
+        (0..5).find_map(|_| autoscaler.step(&busy, goal, SECOND)).map(|ranges| ranges.len()),
+        Some(32)
+    );
 }

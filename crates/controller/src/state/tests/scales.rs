@@ -161,10 +161,10 @@ fn creation_is_told_from_its_repeat_and_a_deleted_name_gets_a_new_id() {
 fn impossible_autoscaling_is_refused() {
     let mut story = Story::default();
     let stream = story.create("payments", 1);
-    for (min_segments, max_segments, events_per_s) in
-        [(0, 4, 1.0), (5, 4, 1.0), (1, 4, 0.0), (1, 4, f64::NAN)]
+    for (min_segments, max_segments, events_per_s, react_s) in
+        [(0, 4, 1.0, 9), (5, 4, 1.0, 9), (1, 4, 0.0, 9), (1, 4, f64::NAN, 9), (1, 4, 1.0, 9999)]
     {
-        let autoscale = Some(Autoscale { min_segments, max_segments, events_per_s });
+        let autoscale = Some(Autoscale { min_segments, max_segments, events_per_s, react_s });
         let settings = StreamSettings { autoscale, ..StreamSettings::default() };
         assert!(story.state.streams.admit_configure(stream, settings, &story.limits).is_err());
     }
