@@ -24,6 +24,8 @@ pub struct Settings {
     pub outcome_memory: Duration,
     /// How often a stream with a retention limit is cut and truncated.
     pub retention_interval: Duration,
+    /// How long events are kept past their age, for a reader group that has not committed them.
+    pub retention_patience: Duration,
     /// How often segments' load is sampled, for autoscaling and placement.
     pub sample_interval: Duration,
     /// How long a client that waits for a stream's next epoch is held before it is told to ask again.
@@ -71,6 +73,7 @@ impl Default for Settings {
             sweep_interval: Duration::from_secs(1),
             outcome_memory: Duration::from_secs(600),
             retention_interval: Duration::from_secs(5),
+            retention_patience: Duration::from_secs(30),
             sample_interval: Duration::from_secs(1),
             map_wait: Duration::from_secs(2),
             host_calls_per_s: 4000,

@@ -88,9 +88,11 @@ impl Leader {
         });
         let admit = |&stream| self.state().admit_cut(&[stream], &self.around.settings.limits).ok();
         let cuts: Vec<_> = due.iter().filter_map(admit).collect();
-        for stream in self.streams_where(|stream| stream.has_expired_events(self.uptime)) {
+        let retain =
+            |stream| self.state().admit_retain(stream, self.uptime, self.around.settings.retention_patience);
+        for record in self.state().streams.iter().filter_map(retain).collect::<Vec<_>>() {
             self.around.env.count("retention_enforced");
-            self.propose(Record::Retain(stream));
+            self.propose(record);
         }
         cuts.into_iter().for_each(|cut| self.propose(cut));
     }

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Offset, Result, SegmentId, StreamId,
-    TxnId,
+    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Offset, Result, Segment, SegmentId,
+    StreamId, TxnId,
 };
 use anabranch_wire::calls::control::{
     Advance, Attempt, GroupDescription, JoinGroup, MemberDescription, Membership, Release, Share,
@@ -17,7 +17,7 @@ use anabranch_wire::calls::control::{
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::position::{Spots, key_range, moves_forward, span, spots_of, spots_within};
+use super::position::{Spot, Spots, key_range, moves_forward, span, spots_of, spots_within};
 use super::shares::Dues;
 use super::{Change, Owned, Record, State};
 use crate::Limits;
@@ -163,6 +163,13 @@ impl Groups {
 
     pub(super) fn reading(&self, stream: StreamId) -> Vec<GroupName> {
         self.groups.iter().filter(|(_, group)| group.stream == stream).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Whether any group that reads `stream` has yet to commit some of what `segment` holds before `end`.
+    pub(super) fn any_is_short_of(&self, stream: StreamId, segment: Segment, end: Offset) -> bool {
+        let groups = self.groups.values().filter(|group| group.stream == stream);
+        let mut spots = groups.flat_map(|group| spots_within(&group.committed, segment.range));
+        spots.any(|(_, spot)| spot < Spot { segment: segment.id, offset: end })
     }
 
     pub(super) fn note_scaled(&mut self, stream: StreamId) {

@@ -1,15 +1,17 @@
 //! A stream's head, and how it moves on.
 //!
 //! The head only ever moves to a cut, so no transaction is kept in part. What lies before it is truncated a round
-//! later, so a reader that has just been told the head has time to start from it.
+//! later, so a reader that has just been told the head has time to start from it. If a reader group still needs
+//! it, as after an abort, a limit of age waits for the group, but not for long.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use anabranch_model::{Epoch, Offset, Place, Position, Retention, Segment, StreamId};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
-use super::{State, Stream, Streams, Uptime};
+use super::{Record, State, Stream, Streams, Uptime};
 
 #[derive(Serialize, Deserialize)]
 pub struct Retained {
@@ -69,11 +71,6 @@ impl Stream {
         self.settings.retention != Retention::default()
     }
 
-    /// Whether a `Retain` record would do anything.
-    pub fn has_expired_events(&self, now: Uptime) -> bool {
-        !self.retained.truncated || self.retained.expired(self.settings.retention, now) > 0
-    }
-
     /// Past `limit`, drops the milestone that leaves the shortest gap, which keeps them evenly spaced.
     pub(super) fn note_milestone(&mut self, milestone: Milestone, limit: usize) {
         if !self.has_retention() || milestone.bytes <= self.retained.newest().bytes {
@@ -119,6 +116,20 @@ impl Streams {
 }
 
 impl State {
+    /// Gives no record if it would do nothing, or should wait.
+    pub fn admit_retain(&self, stream: &Stream, now: Uptime, patience: Duration) -> Option<Record> {
+        let (retention, retained) = (stream.settings.retention, &stream.retained);
+        if retained.truncated {
+            return (retained.expired(retention, now) > 0).then(|| Record::Retain(stream.id()));
+        }
+        let may_wait = retention.bytes.is_none()
+            && retention.age.is_some_and(|age| now.since(retained.head.at) < age.saturating_add(patience));
+        let is_needed =
+            |&(segment, end): &(Segment, Offset)| self.groups.any_is_short_of(stream.id(), segment, end);
+        let waits = may_wait && self.streams.before_head(stream).iter().any(is_needed);
+        (!waits).then(|| Record::Retain(stream.id()))
+    }
+
     pub(super) fn retain(&mut self, id: StreamId) {
         let stream = self.streams.get(id).expect("an admitted record names a stream that exists");
         for (segment, offset) in self.streams.before_head(stream) {

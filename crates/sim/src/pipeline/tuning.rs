@@ -86,6 +86,7 @@ fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Se
         sweep_interval: millis(rng, &[100, 1000]),
         outcome_memory: millis(rng, &[500, 600_000, 600_000]),
         retention_interval: millis(rng, &[300, 1000]),
+        retention_patience: millis(rng, &[0, 3000]),
         sample_interval: millis(rng, &[100, 300]),
         map_wait: millis(rng, &[200, 2000]),
         host_calls_per_s: rng.pick(&[100, 4000]),

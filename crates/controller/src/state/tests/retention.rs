@@ -1,6 +1,7 @@
 use super::*;
 
 const ROUND: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(20);
 
 fn retaining(retention: Retention) -> (Story, StreamId) {
     let mut story = Story::default();
@@ -13,8 +14,8 @@ fn retaining(retention: Retention) -> (Story, StreamId) {
 fn round(story: &mut Story, stream: StreamId) -> Vec<(SegmentId, u64)> {
     story.segments(stream).iter().for_each(|segment| story.append(segment.id, 100));
     story.pass(ROUND);
-    if story.stream(stream).has_expired_events(story.state.clock.uptime) {
-        story.apply(Record::Retain(stream));
+    if let Some(record) = story.state.admit_retain(story.stream(stream), story.state.clock.uptime, PATIENCE) {
+        story.apply(record);
     }
     story.begin_cut(&[stream]);
     let truncation = |order| {
@@ -45,6 +46,22 @@ fn head_passes_events_at_their_age_and_they_are_truncated_a_round_later() {
     assert_eq!(round(&mut story, stream), []);
     assert_eq!(head(&story, stream), [(segment, 100)]);
     assert_eq!(round(&mut story, stream), [(segment, 100)]);
+}
+
+#[test]
+fn age_limit_waits_for_a_group_that_is_behind_but_not_for_ever() {
+    let (mut story, stream) = retaining(Retention { age: Some(ROUND), bytes: None });
+    let (segment, member) = (story.segments(stream)[0].id, story.member(stream, "ann"));
+    (0..4).for_each(|_| assert_eq!(round(&mut story, stream), []));
+
+    let from = story.share(&member).position;
+    let to = Position { places: vec![Place { offset: Offset(100), ..from.places[0] }], ..from };
+    let writer = story.begin();
+    story.commit(writer, &[], &[Advance { member, from, to }]).unwrap();
+    assert_eq!(round(&mut story, stream), [(segment, 100)]);
+
+    (0..3).for_each(|_| assert_eq!(round(&mut story, stream), []));
+    assert_eq!(round(&mut story, stream), [(segment, 400)]);
 }
 
 #[test]
