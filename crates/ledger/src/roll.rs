@@ -65,7 +65,15 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         env.count("ledger_member_left_behind");
         shunned.add(follower.member.server.clone(), env.now(), client.settings.upkeep_interval);
     }
-    let candidates = candidates(client, &answers, &followers, |server| shunned.contains(server, env.now()));
+    let mut candidates =
+        candidates(client, &answers, &followers, |server| shunned.contains(server, env.now()));
+    // Without a third copy, trouble at either of the others stalls the log. So a doubtful one is soon tried again.
+    let fit = candidates.iter().filter(|candidate| !candidate.shunned);
+    if on_distinct_machines(fit, |candidate| candidate.machine.clone()).len() < copies {
+        let is_shunned =
+            |server: &NodeName| shunned.failed_within(server, client.settings.upkeep_interval, env.now());
+        candidates = self::candidates(client, &answers, &followers, is_shunned);
+    }
     let is_usable = |candidate: &&Candidate| {
         followers.iter().any(|follower| follower.member == candidate.member && !follower.health.is_final())
     };
@@ -134,20 +142,29 @@ async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) 
 
 /// Servers that have failed to keep up. Each relapse doubles how long one is avoided.
 #[derive(Default)]
-struct Shunned(BTreeMap<NodeName, (Instant, Duration)>);
+struct Shunned(BTreeMap<NodeName, Lapse>);
+
+struct Lapse {
+    at: Instant,
+    span: Duration,
+}
 
 impl Shunned {
     fn add(&mut self, server: NodeName, now: Instant, interval: Duration) {
         let longest = interval * MAX_SHUN_INTERVALS;
         let span = match self.0.get(&server) {
-            Some(&(until, _)) if now < until => return,
-            Some(&(until, span)) if now < until + longest => (span * 2).min(longest),
+            Some(&Lapse { at, span }) if now < at + span => span,
+            Some(&Lapse { at, span }) if now < at + span + longest => (span * 2).min(longest),
             _ => interval * 2,
         };
-        self.0.insert(server, (now + span, span));
+        self.0.insert(server, Lapse { at: now, span });
     }
 
     fn contains(&self, server: &NodeName, now: Instant) -> bool {
-        self.0.get(server).is_some_and(|(until, _)| now < *until)
+        self.0.get(server).is_some_and(|lapse| now < lapse.at + lapse.span)
+    }
+
+    fn failed_within(&self, server: &NodeName, span: Duration, now: Instant) -> bool {
+        self.0.get(server).is_some_and(|lapse| now < lapse.at + span)
     }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use anabranch_ledger::{BodyPlace, Log, LogClient, LogSettings, Machine, Node, Replicated, Urgency};
 use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch};
 use anabranch_sim::{Auditor, Cluster, Shape};
+use anabranch_wire::calls::log_server::LimitWrites;
+use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -101,6 +103,29 @@ fn a_new_owner_claims_no_more_room_for_its_snapshot_than_the_last_did() {
         machine = recover(&client, 2).await;
         compact_for(&world, &mut machine, 10).await;
         assert_eq!(machine.log().progress().room.total_bytes, total_bytes);
+    });
+}
+
+#[test]
+fn a_server_that_was_slow_is_soon_used_again_if_there_is_no_other() {
+    World::run(0, async |world| {
+        let (cluster, client) = start(&world, 3).await;
+        let log = take_over(&client, LogId::Controller, 1).await;
+        let append_for = async |seconds: u32| {
+            for _ in 0..10 * seconds {
+                append(&log, 10).await;
+                world.sleep(SECOND / 10).await;
+            }
+        };
+        let settings = PeerSettings { cluster: None, patience: SECOND };
+        let slow = Peer::new(&world.env(), cluster.log_servers[0].node.address(7400), settings);
+        slow.call(&LimitWrites { bytes_per_second: Some(0) }).await.unwrap();
+        append_for(25).await;
+        slow.call(&LimitWrites { bytes_per_second: None }).await.unwrap();
+        append_for(3).await;
+
+        cluster.log_servers[1].node.pause();
+        assert!(world.env().timeout(SECOND / 5, append(&log, 10)).await.is_some());
     });
 }
 
