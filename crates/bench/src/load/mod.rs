@@ -31,11 +31,13 @@ use crate::link::{self, Cue, News};
 use crate::meter::Counters;
 use crate::store::Entrance;
 use crate::store::{Address, KeyRange, StoredEvent};
-use crate::workload::Workload;
+use crate::workload::{Burst, Workload};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(50);
 /// These leave a thread mostly idle, so that it adds no latency of its own.
 const EVENTS_PER_S_PER_TERMINAL_THREAD: f64 = 10e3;
+const BYTES_PER_S_PER_TERMINAL_THREAD: f64 = 20e6;
+const CLIENTS_PER_TERMINAL_THREAD: f64 = 1000.0;
 const BYTES_PER_S_PER_READER_SHARD: f64 = 25e6;
 const MOST_READER_SHARDS: u32 = 64;
 
@@ -130,9 +132,7 @@ impl Cast {
     fn start_terminals(&mut self) -> Result<Threads> {
         let (scene, tally) = (&self.scene, &self.scene.tally);
         let clients: Vec<_> = self.share.of(0..scene.workload.terminals.clients).collect();
-        let wanted = peak_events_per_s(&scene.workload)
-            / f64::from(self.share.parts)
-            / EVENTS_PER_S_PER_TERMINAL_THREAD;
+        let wanted = terminal_threads(&scene.workload) / f64::from(self.share.parts);
         let count = (wanted.ceil() as usize).min(self.cores / 2).min(clients.len()).max(1);
         let mut threads = Threads::new("terminals", count)?;
         for thread in 0..count {
@@ -189,6 +189,16 @@ impl Cast {
 
 fn peak_events_per_s(workload: &Workload) -> f64 {
     workload.terminals.rate.extremes(0.0..=workload.duration.as_secs_f64()).1
+}
+
+/// Enough for the height of a burst.
+fn terminal_threads(workload: &Workload) -> f64 {
+    let terminals = &workload.terminals;
+    let squeeze = |burst: Burst| 1.0 + burst.share * (burst.period.div_duration_f64(burst.width) - 1.0);
+    let events_per_s = peak_events_per_s(workload) * terminals.burst.map_or(1.0, squeeze);
+    (events_per_s / EVENTS_PER_S_PER_TERMINAL_THREAD)
+        .max(events_per_s * terminals.mean_event_bytes() / BYTES_PER_S_PER_TERMINAL_THREAD)
+        .max(f64::from(terminals.clients) / CLIENTS_PER_TERMINAL_THREAD)
 }
 
 /// Every key range of every reader, with its stream. There are a power of two, so that they seldom divide a segment.
