@@ -124,9 +124,11 @@ pub(crate) fn run_until_stopped<T>(
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let (env, express) = Env::real_with_express();
         tokio::select! {
             biased;
-            ended = work(Env::real()) => ended.map(drop),
+            ended = work(env.clone()) => ended.map(drop),
+            () = express => unreachable!("it lasts as long as the env"),
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         }

@@ -134,7 +134,11 @@ impl Host {
                 self.assign(request);
                 responder.reply(&());
             }
-            OrdersCall::Report(report) => self.env.spawn(self.clone().report(report)).detach(),
+            OrdersCall::Report(report) => {
+                // A host that is replaced for being busy only makes the others busier.
+                report.responder.hasten();
+                self.env.spawn(self.clone().report(report)).detach();
+            }
             OrdersCall::Obey(obey) => self.obey(obey),
             OrdersCall::Verify(Inbound { request, responder, .. }) => {
                 self.answer(responder, |host| async move {

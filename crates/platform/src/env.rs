@@ -21,6 +21,9 @@ pub trait Platform: Send + Sync + 'static {
     fn wall_clock(&self) -> Timestamp;
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     fn random(&self) -> u64;
     fn count(&self, event: &'static str);
     async fn connect(&self, address: &Address) -> io::Result<Socket>;
@@ -78,6 +81,13 @@ impl Env {
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let (task, run) = Task::wrap(work);
         self.platform.spawn(run);
+        task
+    }
+
+    /// As [`Env::spawn`], for one of the few small tasks that must not wait behind a busy node's backlog.
+    pub fn spawn_ahead<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        let (task, run) = Task::wrap(work);
+        self.platform.spawn_ahead(run);
         task
     }
 

@@ -6,8 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anabranch_model::{Address, Timestamp};
 use async_trait::async_trait;
-use futures::FutureExt;
+use futures::channel::mpsc;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
@@ -24,15 +25,24 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 impl Env {
     /// The real machine, with tasks on the tokio runtime that this is called from.
     pub fn real() -> Self {
+        Self::real_with_express().0
+    }
+
+    /// Also gives what runs the tasks of [`Env::spawn_ahead`]. Await that in the runtime's `block_on`, whose future
+    /// gets a turn after every few dozen tasks, however many are waiting. If it is dropped, they wait like the rest.
+    pub fn real_with_express() -> (Self, impl Future<Output = ()>) {
         let mut seed = [0; 8];
         getrandom::fill(&mut seed).expect("the operating system gives random bytes");
         let rng = Mutex::new(fastrand::Rng::with_seed(u64::from_le_bytes(seed)));
-        Self::new(Real { runtime: Handle::current(), rng })
+        let (express, tasks) = mpsc::unbounded();
+        let env = Self::new(Real { runtime: Handle::current(), express, rng });
+        (env, tasks.for_each_concurrent(None, |task| task))
     }
 }
 
 struct Real {
     runtime: Handle,
+    express: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
     rng: Mutex<fastrand::Rng>,
 }
 
@@ -53,6 +63,10 @@ impl Platform for Real {
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.runtime.spawn(task);
+    }
+
+    fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
+        self.express.unbounded_send(task).unwrap_or_else(|refused| self.spawn(refused.into_inner()));
     }
 
     fn random(&self) -> u64 {
@@ -95,4 +109,32 @@ fn socket(stream: TcpStream) -> io::Result<Socket> {
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
     let (reader, writer) = stream.into_split();
     Ok(Socket { reader: Box::new(reader), writer: Box::new(writer) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use super::*;
+
+    #[test]
+    fn a_task_that_is_spawned_ahead_passes_a_backlog() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let done_first = runtime.block_on(async {
+            let ((env, express), done) = (Env::real_with_express(), Arc::new(AtomicU32::new(0)));
+            let (wake, woken) = tokio::sync::oneshot::channel();
+            env.spawn(async { wake.send(()) }).detach();
+            for done in std::iter::repeat_n(done.clone(), 10_000) {
+                env.spawn(async move { done.fetch_add(1, Relaxed) }).detach();
+            }
+            let ahead = env.spawn_ahead(woken.map(move |_| done.load(Relaxed)));
+            tokio::select! {
+                biased;
+                () = express => unreachable!("it lasts as long as the env"),
+                done_first = ahead => done_first,
+            }
+        });
+        assert!(done_first < 200, "{done_first}");
+    }
 }

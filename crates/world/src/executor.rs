@@ -29,6 +29,7 @@ pub(crate) struct Work {
 struct Task {
     serial: u64,
     node: NodeId,
+    is_ahead: bool,
     queued: bool,
     work: Option<Work>,
 }
@@ -54,26 +55,36 @@ pub(crate) struct Executor {
     spawned: u64,
     woken: Arc<Mutex<Vec<TaskId>>>,
     ready: Vec<TaskId>,
-    /// Ready, but on a paused node.
+    /// Ready, but on a paused or swamped node.
     held: Vec<TaskId>,
 }
 
 impl Executor {
-    pub fn spawn(&mut self, node: NodeId, future: BoxFuture<'static, ()>) -> TaskId {
+    pub fn spawn(&mut self, node: NodeId, is_ahead: bool, future: BoxFuture<'static, ()>) -> TaskId {
         self.spawned += 1;
         let id = TaskId { serial: self.spawned, slot: self.tasks.vacant_key() };
         let waker = Waker::from(Arc::new(Alarm { task: id, woken: self.woken.clone() }));
-        self.tasks.insert(Task { serial: id.serial, node, queued: true, work: Some(Work { future, waker }) });
+        self.tasks.insert(Task {
+            serial: id.serial,
+            node,
+            is_ahead,
+            queued: true,
+            work: Some(Work { future, waker }),
+        });
         self.ready.push(id);
         id
     }
 
-    pub fn pick(&mut self, rng: &mut Rng, paused: impl Fn(NodeId) -> bool) -> Option<(TaskId, NodeId, Work)> {
+    pub fn pick(
+        &mut self,
+        rng: &mut Rng,
+        waits: impl Fn(NodeId, bool) -> bool,
+    ) -> Option<(TaskId, NodeId, Work)> {
         self.queue_woken();
         while !self.ready.is_empty() {
             let id = self.ready.swap_remove(rng.usize(..self.ready.len()));
             let Some(task) = find(&mut self.tasks, id) else { continue };
-            if paused(task.node) {
+            if waits(task.node, task.is_ahead) {
                 self.held.push(id);
                 continue;
             }

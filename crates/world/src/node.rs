@@ -67,10 +67,17 @@ impl Node {
         paused.map(|paused| paused.expect("a node has one fuse at a time"))
     }
 
+    /// Until it is resumed, the process has such a backlog that only tasks that were spawned ahead get a turn.
+    pub fn swamp(&self) {
+        tracing::info!("{self} swamped");
+        self.world.state().nodes[self.id.0].swamped = true;
+    }
+
     pub fn resume(&self) {
         tracing::info!("{self} resumed");
         let mut state = self.world.state();
         state.nodes[self.id.0].paused = false;
+        state.nodes[self.id.0].swamped = false;
         state.executor.release_held();
     }
 
@@ -120,6 +127,7 @@ impl State {
     pub(crate) fn end_process(&mut self, id: NodeId) -> Vec<Work> {
         self.nodes[id.0].life += 1;
         self.nodes[id.0].paused = false;
+        self.nodes[id.0].swamped = false;
         self.disconnect(id);
         self.executor.evict(id)
     }
@@ -128,6 +136,15 @@ impl State {
 struct Simulated {
     world: World,
     process: Process,
+}
+
+impl Simulated {
+    fn start(&self, is_ahead: bool, task: BoxFuture<'static, ()>) {
+        let mut state = self.world.state();
+        if state.is_alive(self.process) {
+            state.executor.spawn(self.process.node, is_ahead, task);
+        }
+    }
 }
 
 #[async_trait]
@@ -147,10 +164,11 @@ impl Platform for Simulated {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        let mut state = self.world.state();
-        if state.is_alive(self.process) {
-            state.executor.spawn(self.process.node, task);
-        }
+        self.start(false, task);
+    }
+
+    fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
+        self.start(true, task);
     }
 
     fn random(&self) -> u64 {

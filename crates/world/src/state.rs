@@ -29,6 +29,7 @@ pub(crate) struct NodeState {
     pub name: Arc<str>,
     pub life: u32,
     pub paused: bool,
+    pub swamped: bool,
     /// It pauses after this many more polls, and says so.
     pub fuse: Option<(u64, oneshot::Sender<()>)>,
     pub powered: bool,
@@ -37,6 +38,10 @@ pub(crate) struct NodeState {
 }
 
 impl NodeState {
+    fn holds_back(&self, is_ahead: bool) -> bool {
+        self.paused || (self.swamped && !is_ahead)
+    }
+
     fn burn_fuse(&mut self) {
         let is_spent = |(polls, _): &mut (u64, _)| {
             *polls -= 1;
@@ -102,7 +107,7 @@ impl State {
         }
         loop {
             if let Some((id, node, work)) =
-                self.executor.pick(&mut self.rng, |node| self.nodes[node.0].paused)
+                self.executor.pick(&mut self.rng, |node, is_ahead| self.nodes[node.0].holds_back(is_ahead))
             {
                 self.running = node;
                 self.polls += 1;

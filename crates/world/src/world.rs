@@ -44,7 +44,7 @@ impl World {
         let _ending = Ending(world.clone());
         let mut scenario = pin!(scenario(world.clone()));
         // The scenario need not be `Send`, so an empty task takes its turns for it.
-        let stand_in = world.state().executor.spawn(node, std::future::pending().boxed());
+        let stand_in = world.state().executor.spawn(node, false, std::future::pending().boxed());
         loop {
             let (id, mut work) = world.state().next_task();
             let mut cx = Context::from_waker(&work.waker);
@@ -67,6 +67,7 @@ impl World {
                 name: name.into(),
                 life: 0,
                 paused: false,
+                swamped: false,
                 fuse: None,
                 powered: true,
                 wall_offset: 0,

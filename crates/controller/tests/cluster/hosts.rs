@@ -30,6 +30,19 @@ fn failed_hosts_container_moves_within_two_seconds_and_comes_back() {
 }
 
 #[test]
+fn swamped_host_is_kept_until_it_freezes() {
+    run(1, 1, async |cluster @ Cluster { world, .. }| {
+        let (tills, host) = (Tills::open(cluster).await, world.node(HOSTS[0]));
+        host.swamp();
+        world.sleep(4 * SECOND).await;
+        assert_eq!((world.count("host_declared_down"), world.count("container_moved")), (0, 0));
+        host.pause();
+        assert!(cluster.until(async || world.count("container_moved") > 0).await < 2 * SECOND);
+        tills.audit().await;
+    });
+}
+
+#[test]
 fn host_and_leader_failing_together_stall_commits_for_under_three_seconds() {
     for seed in 0..4 {
         run(seed, 3, async |cluster @ Cluster { world, .. }| {

@@ -43,6 +43,12 @@ impl<C: Call> Responder<C> {
         }
     }
 
+    /// From now on, this call's connection is served ahead of the server's other work. So its caller hears
+    /// heartbeats for as long as the server's thread runs at all, however busy that is.
+    pub fn hasten(&self) {
+        self.debt.session.hastened.notify_one();
+    }
+
     /// Waits until a stream may be sent another reply. Gives `false` if its caller has left.
     pub async fn ready(&self) -> bool {
         self.debt.session.room_for_reply().await;

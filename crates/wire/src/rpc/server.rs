@@ -120,10 +120,20 @@ impl Server {
                 seat => (seat, guest),
             },
         };
-        self.env
-            .clone()
-            .spawn(async move { self.attend(socket, seat, guest.as_ref(), running).await })
-            .detach();
+        let hello = Hello { heartbeat: Duration::ZERO, cluster: self.cluster };
+        let session = Arc::new(Session::new(&hello.encode(), seat));
+        let (server, attended) = (self.clone(), session.clone());
+        let mut attend =
+            Box::pin(async move { server.attend(socket, &attended, guest.as_ref(), running).await });
+        let env = self.env.clone();
+        let run = async move {
+            tokio::select! {
+                biased;
+                () = &mut attend => {}
+                () = session.hastened.notified() => env.spawn_ahead(attend).detach(),
+            }
+        };
+        self.env.spawn(run).detach();
     }
 
     /// A caller that cannot be judged just now is dropped without a word, and so tries again.
@@ -155,15 +165,14 @@ impl Server {
     async fn attend(
         &self,
         socket: Socket,
-        seat: Option<Arc<Seat>>,
+        session: &Arc<Session>,
         guest: Option<&Guest>,
         mut running: watch::Receiver<()>,
     ) {
-        let hello = Hello { heartbeat: Duration::ZERO, cluster: self.cluster };
-        let session = Arc::new(Session::new(&hello.encode(), seat.clone()));
+        let seat = &session.seat;
         let mut inbox = Inbox::new(socket.reader, seat.clone());
         let read = async {
-            if let Err(Broken::Protocol(error)) = self.converse(&session, guest, &mut inbox).await {
+            if let Err(Broken::Protocol(error)) = self.converse(session, guest, &mut inbox).await {
                 tracing::warn!(%error, "closing a connection");
                 self.env.count("connection_rejected");
                 session.outbox.push_error(Header::new(Kind::Goodbye, 0), &error);

@@ -44,6 +44,7 @@ pub(super) type Credit = Arc<watch::Sender<Option<i64>>>;
 pub(super) struct Session {
     pub outbox: Outbox,
     pub seat: Option<Arc<Seat>>,
+    pub hastened: Notify,
     debts: Mutex<Debts>,
     answered: Notify,
     heard: Notify,
@@ -61,6 +62,7 @@ impl Session {
         Self {
             outbox: Outbox::starting_with(hello, seat.clone()),
             seat,
+            hastened: Notify::new(),
             debts: Mutex::default(),
             answered: Notify::new(),
             heard: Notify::new(),
