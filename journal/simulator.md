@@ -117,13 +117,8 @@ The reserve is still finite. With storage down and the log full, every takeover 
 server cannot tell the takeover that will help from those that will not. In one run, 16 takeovers of the controller and up to 11
 of each of 8 containers used up 25 KB. That is stated in the guarantees, and the reserve of small budgets was raised.
 
-**100,000 seeds, and three that are open.** Seeds 0 to 99,999 were run at 6e5bda1, at about 100 a second on 32 busy cores. None broke a
-promise. Three made no progress in the time allowed after healing, all with a nearly full log, so `make soak` fails on them:
-
-- 29644: a container is left with a backlog of 197 KB in a 512 KB budget, and nothing moves. It looks like one append that was let in while half the
-  log was free, when no limit on its size applies.
-- 43939 and 81676: a container stays throttled with a backlog of 2 MB in a 4 MB budget, with one upload of tiny objects at a time. Every actor but some
-  terminals finishes. Why those starve has not been traced.
+**100,000 seeds.** Seeds 0 to 99,999 were run at 6e5bda1, at about 100 a second on 32 busy cores. None broke a promise. Three made no progress
+in the time allowed after healing (29644, 43939 and 81676), all with a nearly full log. [room](room.md) has their causes.
 
 **Snapshots against the budget.** In the first 20,000 seeds, seed 8573 stopped for good, with nothing lost. A minute of storm had grown
 the controller's snapshot past 37 KB, and it needed more than the whole reserve of a 512 KB budget. Three things were wrong, and each
@@ -137,9 +132,8 @@ showed only once the one before was mended:
 
 The limit has moved, not gone: a budget must still hold two of every snapshot with room to spare, and nothing forgets a stream's old segments.
 
-**One gap is open.** A server keeps those sizes only in memory. When all of a log's servers restart, that room looks free until the owners'
-next surveys, and a stopped throttle may open for so long. In the test of stopped storage, 32 KB came back and two appends of 20 KB in all
-got in. The usual reserve is not touched, but the room for a snapshot that is larger than it can be.
+Servers at first kept those sizes only in memory. After a restart of them all, in the test of stopped storage, 32 KB came back and two appends of
+20 KB in all got in. The size is now in the log's record in the registry.
 
 Wrong turns:
 
@@ -147,8 +141,8 @@ Wrong turns:
 - Three tests, written for known bugs, passed with those bugs put back. One took a cut that did retention's work for it. In one the
   old owner heard of its fence before it could list any object. In one the new leader had nothing to write. Every regression test of
   the whole store has since been seen to fail.
-- A test required that nothing at all be acknowledged after a restart with storage stopped. The throttle only promises to stay within
-  the room that is left, so that is what it requires now.
+- A test required that nothing at all be acknowledged after a restart with storage stopped. When it failed, it was loosened to the room that
+  was left. The test had been right, and requires nothing again.
 
 ### Mutants
 

@@ -51,7 +51,8 @@ pub(crate) struct Shared {
     pub wanted_truncation: watch::Sender<(Lsn, Lsn)>,
     /// Servers that missed their last survey. Reads try them last.
     pub silent: Mutex<BTreeSet<NodeName>>,
-    snapshot_bytes: AtomicU64,
+    /// What the next snapshot is expected to take.
+    pub snapshot_bytes: AtomicU64,
     pub appended: Notify,
     pub troubled: Notify,
     halted: Notify,
@@ -250,10 +251,11 @@ impl Shared {
     }
 
     pub fn survey(&self) -> Survey {
+        let record = self.record();
         Survey {
             log: self.id,
-            start: self.record().log_start(),
-            snapshot_bytes: self.snapshot_bytes.load(Relaxed),
+            start: record.log_start(),
+            snapshot_bytes: record.snapshot_bytes.max(self.snapshot_bytes.load(Relaxed)),
         }
     }
 

@@ -39,7 +39,13 @@ impl Ownership {
                     return Err(Stopped::Superseded(record.owner.epoch));
                 }
                 Some(record) => LogRecord { owner, ..record },
-                None => LogRecord { owner, start: Lsn(0), checkpoint: Lsn(0), ledgers: Vec::new() },
+                None => LogRecord {
+                    owner,
+                    start: Lsn(0),
+                    checkpoint: Lsn(0),
+                    snapshot_bytes: 0,
+                    ledgers: Vec::new(),
+                },
             };
             match registry.swap(&log, expected, &record).await? {
                 Swap::Written(revision) => {

@@ -206,7 +206,11 @@ impl Takeover<'_> {
         let servers = self.client.roster().keys().cloned().collect();
         self.client
             .survey(
-                Survey { log: self.log, start: self.record.log_start(), snapshot_bytes: 0 },
+                Survey {
+                    log: self.log,
+                    start: self.record.log_start(),
+                    snapshot_bytes: self.record.snapshot_bytes,
+                },
                 servers,
                 enough,
             )

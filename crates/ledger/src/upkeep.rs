@@ -1,9 +1,11 @@
-//! Keeps the registry and the servers up to date with the log's start, and notices what an idle log would miss.
+//! Keeps the registry and the servers up to date with the log's start and its snapshots' size, and notices what an idle log would miss.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_model::Lsn;
+use anabranch_registry::records::LogRecord;
 use anabranch_wire::calls::log_server::Holdings;
 
 use crate::Stopped;
@@ -11,17 +13,24 @@ use crate::log::Shared;
 use crate::ranges::missing_from;
 use crate::window::{Follower, Health};
 
+/// The registry is told of one part in this many more than a snapshot needs, so that it is seldom told again.
+const HEADROOM_SHARE: u64 = 8;
+
 /// Servers hear of a truncation only once the registry has it, since a takeover goes by the registry.
 pub(crate) async fn write_truncations(log: &Shared) -> Result<Infallible, Stopped> {
     let mut wanted = log.wanted_truncation.subscribe();
     loop {
         let (start, checkpoint) = *wanted.borrow_and_update();
-        if (start, checkpoint) != (log.record().start, log.record().checkpoint) {
-            let mut ownership = log.ownership.lock().await;
-            log.update(&mut ownership, |record| (record.start, record.checkpoint) = (start, checkpoint))
-                .await?;
+        let (record, snapshot_bytes) = (log.record(), log.snapshot_bytes.load(Relaxed));
+        if (start, checkpoint) != (record.start, record.checkpoint) || snapshot_bytes > record.snapshot_bytes
+        {
+            let change = |record: &mut LogRecord| {
+                (record.start, record.checkpoint) = (start, checkpoint);
+                record.snapshot_bytes = snapshot_bytes + snapshot_bytes / HEADROOM_SHARE;
+            };
+            log.update(&mut *log.ownership.lock().await, change).await?;
         }
-        wanted.changed().await.expect("the log outlives its tasks");
+        log.client.env.timeout(log.client.settings.upkeep_interval, wanted.changed()).await;
     }
 }
 

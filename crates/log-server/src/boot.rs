@@ -56,10 +56,12 @@ pub async fn boot(
     let marked = marked.map_or(Position::default(), |mark| mark.position);
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
     let mut recovered = recover(env, &folder, manifest, marked).await.map_err(disk_failed)?;
+    let mut logs = Vec::new();
     for (log, record) in registry.list_patiently::<LogRecord>().await?.entries {
         let (log, start) = (log.parse::<LogId>()?, record.value.log_start());
         recovered.index.log(log).truncate(start);
         recovered.journal.files.truncate(log, start);
+        logs.push((log, record.value.snapshot_bytes));
     }
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
     let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark).await?;
@@ -67,7 +69,8 @@ pub async fn boot(
     let Recovered { mut journal, index, damaged } = recovered;
     let max_files = gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;
     let identity = noted.mark.identity;
-    let store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
+    let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
+    logs.into_iter().for_each(|(log, snapshot_bytes)| store.expect_snapshot(log, snapshot_bytes));
     register(registry, settings, identity).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
     Ok(Booted { cluster, store, folder, manifests, noted })

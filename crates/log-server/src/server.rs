@@ -228,7 +228,7 @@ async fn truncate_unsurveyed(shared: &Shared, registry: &Registry) -> Infallible
             if let Ok(Some(record)) = registry.get::<LogRecord>(&log).await {
                 shared.update(|state| {
                     state.store.truncate(log, record.value.log_start());
-                    state.store.expect_snapshot(log, 0);
+                    state.store.expect_snapshot(log, record.value.snapshot_bytes);
                 });
             }
         }

@@ -82,6 +82,8 @@ pub struct LogRecord {
     pub start: Lsn,
     /// Where a takeover starts to replay.
     pub checkpoint: Lsn,
+    /// The room that its servers keep for its next snapshot. It is here so that they know it when they start.
+    pub snapshot_bytes: u64,
     /// Oldest first. Each ends where the next begins, and the last is open. Empty only in a new log.
     pub ledgers: Vec<Ledger>,
 }
@@ -107,7 +109,7 @@ impl LogRecord {
 
 impl Record for LogRecord {
     const FOLDER: &str = "logs/";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
     type Key = LogId;
 }
 

@@ -130,6 +130,27 @@ fn a_server_that_was_slow_is_soon_used_again_if_there_is_no_other() {
 }
 
 #[test]
+fn servers_that_restart_keep_the_room_for_a_snapshot_though_no_owner_asks_again() {
+    World::run(0, async |world| {
+        let (cluster, client) = start(&world, 3).await;
+        let mut machine = recover(&client, 1).await;
+        let usual_bytes = machine.log().progress().room.total_bytes;
+        machine.propose(vec![0; BUDGET_BYTES / 24], Urgency::Control);
+        compact_for(&world, &mut machine, 10).await;
+        let total_bytes = machine.log().progress().room.total_bytes;
+        assert!(total_bytes < usual_bytes - BUDGET_BYTES as u64 / 24);
+
+        drop(machine);
+        for server in &cluster.log_servers {
+            server.lose_power();
+            server.start();
+        }
+        let neighbour = take_over(&client, LogId::Container(ContainerId(0)), 1).await;
+        assert_eq!(neighbour.progress().room.total_bytes, total_bytes);
+    });
+}
+
+#[test]
 fn repair_waits_for_a_lost_server_once_a_round_and_not_once_a_ledger() {
     const LEDGERS: u32 = 60;
     World::run(0, async |world| {

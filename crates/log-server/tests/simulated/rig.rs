@@ -249,6 +249,7 @@ impl Rig {
             owner: Owner { epoch: pen.owner, claim: BootId(1), node, address },
             start: Lsn(start),
             checkpoint: Lsn(start),
+            snapshot_bytes: 0,
             ledgers: vec![Ledger { number: pen.ledger, first: pen.first, copies: 3, members, stand_ins }],
         };
         let registry = self.registry();

@@ -89,7 +89,7 @@ fn a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_los
         // Its object is stored, but the record of that gets nowhere.
         rig.write(50, 100).await.unwrap();
         for process in rig.deployment.cluster.processes() {
-            if ["log", "controller"].iter().any(|role| process.node.name().starts_with(role)) {
+            if ["log", "controller", "registry"].iter().any(|role| process.node.name().starts_with(role)) {
                 world.cut(&owner.node, &process.node);
             }
         }

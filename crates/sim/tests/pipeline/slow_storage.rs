@@ -157,8 +157,7 @@ fn writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarte
         processes.iter().for_each(|process| process.lose_power());
         processes.iter().for_each(|process| process.start());
         assert_eq!(load.bytes_per_s(10).await, 0);
-        // Restarted servers keep no room for snapshots until owners ask again, so a few appends may get in.
-        assert!(load.backlog_bytes().await - backlog_bytes <= room_bytes, "data went into the reserve");
+        assert_eq!(load.backlog_bytes().await, backlog_bytes, "data got into a full log");
         load.require_recovery().await;
     });
 }
