@@ -63,3 +63,20 @@ CPU of the registry's processes, as a share of one core, over 10 s, with 100 cli
 | a write, median and 99th percentile | 1.0 and 6.2 ms | 1.7 and 6.8 ms |
 
 With etcd, the log servers' marks cost four times what the watches and their probes do. If that matters, write marks less often.
+
+## Noticing a stale restore
+
+A takeover trusts the registry's list of ledgers, so one that is restored from a backup loses whatever came after. The options were compared by argument.
+
+| witness | gap |
+| --- | --- |
+| The registry's own revision | a restored registry counts up again, and soon passes what anyone has seen |
+| The fenced servers know a later ledger | a later ledger may be on other servers altogether, and a roll writes to its ledger before the registry has it |
+| Each server numbers its marks, and keeps the number on its disk | only as fine as the marks: about a second |
+
+The last is used, with the second as a check at each start. A mark is written only by compare-and-set on the last, so a stale registry can never catch up by itself.
+A server that stores nothing also writes a mark after a fence or a truncation, since those prove that the registry has changed. The number first went in the manifest, through the journal's
+queue. On a slow disk, entries then waited behind two more syncs, so it has a block of its own.
+
+Servers stopping is not enough: a takeover that was waiting for the registry may reach it first. So it compares the numbers of all the servers that
+answer its survey with the registry's, for one more read. An owner whose write conflicts with anything but a later epoch stops too.

@@ -4,7 +4,7 @@
 //! stops for good.
 
 use anabranch_model::{BootId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch};
-use anabranch_registry::records::{LogRecord, Owner};
+use anabranch_registry::records::{LogRecord, Owner, stale_registry};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
 
 use crate::LogClient;
@@ -63,7 +63,7 @@ impl Ownership {
     /// A number that no other owner can use. One that lost a roll to a takeover has left entries under its own.
     pub fn next_ledger_number(&mut self) -> LedgerNumber {
         self.ledgers_opened += 1;
-        LedgerNumber(self.record.owner.epoch.0 << 32 | u64::from(self.ledgers_opened))
+        LedgerNumber::new(self.record.owner.epoch, self.ledgers_opened)
     }
 
     /// Changes the record, and drops the ledgers that then hold nothing.
@@ -81,9 +81,11 @@ impl Ownership {
                 (self.record, self.revision) = (record, revision);
                 Ok(())
             }
-            Swap::Conflict(Some(Versioned { value, .. })) => Err(Stopped::Superseded(value.owner.epoch)),
-            Swap::Conflict(None) => {
-                Err(Error::NotFound(format!("the registry's record of log {}", self.log)).into())
+            Swap::Conflict(Some(Versioned { value, .. })) if value.owner.epoch > self.record.owner.epoch => {
+                Err(Stopped::Superseded(value.owner.epoch))
+            }
+            Swap::Conflict(_) => {
+                Err(stale_registry(format!("it has lost a write to its record of log {}", self.log)).into())
             }
         }
     }

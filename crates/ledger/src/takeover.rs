@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
-use anabranch_registry::records::{Ledger, LogRecord, Member};
+use anabranch_registry::records::{JournalMark, Ledger, LogRecord, Member};
 use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Survey, Tail, Urgency};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -51,6 +51,7 @@ pub(crate) async fn open_next_ledger(
         waiting(format!("log servers on {} machines; {} have answered", quorum(copies), answers.len()));
         client.env.sleep(RETRY_AFTER).await;
     };
+    require_current_registry(client, &answers).await?;
     let members = chosen.into_iter().map(|candidate| candidate.member).collect();
     let next =
         Ledger { number: ownership.next_ledger_number(), first, copies, members, stand_ins: Vec::new() };
@@ -62,6 +63,15 @@ pub(crate) async fn open_next_ledger(
     };
     ownership.update(close_and_open).await?;
     Ok(answers)
+}
+
+/// A stale registry would have the log end where an older ledger did. Each server that has answered is a witness.
+async fn require_current_registry(client: &LogClient, answers: &Answers) -> Result<()> {
+    let marks = client.registry.list_patiently::<JournalMark>().await?.entries;
+    answers.iter().try_for_each(|(server, holdings)| {
+        let found = marks.iter().find(|(name, _)| name == server.as_str()).map(|(_, mark)| mark.value);
+        JournalMark::require(found, server, holdings.mark)
+    })
 }
 
 struct Takeover<'a> {

@@ -3,21 +3,24 @@
 //! A lineage is kept only if the disk is undamaged, has seen the mark's boot, and has reached the mark's
 //! position. A boot goes on the disk before it goes in the registry, so a crash in between costs nothing. A new
 //! lineage replaces the old in both, so a disk that lost something cannot clear its name by restarting again.
+//!
+//! A server does not start, and writes nothing, if its disk shows that the registry has gone back in time.
 
 use std::io;
 use std::sync::Arc;
 
 use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
 use anabranch_platform::{Disk, Env};
-use anabranch_registry::records::{LogRecord, LogServerRecord};
+use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, stale_registry};
 use anabranch_registry::{Registry, Swap, Versioned};
-use anabranch_wire::calls::log_server::Identity;
+use anabranch_wire::calls::log_server::{Identity, MarkNumber};
 
 use crate::Settings;
 use crate::budget::Budget;
 use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
+use crate::index::Index;
 use crate::journal::{Geometry, Journal, Manifest, Position};
-use crate::mark::{Mark, Noted};
+use crate::mark::{MarkFile, Noted, is_about};
 use crate::recovery::{Recovered, recover};
 use crate::store::Store;
 
@@ -30,6 +33,7 @@ pub struct Booted {
     pub folder: Folder,
     pub manifests: Manifests,
     pub noted: Noted,
+    pub mark_file: MarkFile,
 }
 
 pub async fn boot(
@@ -51,20 +55,24 @@ pub async fn boot(
     manifest.require_owner(cluster, &settings.name)?;
     let (manifest_bytes, max_files) = divide_budget(settings.budget_bytes, &manifest, found.bytes)?;
 
-    let mark = registry.get_patiently::<Mark>(&settings.name).await?;
-    let marked = mark.as_ref().map(|mark| mark.value).filter(|mark| mark.is_about(&manifest));
-    let marked = marked.map_or(Position::default(), |mark| mark.position);
+    let mark = registry.get_patiently::<JournalMark>(&settings.name).await?;
+    let confirmed = MarkFile::read(&*disk).await;
+    let found_mark = mark.as_ref().map(|mark| mark.value);
+    JournalMark::require(found_mark, &settings.name, confirmed).or_else(|stale| excuse(stale, settings))?;
+    let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
-    let mut recovered = recover(env, &folder, manifest, marked).await.map_err(disk_failed)?;
+    let mut recovered = recover(env, &folder, manifest, Position(marked)).await.map_err(disk_failed)?;
     let mut logs = Vec::new();
-    for (log, record) in registry.list_patiently::<LogRecord>().await?.entries {
-        let (log, start) = (log.parse::<LogId>()?, record.value.log_start());
+    for (log, Versioned { value: record, .. }) in registry.list_patiently::<LogRecord>().await?.entries {
+        let (log, start) = (log.parse::<LogId>()?, record.log_start());
+        require_known_ledgers(&mut recovered.index, log, &record).or_else(|stale| excuse(stale, settings))?;
         recovered.index.log(log).truncate(start);
         recovered.journal.files.truncate(log, start);
-        logs.push((log, record.value.snapshot_bytes));
+        logs.push((log, record.snapshot_bytes));
     }
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
-    let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark).await?;
+    let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, confirmed).await?;
+    let mark_file = MarkFile::allocate(&*disk).await.map_err(disk_failed)?;
 
     let Recovered { mut journal, index, damaged } = recovered;
     let max_files = gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;
@@ -73,7 +81,25 @@ pub async fn boot(
     logs.into_iter().for_each(|(log, snapshot_bytes)| store.expect_snapshot(log, snapshot_bytes));
     register(registry, settings, identity).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
-    Ok(Booted { cluster, store, folder, manifests, noted })
+    Ok(Booted { cluster, store, folder, manifests, noted, mark_file })
+}
+
+/// An owner's first ledger is in the registry before it has any entry. One that it rolls to need not be.
+fn require_known_ledgers(index: &mut Index, log: LogId, record: &LogRecord) -> Result<()> {
+    match (index.log(log).ledgers.keys().next_back(), record.ledgers.last()) {
+        (Some(held), Some(open)) if held.owner() > open.number.owner() => Err(stale_registry(format!(
+            "it does not know of ledger {held} of log {log}, which is on this disk"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn excuse(stale: Error, settings: &Settings) -> Result<()> {
+    if !settings.accepts_stale_registry {
+        return Err(stale);
+    }
+    tracing::warn!("starting all the same, as told: {stale}");
+    Ok(())
 }
 
 /// Gives the size of each manifest, and how many journal files fit beside them.
@@ -81,7 +107,7 @@ fn divide_budget(budget_bytes: u64, manifest: &Manifest, present_bytes: u64) -> 
     let file_bytes = manifest.geometry.file_bytes;
     let manifest_bytes =
         Manifest::capacity_bytes(manifest.geometry, budget_bytes / file_bytes).max(present_bytes);
-    match budget_bytes.saturating_sub(2 * manifest_bytes) / file_bytes {
+    match budget_bytes.saturating_sub(2 * manifest_bytes + manifest.geometry.block_bytes) / file_bytes {
         ..MIN_FILES => Err(Error::Invalid(format!(
             "a budget of {budget_bytes} bytes is too small for {MIN_FILES} journal files of {file_bytes}; raise it"
         ))),
@@ -94,7 +120,8 @@ async fn settle_lineage(
     registry: &Registry,
     manifests: &Manifests,
     recovered: &mut Recovered,
-    mut previous: Option<Versioned<Mark>>,
+    mut previous: Option<Versioned<JournalMark>>,
+    confirmed: MarkNumber,
 ) -> Result<Noted> {
     let (boot, journal) = (BootId(env.random()), &mut recovered.journal);
     let position = journal.durable();
@@ -104,8 +131,8 @@ async fn settle_lineage(
     journal.manifest.note_boot(boot);
     loop {
         // A journal that ends before its own mark may be an old copy, but so it looks if its last header is damaged.
-        let own_mark = previous.as_ref().filter(|mark| mark.value.is_about(&journal.manifest));
-        recovered.damaged |= own_mark.is_some_and(|mark| position < mark.value.position);
+        let own_mark = previous.as_ref().filter(|mark| is_about(&mark.value, &journal.manifest));
+        recovered.damaged |= own_mark.is_some_and(|mark| position.0 < mark.value.position);
         let is_unbroken = own_mark.is_some() && !recovered.damaged;
         if recovered.damaged || (previous.is_some() && !is_unbroken) {
             env.count("log_server_lineage_broken");
@@ -116,7 +143,9 @@ async fn settle_lineage(
         }
         journal.manifest.damaged = recovered.damaged;
         manifests.write(journal.next_manifest()).await.map_err(disk_failed)?;
-        let mark = Mark { identity: Identity { boot, lineage: journal.manifest.lineage }, position };
+        let last = previous.as_ref().map_or(MarkNumber(0), |mark| mark.value.number).max(confirmed);
+        let identity = Identity { boot, lineage: journal.manifest.lineage };
+        let mark = JournalMark { identity, position: position.0, number: MarkNumber(last.0 + 1) };
         match registry.swap(&journal.manifest.server, previous.map(|mark| mark.revision), &mark).await? {
             Swap::Written(revision) => return Ok(Noted { mark, revision }),
             // The last boot's final mark was still on its way.

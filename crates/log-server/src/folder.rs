@@ -1,4 +1,4 @@
-//! The files in a log server's folder: two copies of the manifest, and the journal's own.
+//! The files in a log server's folder: two copies of the manifest, and the journal's own. See also `mark`.
 
 use std::collections::BTreeMap;
 use std::io;

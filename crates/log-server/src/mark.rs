@@ -1,49 +1,73 @@
-//! What a server notes in the registry, because it cannot tell by itself that its disk is old.
+//! What a server notes in the registry, and notes on its disk that it has. Neither can tell by itself that it is an
+//! old copy, but each can tell it of the other.
 
-use anabranch_model::{Error, NodeName, Result};
-use anabranch_registry::{Record, Registry, Revision, Swap};
-use anabranch_wire::calls::log_server::Identity;
-use serde::{Deserialize, Serialize};
+use std::io;
+use std::sync::Arc;
+
+use anabranch_model::{Checksum, Error, NodeName, Result};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile};
+use anabranch_registry::records::JournalMark;
+use anabranch_registry::{Registry, Revision, Swap};
+use anabranch_wire::calls::log_server::MarkNumber;
+use bytes::Buf;
 
 use crate::journal::{Manifest, Position};
 
-/// In this boot, the journal was durable at least this far.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    pub identity: Identity,
-    pub position: Position,
-}
+const FILE_NAME: &str = "mark";
 
-impl Record for Mark {
-    const FOLDER: &str = "journal-marks/";
-    const VERSION: u8 = 1;
-    type Key = NodeName;
-}
-
-impl Mark {
-    /// Whether the mark is about this disk. Positions in another history cannot be compared with it.
-    pub fn is_about(&self, manifest: &Manifest) -> bool {
-        manifest.lineage == self.identity.lineage && manifest.boots.contains(&self.identity.boot)
-    }
+/// Whether the mark is about this disk. Positions in another history cannot be compared with it.
+pub fn is_about(mark: &JournalMark, manifest: &Manifest) -> bool {
+    manifest.lineage == mark.identity.lineage && manifest.boots.contains(&mark.identity.boot)
 }
 
 /// The mark as this boot last wrote it.
 pub struct Noted {
-    pub mark: Mark,
+    pub mark: JournalMark,
     pub revision: Revision,
 }
 
 impl Noted {
     /// Waits for the registry for as long as it takes.
     pub async fn advance(&mut self, registry: &Registry, name: &NodeName, position: Position) -> Result<()> {
-        if position != self.mark.position {
-            self.mark.position = position;
-            match registry.swap(name, Some(self.revision), &self.mark).await? {
-                Swap::Written(revision) => self.revision = revision,
-                Swap::Conflict(_) => return Err(name_taken(name)),
+        let confirmed = self.mark.number;
+        (self.mark.position, self.mark.number) = (position.0, MarkNumber(confirmed.0 + 1));
+        match registry.swap(name, Some(self.revision), &self.mark).await? {
+            Swap::Written(revision) => self.revision = revision,
+            Swap::Conflict(found) => {
+                JournalMark::require(found.map(|found| found.value), name, confirmed)?;
+                return Err(name_taken(name));
             }
         }
         Ok(())
+    }
+}
+
+/// The number of the last mark that the registry confirmed. It has a block of its own, so no entry waits for it.
+///
+/// ```text
+/// number u64 | checksum u32
+/// ```
+pub struct MarkFile(Arc<dyn DiskFile>, usize);
+
+impl MarkFile {
+    /// A file that is missing, torn or damaged proves nothing against the registry.
+    pub async fn read(disk: &dyn Disk) -> MarkNumber {
+        let bytes = async { disk.open(FILE_NAME).await?.read(0, 12).await }.await.unwrap_or_default();
+        let number = (&bytes[..]).try_get_u64_le().map(MarkNumber).unwrap_or_default();
+        if bytes == Self::encode(number) { number } else { MarkNumber(0) }
+    }
+
+    pub async fn allocate(disk: &dyn Disk) -> io::Result<Self> {
+        Ok(Self(disk.allocate(FILE_NAME, disk.block_bytes() as u64).await?, disk.block_bytes()))
+    }
+
+    pub async fn write(&self, number: MarkNumber) -> io::Result<()> {
+        self.0.write_synced(0, AlignedBuffer::padded(&Self::encode(number), self.1)).await.map(drop)
+    }
+
+    fn encode(number: MarkNumber) -> Vec<u8> {
+        let number = number.0.to_le_bytes();
+        [&number[..], &Checksum::of(&number).0.to_le_bytes()].concat()
     }
 }
 

@@ -2,22 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{BootId, ClusterId, Error, LogId, NodeName, Result};
+use anabranch_model::{ClusterId, Error, LogId, NodeName, Result};
 use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
 use anabranch_registry::Registry;
-use anabranch_registry::records::{LogRecord, LogServerRecord};
-use anabranch_wire::calls::log_server::{Holdings, LogServerCall, Read, Survey};
+use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord};
+use anabranch_wire::calls::log_server::{Holdings, LogServerCall, MarkNumber, Read, Survey};
 use anabranch_wire::rpc::{Inbound, Server};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::boot::{Booted, boot};
 use crate::folder::{Folder, Manifests, disk_failed};
-use crate::mark::{Noted, name_taken};
+use crate::mark::{MarkFile, Noted, name_taken};
 use crate::queue::{Queue, Writer};
 use crate::store::{Store, Write};
 use crate::{Settings, reader, writer};
@@ -52,6 +53,7 @@ pub struct LogServer {
     name: NodeName,
     manifests: Manifests,
     noted: Noted,
+    mark_file: MarkFile,
 }
 
 impl LogServer {
@@ -62,7 +64,7 @@ impl LogServer {
         registry: Registry,
         settings: Settings,
     ) -> Result<Self> {
-        let Booted { cluster, store, folder, manifests, noted } =
+        let Booted { cluster, store, folder, manifests, noted, mark_file } =
             boot(env, disk, &registry, &settings).await?;
         let shared = Arc::new(Shared {
             env: env.clone(),
@@ -71,6 +73,7 @@ impl LogServer {
             job_queued: Notify::new(),
             file_wanted: Notify::new(),
             write_limit: watch::Sender::new(None),
+            confirmed_mark: watch::Sender::new(noted.mark.number),
             reads: Semaphore::new(READS_AT_ONCE),
         });
         let examined = Arc::downgrade(&shared);
@@ -79,13 +82,13 @@ impl LogServer {
             let readings = vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes)];
             Some(Checkup { obstacles: Vec::new(), readings })
         });
-        Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted })
+        Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted, mark_file })
     }
 
-    /// Serves until the disk fails, or another process takes the server's name.
+    /// Serves until the disk fails, another process takes the server's name, or the registry proves stale.
     pub async fn serve(self, listener: Box<dyn Listener>) -> Error {
-        let Self { shared, registry, cluster, name, manifests, noted } = self;
-        let (env, boot) = (shared.env.clone(), noted.mark.identity.boot);
+        let Self { shared, registry, cluster, name, manifests, noted, mark_file } = self;
+        let (env, first_mark) = (shared.env.clone(), noted.mark);
         let (serving, writing) = (shared.clone(), shared.clone());
         let server = Server::new(&env, Some(cluster)).serve(move |call| serving.handle(call));
         // In a task of its own, so that each batch does not also poll all that follows.
@@ -96,8 +99,9 @@ impl LogServer {
             biased;
             Err(error) = writes => error,
             Err(error) = writer::allocate_files(&shared) => error,
+            Err(error) = remember_marks(&shared, &mark_file) => error,
             Err(error) = &mut marks => return error,
-            error = guard_name(&env, &registry, &name, boot) => return error,
+            error = guard_name(&env, &registry, &name, first_mark) => return error,
             never = truncate_unsurveyed(&shared, &registry) => match never {},
             never = server.run(listener) => match never {},
         };
@@ -115,6 +119,7 @@ pub(crate) struct Shared {
     pub job_queued: Notify,
     pub file_wanted: Notify,
     pub write_limit: watch::Sender<Option<u64>>,
+    confirmed_mark: watch::Sender<MarkNumber>,
     reads: Semaphore,
 }
 
@@ -150,7 +155,8 @@ impl Shared {
             LogServerCall::Fence(call) => self.update(|state| state.queue.push_fence(&mut state.store, call)),
             LogServerCall::Read(call) => self.env.spawn(self.clone().read(call)).detach(),
             LogServerCall::Survey(call) => {
-                self.update(|state| call.responder.reply(&state.survey(&call.request)))
+                let mark = *self.confirmed_mark.borrow();
+                self.update(|state| call.responder.reply(&state.survey(&call.request, mark)))
             }
             LogServerCall::LimitWrites(call) => {
                 tracing::info!(call.request.bytes_per_second, "the limit on writes has changed");
@@ -175,11 +181,11 @@ impl Shared {
 }
 
 impl State {
-    fn survey(&mut self, survey: &Survey) -> Holdings {
+    fn survey(&mut self, survey: &Survey, mark: MarkNumber) -> Holdings {
         self.surveyed.insert(survey.log);
         self.store.truncate(survey.log, survey.start);
         self.store.expect_snapshot(survey.log, survey.snapshot_bytes);
-        let holdings = self.store.holdings(survey.log);
+        let holdings = self.store.holdings(survey.log, mark);
         Holdings { room: self.queue.less_waiting(holdings.room), ..holdings }
     }
 
@@ -198,20 +204,39 @@ async fn note_marks(
 ) -> Result<()> {
     loop {
         let is_last = shared.env.timeout(MARK_INTERVAL, stopping.notified()).await.is_some();
-        let durable = shared.state.lock().store.journal.durable();
-        noted.advance(registry, name, durable).await?;
+        let (durable, has_news) = {
+            let store = &mut shared.state.lock().store;
+            (store.journal.durable(), std::mem::take(&mut store.has_news))
+        };
+        if has_news || durable.0 != noted.mark.position {
+            noted.advance(registry, name, durable).await?;
+            shared.confirmed_mark.send_replace(noted.mark.number);
+        }
         if is_last {
             return Ok(());
         }
     }
 }
 
+async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infallible> {
+    let mut marks = shared.confirmed_mark.subscribe();
+    loop {
+        let number = *marks.borrow_and_update();
+        file.write(number).await?;
+        marks.changed().await.expect("the server outlives its tasks");
+    }
+}
+
 /// An idle server writes no marks, so it would not otherwise learn that it has been replaced.
-async fn guard_name(env: &Env, registry: &Registry, name: &NodeName, boot: BootId) -> Error {
+async fn guard_name(env: &Env, registry: &Registry, name: &NodeName, first: JournalMark) -> Error {
     loop {
         if let Ok(Some(record)) = registry.get::<LogServerRecord>(name).await {
-            if record.value.identity.boot != boot {
-                return name_taken(name);
+            if record.value.identity.boot != first.identity.boot {
+                let Ok(mark) = registry.get_patiently::<JournalMark>(name).await else {
+                    return name_taken(name);
+                };
+                let found = JournalMark::require(mark.map(|mark| mark.value), name, first.number);
+                return found.err().unwrap_or_else(|| name_taken(name));
             }
             registry.watch_one::<LogServerRecord>(name, record.revision).await.ok();
         }

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use anabranch_model::{BootId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
 use anabranch_wire::calls::log_server::{
-    Append, Entry, EntryInfo, Fence, Holdings, Identity, LogStart, Parts, Room, Stored, Superseded, Tail,
-    Urgency, WriteBack,
+    Append, Entry, EntryInfo, Fence, Holdings, Identity, LogStart, MarkNumber, Parts, Room, Stored,
+    Superseded, Tail, Urgency, WriteBack,
 };
 use bytes::Bytes;
 
@@ -75,11 +75,13 @@ pub struct Store {
     damaged: bool,
     /// A write is waiting for one.
     needs_file: bool,
+    /// A log has been fenced or truncated since the last mark, so the registry has changed.
+    pub has_news: bool,
 }
 
 impl Store {
     pub fn new(journal: Journal, index: Index, budget: Budget, identity: Identity, damaged: bool) -> Self {
-        Self { journal, index, budget, identity, damaged, needs_file: false }
+        Self { journal, index, budget, identity, damaged, needs_file: false, has_news: false }
     }
 
     /// Accepts all of a write or none of it.
@@ -127,6 +129,7 @@ impl Store {
 
     /// Takes effect at once. The log's [`Store::tail`] is final when the journal is durable up to the result.
     pub fn fence(&mut self, fence: &Fence) -> Result<Position, Superseded> {
+        self.has_news = true;
         let log = self.index.log(fence.log);
         log.raise_fence(fence.owner).then_some(log.last_write).ok_or(Superseded)
     }
@@ -148,6 +151,7 @@ impl Store {
         let log = self.index.log(id);
         if log.truncate(start) {
             self.journal.files.truncate(id, log.start);
+            self.has_news = true;
         }
     }
 
@@ -159,7 +163,7 @@ impl Store {
         }
     }
 
-    pub fn holdings(&mut self, id: LogId) -> Holdings {
+    pub fn holdings(&mut self, id: LogId, mark: MarkNumber) -> Holdings {
         let log = self.index.log(id);
         let ledgers = log.ledgers.iter();
         Holdings {
@@ -168,6 +172,7 @@ impl Store {
             identity: self.identity,
             room: self.room(),
             pinned_before: self.budget.pinned_before(&self.journal, id),
+            mark,
         }
     }
 

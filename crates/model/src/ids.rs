@@ -97,6 +97,18 @@ counter!(
     /// A ledger's number within its log.
     LedgerNumber(u64)
 );
+
+impl LedgerNumber {
+    /// The owner's `nth` ledger. No other owner can use the number.
+    pub fn new(owner: OwnerEpoch, nth: u32) -> Self {
+        Self(owner.0 << 32 | u64::from(nth))
+    }
+
+    pub fn owner(self) -> OwnerEpoch {
+        OwnerEpoch(self.0 >> 32)
+    }
+}
+
 measure!(
     /// An entry's number within its log. Numbers run on from one ledger to the next, without gaps.
     Lsn

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
-use anabranch_model::{Address, BootId, ClusterId, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch};
-use anabranch_wire::calls::log_server::{Identity, LogStart};
+use anabranch_model::{
+    Address, BootId, ClusterId, Error, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch,
+};
+use anabranch_wire::calls::log_server::{Identity, LogStart, MarkNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::Record;
@@ -37,6 +39,42 @@ impl Record for LogServerRecord {
     const FOLDER: &str = "log-servers/";
     const VERSION: u8 = 1;
     type Key = NodeName;
+}
+
+/// What a log server notes about once a second while it works. It shows the server whether its disk is an old copy,
+/// and everyone whether the registry is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JournalMark {
+    pub identity: Identity,
+    /// In this boot, the journal was durable at least this far.
+    pub position: u64,
+    pub number: MarkNumber,
+}
+
+impl JournalMark {
+    /// Fails if what was `found` in the registry is older than a mark that it had confirmed before.
+    pub fn require(found: Option<Self>, server: &NodeName, confirmed: MarkNumber) -> Result<(), Error> {
+        match (found.map_or(0, |found| found.number.0), confirmed.0) {
+            (found, confirmed) if found >= confirmed => Ok(()),
+            (found, confirmed) => Err(stale_registry(format!(
+                "it has mark {found} of log server {server}, but had confirmed mark {confirmed}"
+            ))),
+        }
+    }
+}
+
+impl Record for JournalMark {
+    const FOLDER: &str = "journal-marks/";
+    const VERSION: u8 = 2;
+    type Key = NodeName;
+}
+
+/// The registry has forgotten something that it confirmed.
+pub fn stale_registry(evidence: impl std::fmt::Display) -> Error {
+    Error::Damaged(format!(
+        "the registry is older than the cluster, as after a restore from a backup: {evidence}. Going on could lose \
+         acknowledged events; see \"A stale registry\" in the runbook"
+    ))
 }
 
 /// Written by a host each time that it starts. It is how the controller finds it.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{ContainerId, LedgerNumber, LogId, Lsn, NodeName};
-use anabranch_registry::records::{Ledger, LogRecord, Member};
-use anabranch_registry::{Backend, Registry, Revision};
+use anabranch_registry::records::{JournalMark, Ledger, LogRecord, Member};
+use anabranch_registry::{Backend, Registry};
 use anabranch_wire::calls::log_server::{EntryInfo, Holdings, LogStart, Parts, Read, Survey};
 use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
 
@@ -91,12 +91,13 @@ impl Auditor {
         }
     }
 
-    /// Waits until `server` has been seen to note its journal's position this many times.
+    /// Waits until `server` has been seen to note a new position this many times.
     pub(crate) async fn wait_for_marks(&self, server: &NodeName, times: usize) {
-        let mut seen: Vec<Revision> = Vec::new();
+        let (registry, mut seen) =
+            (Registry::new(&self.cluster.world.env(), self.backend.clone()), Vec::new());
         while seen.len() <= times {
-            if let Ok(Some(mark)) = self.backend.get(&format!("journal-marks/{server}")).await {
-                seen.push(mark.revision);
+            if let Ok(Some(mark)) = registry.get::<JournalMark>(server).await {
+                seen.push((mark.value.identity, mark.value.position));
                 seen.dedup();
             }
             self.cluster.world.sleep(RETRY_AFTER).await;

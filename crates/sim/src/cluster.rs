@@ -48,6 +48,7 @@ pub struct Cluster {
     pub log_servers: Vec<Arc<Process>>,
     /// The network between faults.
     pub conditions: Conditions,
+    pub registry_store: MemoryStore,
     pub(crate) registry: FlakyRegistry,
     processes: Mutex<Vec<Arc<Process>>>,
 }
@@ -67,6 +68,7 @@ impl Cluster {
 
         let (store, address) = (MemoryStore::default(), address_of(&world.node("registry")));
         let registry = FlakyRegistry::new(world, Location::Embedded(address.clone()));
+        let registry_store = store.clone();
         let mut processes = vec![Process::new(world, "registry", move |env| {
             serve_registry(env, store.clone(), address.clone())
         })];
@@ -76,7 +78,7 @@ impl Cluster {
         processes.iter().for_each(Process::start);
         let id = registry.connect(&world.env()).cluster().await.expect("the registry is new");
         let (world, processes) = (world.clone(), processes.into());
-        Arc::new(Self { world, shape, id, log_servers, conditions, registry, processes })
+        Arc::new(Self { world, shape, id, log_servers, conditions, registry_store, registry, processes })
     }
 
     /// Starts `program` on a node of its own, and again after each crash. Storms strike it like any other.
@@ -137,6 +139,7 @@ fn log_server(world: &World, number: usize, shape: &Shape, registry: &FlakyRegis
         address: address_of(&node),
         budget_bytes: shape.budget_bytes,
         file_bytes: Some(shape.file_bytes),
+        accepts_stale_registry: false,
     };
     Process::new(world, &name, move |env| {
         let (disk, registry, settings) = (Arc::new(node.disk()), registry.connect(&env), settings.clone());

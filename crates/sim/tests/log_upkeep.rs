@@ -1,9 +1,9 @@
-//! One log on real servers: what its owner does about snapshots and missing copies.
+//! One log on real servers: what its owner does about snapshots, missing copies and a stale registry.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_ledger::{BodyPlace, Log, LogClient, LogSettings, Machine, Node, Replicated, Urgency};
+use anabranch_ledger::{BodyPlace, Log, LogClient, LogSettings, Machine, Node, Replicated, Stopped, Urgency};
 use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch};
 use anabranch_sim::{Auditor, Cluster, Shape};
 use anabranch_wire::calls::log_server::LimitWrites;
@@ -166,5 +166,32 @@ fn repair_waits_for_a_lost_server_once_a_round_and_not_once_a_ledger() {
         world.sleep(LEDGERS * SECOND / 2).await;
         assert!(world.count("ledger_stand_in_added") >= u64::from(LEDGERS));
         Auditor::new(&cluster).all_copies().await.unwrap();
+    });
+}
+
+/// A takeover may have been waiting for the registry, and get to it before any log server does.
+#[test]
+fn neither_a_takeover_nor_an_owner_goes_on_from_a_stale_registry_that_no_server_has_noticed() {
+    World::run(0, async |world| {
+        let (cluster, client) = start(&world, 3).await;
+        append(&take_over(&client, LogId::Controller, 1).await, 10).await;
+        let backup = cluster.registry_store.copy();
+        let owner = take_over(&client, LogId::Controller, 2).await;
+        append(&owner, 10).await;
+        world.sleep(3 * SECOND).await;
+
+        let registry = cluster.processes().remove(0);
+        cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &registry.node));
+        registry.crash();
+        cluster.registry_store.restore(&backup);
+        registry.start();
+        let is_stale =
+            |stopped: &Stopped| stopped.to_string().contains("the registry is older than the cluster");
+        owner.truncate(Lsn(1), Lsn(1));
+        assert!(is_stale(&owner.acknowledgement(owner.next()).await.unwrap_err()));
+        for log in [LogId::Controller, LogId::Container(ContainerId(0))] {
+            let stopped = Log::take_over(&client, log, OwnerEpoch(3), &drop).await.err();
+            assert!(stopped.as_ref().is_some_and(is_stale), "{stopped:?}");
+        }
     });
 }

@@ -36,6 +36,10 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     journal_file_size: Option<u64>,
 
+    /// Start although the registry has lost writes. Acknowledged events may be lost: read the runbook, and give it once
+    #[arg(long)]
+    accept_stale_registry: bool,
+
     #[command(flatten)]
     registry: RegistryArgs,
 
@@ -55,6 +59,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             address: settings.node.advertised(&*listener)?,
             budget_bytes: settings.budget.unwrap_or(default_budget_bytes),
             file_bytes: settings.journal_file_size,
+            accepts_stale_registry: settings.accept_stale_registry,
         };
         let registry = settings.registry.connect(&env);
         settings.node.serve_http(&env, Some(&registry), monitor::routes(&env, None)).await?;

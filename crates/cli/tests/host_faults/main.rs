@@ -3,6 +3,7 @@
 mod handover;
 mod objects;
 mod outbox;
+mod stale_registry;
 mod throttling;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");

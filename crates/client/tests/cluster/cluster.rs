@@ -78,8 +78,14 @@ impl Cluster {
             &name,
             |env, anabranch_ledger::Node { name, machine, address }, registry, listener| async move {
                 let (budget_bytes, file_bytes) = (1 << 30, Some(4 << 20));
-                let settings =
-                    anabranch_log_server::Settings { name, machine, address, budget_bytes, file_bytes };
+                let settings = anabranch_log_server::Settings {
+                    name,
+                    machine,
+                    address,
+                    budget_bytes,
+                    file_bytes,
+                    accepts_stale_registry: false,
+                };
                 anabranch_log_server::run(&env, disk, registry, listener, settings).await;
             },
         );

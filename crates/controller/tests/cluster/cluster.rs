@@ -64,8 +64,14 @@ async fn serve(world: &World, node: &Node, env: &Env, listener: Box<dyn Listener
         }
         "log" => {
             let (budget_bytes, file_bytes) = (64 << 20, Some(1 << 20));
-            let settings =
-                anabranch_log_server::Settings { name, machine, address, budget_bytes, file_bytes };
+            let settings = anabranch_log_server::Settings {
+                name,
+                machine,
+                address,
+                budget_bytes,
+                file_bytes,
+                accepts_stale_registry: false,
+            };
             anabranch_log_server::run(env, Arc::new(node.disk()), registry, listener, settings)
                 .await
                 .to_string()

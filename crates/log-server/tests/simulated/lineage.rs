@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Checksum, Error};
+use anabranch_model::{Checksum, Error, LedgerNumber, OwnerEpoch};
 use anabranch_platform::{AlignedBuffer, Disk};
 use anabranch_registry::Revision;
-use anabranch_registry::records::LogRecord;
+use anabranch_registry::records::{JournalMark, LogRecord};
 
-use crate::rig::{PEN, Rig, start_registry, with_server};
+use crate::rig::{PEN, Pen, Rig, start_registry, with_server};
 
 async fn registry_revision(rig: &Rig) -> Revision {
     rig.registry().list::<LogRecord>().await.unwrap().revision
@@ -150,6 +150,36 @@ fn another_clusters_disk_and_another_servers_are_refused() {
         neighbour.settings.name = "neighbour".parse().unwrap();
         assert!(refusal(&mut neighbour).await.to_string().contains("belongs to log server server"));
         assert!(rig.power_cycle().await);
+    });
+}
+
+#[test]
+fn a_registry_that_has_lost_a_mark_is_refused_until_an_operator_accepts_it() {
+    with_server(11, async |rig| {
+        let (registry, name) = (rig.registry(), rig.settings.name.clone());
+        let mark = async || registry.get_patiently::<JournalMark>(&name).await.unwrap().unwrap();
+        let old = mark().await;
+        // A server that stores nothing is a witness too, once it has seen a takeover.
+        rig.fence(PEN).await;
+        rig.idle().await;
+        registry.swap(&name, Some(mark().await.revision), &old.value).await.unwrap();
+        assert!(refusal(rig).await.to_string().contains("the registry is older than the cluster"));
+
+        rig.settings.accepts_stale_registry = true;
+        rig.start().await;
+        rig.settings.accepts_stale_registry = false;
+        assert!(rig.power_cycle().await);
+    });
+}
+
+#[test]
+fn a_registry_that_lacks_a_later_owners_ledger_is_refused_though_it_may_lack_a_rolls() {
+    with_server(12, async |rig| {
+        rig.record_start(PEN, 0).await;
+        rig.store(Pen { ledger: LedgerNumber(2), ..PEN }, 0..1).await;
+        assert!(rig.power_cycle().await);
+        rig.store(Pen { ledger: LedgerNumber::new(OwnerEpoch(2), 1), ..PEN }, 0..1).await;
+        assert!(refusal(rig).await.to_string().contains("does not know of ledger"));
     });
 }
 

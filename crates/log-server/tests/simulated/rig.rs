@@ -98,6 +98,7 @@ impl Rig {
             address: node.address(PORT),
             budget_bytes: BUDGET_BYTES,
             file_bytes: Some(FILE_BYTES),
+            accepts_stale_registry: false,
         };
         let patient = PeerSettings { cluster: None, patience: Duration::from_secs(5) };
         Self {

@@ -17,6 +17,16 @@ const MAX_DELAY_MICROS: u64 = 2000;
 pub struct MemoryStore(Arc<Mutex<Rows>>);
 
 impl MemoryStore {
+    /// A backup, which shares nothing with this.
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+
+    /// Takes effect when the store is next opened.
+    pub fn restore(&self, backup: &Self) {
+        self.0.lock().clone_from(&backup.0.lock());
+    }
+
     /// The store as one life of a node sees it.
     pub fn open(&self, env: &Env) -> impl Store + use<> {
         Opened { env: env.clone(), rows: self.0.clone() }

@@ -104,6 +104,10 @@ pub struct Identity {
     pub lineage: Lineage,
 }
 
+/// Counts the marks that a server has put in the registry, through all its boots and disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MarkNumber(pub u64);
+
 /// Adds the next entry to an open ledger. The call's body is the entry's head, then its body.
 ///
 /// A server takes it only if it has every earlier entry of the ledger, so storing one vouches for them all.
@@ -229,6 +233,8 @@ pub struct Holdings {
     pub held: Vec<(LedgerNumber, Range<Lsn>)>,
     /// The log keeps old journal files from being reused. Truncating it at this entry would release them.
     pub pinned_before: Option<Lsn>,
+    /// The latest that the registry has confirmed. A registry that lacks it is stale.
+    pub mark: MarkNumber,
 }
 
 /// For an operator: caps the rate at which a server writes its journal, until it restarts. Reads are not capped.
