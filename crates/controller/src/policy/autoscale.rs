@@ -13,7 +13,7 @@ use anabranch_model::{Autoscale, KeyRange};
 
 use crate::state::merge_cheapest;
 
-/// Each scale makes open transactions carry, so there are at least this many samples between two.
+/// Each scale makes open transactions carry, so there are this many samples between two, or else half a window.
 const SAMPLES_BETWEEN_SCALES: usize = 3;
 /// For how many samples a window can hold one burst too many.
 const JITTER_SAMPLES: usize = 2;
@@ -73,7 +73,7 @@ impl Autoscaler {
         self.samples.push_front(segments.to_vec());
         self.samples.truncate(2 * self.window_samples);
         self.samples_since_scale += 1;
-        if self.samples_since_scale < SAMPLES_BETWEEN_SCALES {
+        if self.samples_since_scale < SAMPLES_BETWEEN_SCALES.min(self.window_samples / 2) {
             return None;
         }
         let candidates: Vec<_> = segments.iter().map(|segment| self.weigh(segment.range, goal)).collect();

@@ -94,6 +94,16 @@ fn steps_up_and_down_are_followed_in_the_time_asked_for_from_any_start() {
 }
 
 #[test]
+fn steep_ramp_is_followed_in_a_short_time_whenever_it_begins() {
+    let goal = Autoscale { min_segments: 1, react_s: 5, ..GOAL };
+    for start in 8..14 {
+        let load = |second: usize| 2000.0 + 2000.0 * second.saturating_sub(start).min(4) as f64;
+        let parts = |second| (load(second) * 0.4, load(second) * 0.6);
+        assert_follows(goal, &run_from(8, goal, 30, parts, |_| vec![HOT_KEY]), load);
+    }
+}
+
+#[test]
 fn hot_keys_that_move_on_leave_no_trail_of_splits() {
     for (count, drift_s) in [(1, 10), (3, 4), (10, 2), (10, 10), (50, 5)] {
         let goal = Autoscale { min_segments: 2, ..GOAL };
