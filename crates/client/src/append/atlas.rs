@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{
     ContainerId, Epoch, Error, KeyHash, KeyRange, Result, Segment, SegmentId, Sequence, StreamId, StreamMap,
@@ -43,19 +43,31 @@ pub struct Atlas {
     pub hosts: Arc<Hosts>,
     pub stream: StreamId,
     map: Mutex<Arc<StreamMap>>,
+    learned_at: Mutex<Instant>,
 }
 
 impl Atlas {
     pub fn new(hosts: &Arc<Hosts>, map: StreamMap) -> Self {
-        Self { hosts: hosts.clone(), stream: map.stream, map: Mutex::new(Arc::new(map)) }
+        Self {
+            hosts: hosts.clone(),
+            stream: map.stream,
+            map: Mutex::new(Arc::new(map)),
+            learned_at: Mutex::new(hosts.env.now()),
+        }
     }
 
     pub fn map(&self) -> Arc<StreamMap> {
         self.map.lock().clone()
     }
 
+    /// How long it is since the store last gave a map.
+    pub fn age(&self) -> Duration {
+        self.hosts.env.now().saturating_duration_since(*self.learned_at.lock())
+    }
+
     /// Gives the latest map known, this one included.
     pub fn learn(&self, map: StreamMap) -> Arc<StreamMap> {
+        *self.learned_at.lock() = self.hosts.env.now();
         let mut known = self.map.lock();
         if map.epoch > known.epoch {
             *known = Arc::new(map);

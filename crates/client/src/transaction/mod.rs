@@ -21,6 +21,11 @@ use crate::{Settings, Stream};
 use pacing::Pacing;
 use shadows::{Halt, Shadows};
 
+/// A transaction that begins with an older map than this asks for the latest, and waits so long for it. Otherwise
+/// it might gather megabytes for segments that are sealed already, all of which would have to be carried.
+const OLDEST_MAP: Duration = Duration::from_secs(2);
+const MAP_WAIT: Duration = Duration::from_millis(200);
+
 /// One participant's part in a transaction. It may be of any size, and holds about 8 MiB a stream in memory,
 /// or up to 40 after [`Transaction::expect_flush_in`].
 ///
@@ -90,6 +95,9 @@ impl Transaction {
             Phase::Aborted(reason) => return Err(Error::Aborted { txn: self.id(), reason }),
         }
         let atlas = &stream.0.atlas;
+        if !self.streams.contains_key(&stream.id()) && atlas.age() > OLDEST_MAP {
+            self.hosts.env.timeout(MAP_WAIT, stream.map()).await;
+        }
         let open = || Pump::new(atlas, None, Shadows::new(self.who, atlas.map(), self.pacing));
         let pump = self.streams.entry(stream.id()).or_insert_with(open);
         match pump.wait_for(|shadows| shadows.has_room().then(|| shadows.halt().cloned())).await {

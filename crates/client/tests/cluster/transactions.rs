@@ -38,6 +38,20 @@ fn a_transaction_appears_whole_in_all_its_streams_and_only_at_its_commit() {
 }
 
 #[test]
+fn a_transaction_that_begins_well_after_a_scale_has_nothing_to_carry() {
+    run(1, async |cluster| {
+        let (admin, client) = (cluster.stream("events", 4).await, cluster.client("user").await);
+        let stream = client.stream("events").await.unwrap();
+        admin.scale(ScalePlan::To(8)).await.unwrap();
+        cluster.world.sleep(5 * SECOND).await;
+        let mut transaction = client.begin(SECOND * 60).await.unwrap();
+        add(&mut transaction, &stream, 0..300).await;
+        transaction.commit().await.unwrap();
+        assert_eq!((transaction.segments().len(), cluster.world.count("commit_carried")), (8, 0));
+    });
+}
+
+#[test]
 fn a_transaction_keeps_its_order_through_scales_and_a_crash_during_its_commit() {
     run(20, async |cluster| {
         let (admin, client, mut rng) =
