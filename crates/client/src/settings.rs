@@ -10,7 +10,7 @@ pub struct Settings {
     pub credentials: Option<Credentials>,
     /// How long a host that owes an answer may be silent before another is tried.
     pub patience: Duration,
-    /// How long a writer's event may wait for others to travel with. A quiet client's does not wait.
+    /// How long a writer's event may wait for others to travel with. It waits only in a client that sends several in that time.
     pub linger: Duration,
     /// The most that all the client's writers hold unacknowledged. Beyond it, writes wait.
     pub write_buffer_bytes: u32,
@@ -35,7 +35,7 @@ impl Default for Settings {
         Self {
             credentials: None,
             patience: Duration::from_secs(1),
-            linger: Duration::from_millis(5),
+            linger: Duration::from_millis(1),
             write_buffer_bytes: 32 << 20,
             write_deadline: None,
             call_deadline: Some(Duration::from_secs(15)),

@@ -23,6 +23,7 @@ use crate::checkup::checkup;
 use crate::container::Surroundings;
 use crate::forward::Forwarder;
 use crate::relay::Relay;
+use crate::rounds::Rounds;
 use crate::tenancy::Tenancies;
 
 pub(crate) struct Host {
@@ -66,6 +67,7 @@ pub async fn run(
             storage,
             cache_bytes: Arc::default(),
             turns: Arc::default(),
+            rounds: Arc::new(Rounds::new(env, settings.gather)),
         },
         logs: LogClient::new(env, &registry, cluster, node, settings.log.clone()),
         settings,
@@ -88,6 +90,8 @@ pub async fn run(
             for_control.env.spawn(async move { host.forwarder.forward(call).await }).detach();
         });
     let server = Access::guard(server, env, &registry, host.forwarder.clone());
+    let rounds = host.surroundings.rounds.clone();
+    let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     tokio::select! {
         biased;
         never = server.run(listener) => Ok(never),

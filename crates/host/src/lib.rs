@@ -11,6 +11,7 @@ mod container;
 mod forward;
 mod host;
 mod relay;
+mod rounds;
 mod settings;
 mod state;
 mod subscription;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anabranch_model::{Error, MAX_EVENT_BYTES, Result, Timestamp};
 use anabranch_platform::Timing;
-use anabranch_wire::calls::events::{Append, Outcome, Write, Written};
+use anabranch_wire::calls::events::{Append, Outcome, Source, Write, Written};
 use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use crate::host::Host;
 
 /// Roughly what a waiting append costs beyond its events, with its part of a read buffer.
 const PENDING_OVERHEAD_BYTES: u64 = 1024;
+const TRICKLE_BYTES: usize = 16 << 10;
 
 pub(crate) struct Pending {
     pub append: Append,
@@ -76,9 +77,14 @@ impl Host {
     pub fn take_write(self: &Arc<Self>, Inbound { request, mut body, responder }: Inbound<Write>) {
         match check_lengths(&request.appends, &body) {
             Ok(()) => {
+                let (env, arrived) = (self.env.clone(), self.env.now());
+                if let Some(lull) =
+                    self.surroundings.rounds.lull(arrived).filter(|_| is_a_trickle(&request, &body))
+                {
+                    responder.lull(lull);
+                }
                 let appends =
                     request.appends.into_iter().map(|append| (append, body.split_to(append.bytes as usize)));
-                let (env, arrived) = (self.env.clone(), self.env.now());
                 let leisure = Duration::from_millis(request.leisure_ms.into());
                 self.write(appends, request.relayed, leisure, move |written| {
                     responder.reply(&written);
@@ -112,6 +118,12 @@ impl Host {
             }
         }
     }
+}
+
+/// A small call that a writer has brought to the owner. More of the same will follow, and wait for the beat.
+fn is_a_trickle(write: &Write, body: &Bytes) -> bool {
+    let is_direct = |append: &Append| matches!(append.source, Source::Writer(_));
+    write.relayed && body.len() < TRICKLE_BYTES && write.appends.iter().all(is_direct)
 }
 
 fn check_lengths(appends: &[Append], body: &Bytes) -> Result<()> {

@@ -31,7 +31,7 @@ pub struct Settings {
     #[arg(long, default_value = "1", value_parser = value_parser!(u32).range(1..=64))]
     containers: u32,
 
-    /// How long a busy container gathers appends for one write to its log. By default, 4ms
+    /// How long a busy container gathers appends for one write to its log. By default, 10ms
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     gather: Option<Duration>,
 

@@ -14,8 +14,9 @@ use super::lane::{Lane, Pending};
 use super::queue::{Failure, Queue, Terrain};
 use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, StoreClock, Ticket, smaller_append_bytes};
 
-/// An event that comes longer than this after the last is unlikely to get company, so it does not wait for any.
-const BUSY_WITHIN_LINGERS: u32 = 4;
+/// Hosts gather too, so waiting here pays only if events come at several to a linger, and have done so for a while.
+const EVENTS_PER_LINGER: u32 = 4;
+const BUSY_FOR_LINGERS: u32 = 4;
 
 pub struct Writers {
     queues: FxHashMap<WriterId, Queue>,
@@ -27,7 +28,8 @@ pub struct Writers {
     first_clock: StoreClock,
     linger: Duration,
     lingering_bytes: usize,
-    last_pushed: Option<Instant>,
+    /// Each event moves this on, from no earlier than the present. So it runs ahead only while they come fast.
+    pace: Option<Instant>,
 }
 
 /// What an outcome means for its lane.
@@ -51,7 +53,7 @@ impl Writers {
             first_clock: clock,
             linger,
             lingering_bytes: 0,
-            last_pushed: None,
+            pace: None,
         }
     }
 
@@ -59,8 +61,10 @@ impl Writers {
     pub fn push(&mut self, writer: WriterId, failure: &Failure, pending: Pending) {
         let now = pending.accepted_at;
         self.lingering_bytes += pending.event.encoded().len();
-        let is_busy =
-            self.last_pushed.replace(now).is_some_and(|last| now < last + self.linger * BUSY_WITHIN_LINGERS);
+        let pace = self.pace.unwrap_or(now).max(now) + self.linger / EVENTS_PER_LINGER;
+        let busy_at = now + self.linger * BUSY_FOR_LINGERS;
+        self.pace = Some(pace.min(busy_at + self.linger * BUSY_FOR_LINGERS));
+        let is_busy = pace > busy_at;
         let due = if is_busy { now + self.linger } else { now };
         let queue = self.queues.entry(writer).or_insert_with(|| Queue::new(failure.clone()));
         if let Some(segment) = queue.place(pending, &mut self.terrain) {

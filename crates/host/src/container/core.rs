@@ -19,11 +19,11 @@ use tokio::sync::oneshot;
 use super::admission::{Admission, Lane};
 use super::bypass::{Bypass, Held, Party};
 use super::cache::Cache;
+use super::gathering::Gathering;
 use super::load::Load;
 use super::tails::Tails;
 use super::throttle::Throttle;
 use crate::Settings;
-use crate::beat::Beat;
 use crate::state::{Record, State, Tiered, Verdict};
 use crate::write::{Pending, Slot};
 
@@ -44,7 +44,7 @@ pub(super) struct Core {
     pub tails: Tails,
     loads: FxHashMap<SegmentId, Load>,
     ended_loads: Appended,
-    beat: Beat,
+    gathering: Gathering,
     /// The oldest body that the durable state needs, and what that will be when the log reaches each later point.
     oldest_body: Lsn,
     later_oldest_bodies: VecDeque<(Lsn, Lsn)>,
@@ -77,7 +77,7 @@ impl Core {
             tails: Tails::new(machine.state()),
             loads: FxHashMap::default(),
             ended_loads: Appended::default(),
-            beat: Beat::new(settings.gather, Duration::ZERO),
+            gathering: Gathering::new(env, settings.gather),
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
             later_oldest_bodies: VecDeque::new(),
             machine,
@@ -134,6 +134,7 @@ impl Core {
 
     pub fn barrier(&mut self, urgency: Urgency) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
+        self.gathering.add(true);
         self.waiters.push_back((self.machine.barrier_at(urgency), Waiter::Barrier(sender)));
         receiver
     }
@@ -207,14 +208,14 @@ impl Core {
             _ if !self.is_serving() => Err(Error::NotOwner(self.id)),
             segment => segment.map(|segment| Lane::of(segment.stream, &pending.append)),
         };
-        let was_gathering = self.machine.has_open_batch();
+        let was_due = self.write_at();
         match lane {
             Ok(lane)
                 if !self.admission.is_waiting(lane)
                     && is_open(&self.machine, &self.throttle, &self.settings, lane) =>
             {
                 self.admit(pending);
-                !was_gathering
+                self.write_at() != was_due
             }
             Ok(lane) => self.admission.push(lane, pending, &self.env),
             Err(error) => {
@@ -256,7 +257,9 @@ impl Core {
             self.env.count(if outcome == Outcome::Stale { "append_stale" } else { "append_not_stored" });
             self.machine.barrier_at(Urgency::Data)
         };
-        if matches!(append.source, Source::Writer(_)) {
+        let is_direct = matches!(append.source, Source::Writer(_));
+        self.gathering.add(!is_direct);
+        if is_direct {
             self.reveal(append.segment, lsn);
         }
         self.waiters.push_back((lsn, Waiter::Append(slot, outcome)));
@@ -280,14 +283,23 @@ impl Core {
             let stored_bytes = self.admit(pending);
             self.admission.charge(lane, stored_bytes);
         }
-        if self.machine.has_open_batch() && self.beat.take(&self.env) {
-            self.machine.flush();
-        }
         self.compact(progress.acknowledged);
         cache.lock().drop_entries_before(self.oldest_body);
 
         let refill_at = (!self.admission.is_empty()).then(|| self.throttle.allows_at()).flatten();
-        self.machine.has_open_batch().then(|| self.beat.next()).flatten().into_iter().chain(refill_at).min()
+        self.write_at().into_iter().chain(refill_at).min()
+    }
+
+    /// When the open batch should go to the log, if there is one.
+    pub fn write_at(&self) -> Option<Instant> {
+        let is_log_idle = self.machine.log().unacknowledged_bytes() == 0;
+        self.machine.has_open_batch().then(|| self.gathering.ends_at(is_log_idle))
+    }
+
+    /// Sends the open batch to the log, and gives the number of calls that wait for it.
+    pub fn write(&mut self) -> usize {
+        self.machine.flush();
+        self.gathering.end(&self.env)
     }
 
     fn release(&mut self, durable: Lsn) {

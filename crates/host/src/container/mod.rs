@@ -9,6 +9,7 @@ mod cache;
 mod collect;
 mod core;
 mod expiry;
+mod gathering;
 mod load;
 mod obey;
 mod object;
@@ -44,6 +45,7 @@ pub(crate) use self::read::Origin;
 pub(crate) use self::select::Selection;
 pub(crate) use self::turns::Turns;
 use crate::Settings;
+use crate::rounds::Rounds;
 use crate::state::{Record, State};
 use crate::write::Pending;
 
@@ -59,6 +61,7 @@ pub(crate) struct Surroundings {
     /// Each container's share, which changes with their number.
     pub cache_bytes: Arc<AtomicU64>,
     pub turns: Arc<Turns>,
+    pub rounds: Arc<Rounds>,
 }
 
 pub(crate) struct Container {
@@ -68,6 +71,7 @@ pub(crate) struct Container {
     settings: Arc<Settings>,
     storage: Arc<dyn LongTerm>,
     turns: Arc<Turns>,
+    rounds: Arc<Rounds>,
     core: Mutex<Core>,
     /// Tells the driver that there may be something to do.
     work: Notify,
@@ -82,7 +86,7 @@ pub(crate) struct Container {
 
 impl Container {
     pub fn new(id: ContainerId, machine: Replicated<State>, surroundings: Surroundings) -> Self {
-        let Surroundings { env, settings, storage, cache_bytes, turns } = surroundings;
+        let Surroundings { env, settings, storage, cache_bytes, turns, rounds } = surroundings;
         Self {
             id,
             epoch: machine.log().epoch(),
@@ -97,6 +101,7 @@ impl Container {
             settings,
             storage,
             turns,
+            rounds,
         }
     }
 
@@ -119,6 +124,11 @@ impl Container {
             let now = progress.borrow_and_update().clone();
             let wake_at = self.core.lock().step(self.env.now(), &now, &self.cache);
             now.stopped.map_or(Ok(()), Err)?;
+            if self.core.lock().write_at().is_some_and(|at| at <= self.env.now()) {
+                self.rounds.let_in().await;
+                self.rounds.note_write(self.core.lock().write());
+                continue;
+            }
             tokio::select! {
                 biased;
                 _ = progress.changed() => {}

@@ -7,12 +7,14 @@
 //! A server sends heartbeats while it owes an answer. So a call may wait as long as the server needs, yet fails
 //! within the caller's patience if the server freezes or is cut off.
 
+mod branch;
 mod connection;
 mod crowd;
 mod frame;
 mod gate;
 mod hello;
 mod inbox;
+mod lull;
 mod outbox;
 mod peer;
 mod replies;
@@ -25,6 +27,7 @@ pub use crowd::ServerLimits;
 pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
 pub use gate::Gate;
 pub use hello::PROTOCOL_VERSION;
+pub use lull::Lull;
 pub use peer::{Peer, PeerSettings, Peers};
 pub use replies::{Replies, Reply};
 pub use responder::{Inbound, Responder, Unparsed};

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::frame::{CallId, Frame, Header, Kind};
 use super::outbox::Head;
 use super::session::{Cost, Credit, Session};
-use super::{Call, Method, Peer};
+use super::{Call, Lull, Method, Peer};
 
 pub struct Inbound<C> {
     pub request: C,
@@ -47,6 +47,11 @@ impl<C: Call> Responder<C> {
     /// heartbeats for as long as the server's thread runs at all, however busy that is.
     pub fn hasten(&self) {
         self.debt.session.hastened.notify_one();
+    }
+
+    /// Whatever next arrives on this call's connection is not read until `lull` ends.
+    pub fn lull(&self, lull: Arc<Lull>) {
+        *self.debt.session.lull.lock() = Some(lull);
     }
 
     /// Waits until a stream may be sent another reply. Gives `false` if its caller has left.

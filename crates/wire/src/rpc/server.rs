@@ -13,6 +13,7 @@ use futures::future::OptionFuture;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 
+use super::branch::branch;
 use super::crowd::{Crowd, Seat};
 use super::frame::{Header, Kind};
 use super::hello::{Denial, Hello};
@@ -130,7 +131,7 @@ impl Server {
             tokio::select! {
                 biased;
                 () = &mut attend => {}
-                () = session.hastened.notified() => env.spawn_ahead(attend).detach(),
+                () = branch(session.hastened.notified()) => env.spawn_ahead(attend).detach(),
             }
         };
         self.env.spawn(run).detach();
@@ -182,15 +183,21 @@ impl Server {
             // A caller that has finished sending may still be listening.
             self.env.timeout(GOODBYE_WITHIN, session.outbox.drained_to(0)).await;
         };
+        let dismissed = async {
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(seat.as_deref().map(Seat::evicted)) => self.env.count("connection_evicted"),
+                Some(()) = OptionFuture::from(guest.map(|guest| guest.gate.revoked(&guest.token))) => {
+                    self.env.count("connection_revoked");
+                }
+                _ = running.changed() => {}
+            }
+        };
         tokio::select! {
             biased;
-            Some(()) = OptionFuture::from(seat.as_deref().map(Seat::evicted)) => self.env.count("connection_evicted"),
-            Some(()) = OptionFuture::from(guest.map(|guest| guest.gate.revoked(&guest.token))) => {
-                self.env.count("connection_revoked");
-            }
-            () = read => {}
-            _ = session.outbox.write_to(socket.writer, || session.note_wrote()) => {}
-            _ = running.changed() => {}
+            () = branch(dismissed) => {}
+            () = branch(read) => {}
+            _ = branch(session.outbox.write_to(socket.writer, || session.note_wrote())) => {}
         }
         session.close();
     }
@@ -203,11 +210,12 @@ impl Server {
     ) -> Result<Infallible, Broken> {
         let hello = self.env.timeout(HELLO_WITHIN, inbox.take(Hello::BYTES)).await;
         let hello = Hello::accept(&hello.ok_or(Error::Malformed("no hello arrived".into()))??, self.cluster)?;
+        let heartbeat = hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL);
         session.note_heard();
         tokio::select! {
             biased;
             broken = self.read_requests(session, guest, inbox) => broken,
-            never = session.send_heartbeats(&self.env, hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL)) => match never {},
+            never = branch(session.send_heartbeats(&self.env, heartbeat)) => match never {},
         }
     }
 
@@ -220,6 +228,7 @@ impl Server {
         let mut last_id = 0;
         loop {
             session.room_for_request().await;
+            inbox.lull = session.lull.lock().take();
             let frame = inbox.next(|| session.note_heard()).await?;
             let Header { kind, method, id, credit_bytes } = frame.header;
             match kind {

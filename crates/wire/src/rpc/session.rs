@@ -12,6 +12,7 @@ use tokio::sync::{Notify, watch};
 
 use super::crowd::Seat;
 use super::frame::{CallId, Frame};
+use super::lull::Lull;
 use super::outbox::Outbox;
 
 /// With this much unanswered, or unsent, a connection's further requests stay in the socket.
@@ -45,6 +46,8 @@ pub(super) struct Session {
     pub outbox: Outbox,
     pub seat: Option<Arc<Seat>>,
     pub hastened: Notify,
+    /// What the next read waits for, if the last call's handler has said so.
+    pub lull: Mutex<Option<Arc<Lull>>>,
     debts: Mutex<Debts>,
     answered: Notify,
     heard: Notify,
@@ -63,6 +66,7 @@ impl Session {
             outbox: Outbox::starting_with(hello, seat.clone()),
             seat,
             hastened: Notify::new(),
+            lull: Mutex::default(),
             debts: Mutex::default(),
             answered: Notify::new(),
             heard: Notify::new(),

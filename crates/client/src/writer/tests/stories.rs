@@ -219,25 +219,22 @@ fn unanswered_probes_are_bounded() {
 }
 
 #[test]
-fn writers_linger_together_and_leave_no_timer_when_done() {
-    let Story { now, mut store, life: Life { mut writers, .. }, .. } = Story::new(&[]);
-    let (first, _) = Pending::new(Sequence(0), Sequence(1), event(0, 1), now, None);
-    writers.push(WriterId::Anonymous([100; 16]), &Default::default(), first);
-    assert_eq!(writers.due(), Some(now), "a quiet client does not wait");
-    for parcel in writers.take(now) {
-        writers.answer(now, parcel.ticket, store.append(&parcel));
+fn writers_linger_together_only_in_a_torrent_and_leave_no_timer_when_done() {
+    for (per_linger, lingers) in [(3, false), (20, true)] {
+        let Story { mut now, mut store, life: Life { mut writers, .. }, .. } = Story::new(&[]);
+        let mut batches = Vec::new();
+        for id in 0..=255 {
+            now += LINGER / per_linger;
+            let (pending, _) = Pending::new(Sequence(0), Sequence(1), event(0, 1), now, None);
+            writers.push(WriterId::Anonymous([id; 16]), &Default::default(), pending);
+            let parcels = writers.take(if id == 255 { now + LINGER } else { now });
+            batches.extend((!parcels.is_empty()).then_some(parcels.len() as u32));
+            parcels.iter().for_each(|parcel| writers.answer(now, parcel.ticket, store.append(parcel)));
+        }
+        assert_eq!(batches[0], 1, "a quiet client does not wait");
+        assert_eq!(batches.iter().max(), Some(&if lingers { per_linger + 1 } else { 1 }));
+        assert_eq!((store.events().count(), writers.is_idle(), writers.due()), (256, true, None));
     }
-    for id in 0..100 {
-        let (pending, _) =
-            Pending::new(Sequence(0), Sequence(1), event(0, 1), now + LINGER * u32::from(id) / 100, None);
-        writers.push(WriterId::Anonymous([id; 16]), &Default::default(), pending);
-    }
-    assert_eq!(writers.due(), Some(now + LINGER));
-    assert!(writers.take(now + LINGER / 2).is_empty());
-    for parcel in writers.take(now + LINGER) {
-        writers.answer(now + LINGER, parcel.ticket, store.append(&parcel));
-    }
-    assert_eq!((store.events().count(), writers.is_idle(), writers.due()), (101, true, None));
 }
 
 #[test]
