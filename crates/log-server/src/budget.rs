@@ -21,7 +21,9 @@ const LARGEST_RESERVE_SHARE: u64 = 2;
 const CONTROL_SHARE: u64 = 4;
 /// A file is nearly empty when less than one part in this many is still needed.
 const NEARLY_EMPTY_SHARE: u64 = 8;
-/// A log may keep an eighth of the budget's files nearly empty, within these limits, before it is asked not to.
+/// A log may keep this many times its snapshot's size in nearly empty files before it is asked not to.
+const TOLERATED_SNAPSHOTS: u64 = 32;
+/// That is within these limits, and an eighth of the budget's files at most.
 const TOLERATED_FILES: (usize, usize) = (2, 16);
 
 pub enum Fit {
@@ -86,7 +88,10 @@ impl Budget {
             |file: &&File| file.pinned_bytes() < journal.geometry().file_bytes / NEARLY_EMPTY_SHARE;
         let ends: Vec<_> =
             files.full().filter(nearly_empty).filter_map(|file| file.pinned_before(log)).collect();
-        let tolerated = (self.max_files / 8).clamp(TOLERATED_FILES.0, TOLERATED_FILES.1);
+        let worth_bytes =
+            self.snapshot_bytes.get(&log).map_or(0, |it| it.saturating_mul(TOLERATED_SNAPSHOTS));
+        let worth_files = (worth_bytes / journal.geometry().file_bytes) as usize;
+        let tolerated = worth_files.min(self.max_files / 8).clamp(TOLERATED_FILES.0, TOLERATED_FILES.1);
         ends.iter().copied().max().filter(|_| ends.len() > tolerated)
     }
 

@@ -124,6 +124,26 @@ fn a_quiet_log_is_asked_to_truncate_once_it_keeps_many_files_alive() {
 }
 
 #[test]
+fn the_smaller_its_snapshot_the_fewer_files_a_quiet_log_may_keep_alive() {
+    for (snapshot_bytes, files) in [(100, 3), (FILE_BYTES, 17)] {
+        with_server(5, async |rig| {
+            rig.settings.budget_bytes = 200 * FILE_BYTES;
+            assert!(rig.power_cycle().await);
+            let start = LogStart { ledger: QUIET.ledger, lsn: Lsn(0) };
+            let (survey, mut round) = (Survey { log: QUIET.log, start, snapshot_bytes }, 0);
+            while rig.peer.call(&survey).await.unwrap().pinned_before.is_none() {
+                rig.store(QUIET, round..round + 1).await;
+                rig.store(PEN, round * 7..(round + 1) * 7).await;
+                round += 1;
+                rig.truncate(PEN, round * 7).await;
+            }
+            let room = rig.peer.call(&survey).await.unwrap().room;
+            assert_eq!((room.total_bytes - room.free_bytes) / FILE_BYTES, files);
+        });
+    }
+}
+
+#[test]
 fn whoever_pins_the_oldest_files_of_a_filling_server_is_asked_to_truncate() {
     with_server(6, async |rig| {
         rig.store(QUIET, 0..1).await;
