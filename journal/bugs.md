@@ -54,3 +54,4 @@ What it was, what found it, and why earlier tests had not.
 - A host read 2 MB of its log to get one entry, into a cache that kept 13 KB of it, and so read it all again for the next. Tiering fell to one entry a second, and writers were throttled to match. It now reads ahead only what the cache can keep. Found by the `pipeline` scenario (seeds 43939 and 81676); `a_backlog_that_is_larger_than_the_cache_is_not_read_again_for_every_entry`. It takes a tiny cache, a long backlog and a slow network together. The same runs showed lanes paying for repeats that stored nothing.
 - A log server that restarted forgot the room that it kept for snapshots, and a full log took some of it before the owners asked again. The size is now in the log's record in the registry. Found by an assertion in `writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarted_and_drained`, which had been loosened, and requires zero bytes again; `servers_that_restart_keep_the_room_for_a_snapshot_though_no_owner_asks_again`. The claim had been tested only within one boot.
 - A registry that was restored from a stale backup went unnoticed. Takeovers then ended each log at an older ledger, and deleted the objects that the older state did not name. Found by trying the runbook; the guarantees had assumed it away. Log servers and takeovers now stop ([registry](registry.md)). `log_servers_stop_and_stay_down_on_a_stale_registry_and_nothing_is_lost`, `neither_a_takeover_nor_an_owner_goes_on_from_a_stale_registry_that_no_server_has_noticed`.
+- A worker with a backlog could fail for ever on a throttled store. It read the whole backlog into one transaction, which timed out before it was stored, and then did the same again. After two failures in a row it now reads a quarter as much, and doubles that with each commit. Found by the `pipeline` scenario, drawn towards large events and small logs (1 seed in 3,000); `a_worker_whose_backlog_cannot_be_stored_within_one_transactions_time_takes_it_in_several`. Tests of slow storage had used only plain writers.

@@ -152,7 +152,7 @@ impl Reader {
 
     /// The next events of one segment, at least one, or `None` once `until` is reached. Safe to cancel.
     pub async fn next_batch(&mut self) -> Result<Option<Vec<StoredEvent>>> {
-        self.next(FULL_BATCH_BYTES).await
+        self.next(usize::MAX).await
     }
 
     /// The next event, or `None` once `until` is reached. Safe to cancel.
@@ -172,9 +172,9 @@ impl Reader {
         self.plan();
     }
 
-    async fn next(&mut self, full_bytes: usize) -> Result<Option<Vec<StoredEvent>>> {
+    pub(crate) async fn next(&mut self, full_bytes: usize) -> Result<Option<Vec<StoredEvent>>> {
         loop {
-            let batch = self.take(full_bytes);
+            let batch = self.take(full_bytes.min(FULL_BATCH_BYTES));
             if !batch.is_empty() {
                 self.head = Head::Left;
                 return Ok(Some(batch));

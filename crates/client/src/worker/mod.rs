@@ -6,6 +6,7 @@
 
 mod member;
 mod options;
+mod ration;
 
 use std::time::Instant;
 
@@ -18,6 +19,7 @@ use bytes::BytesMut;
 use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Transaction, position};
 use member::Member;
 pub use options::{CommitMode, WorkerOptions};
+use ration::Ration;
 
 pub enum Step {
     /// At least one event, all from one segment.
@@ -28,7 +30,7 @@ pub enum Step {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tick {
-    /// A tick comes early if another worker is waiting for keys, or the transaction is lost.
+    /// A tick comes early if another worker is waiting for keys, the transaction is lost, or larger ones have failed.
     pub due: Instant,
     /// How many have been read since the last commit.
     pub events: u64,
@@ -49,6 +51,7 @@ pub struct Worker {
     /// Covers the same keys as the reader. `None` while only the controller knows it.
     committed: Option<Position>,
     work: Option<Work>,
+    ration: Ration,
     idle_commit_at: Instant,
     scratch: BytesMut,
 }
@@ -97,6 +100,7 @@ impl Worker {
             reader: Reader::new(source, position.clone(), reading),
             committed: Some(position),
             work: None,
+            ration: Ration::default(),
             idle_commit_at: hosts.env.now() + options.idle_commit_every,
             scratch: BytesMut::new(),
             options,
@@ -150,13 +154,15 @@ impl Worker {
                 continue;
             }
             let wake_at = self.work.as_ref().map_or(self.idle_commit_at, |work| work.tick.due);
+            let left_bytes = self.ration.left_bytes();
             let events = tokio::select! {
                 biased;
-                events = self.reader.next_batch() => events?.expect("a worker reads for ever"),
+                events = self.reader.next(left_bytes), if left_bytes > 0 => events?.expect("a worker reads for ever"),
                 () = self.member.changed() => continue,
                 () = async { env.sleep_until(wake_at).await } => continue,
             };
             self.work().tick.events += events.len() as u64;
+            self.ration.take(events.iter().map(|event| event.encoded().len()).sum());
             return Ok(Step::Events(events));
         }
     }
@@ -178,8 +184,12 @@ impl Worker {
             return Ok(None);
         }
         let outcome = self.prepare().await?.commit().await;
+        if let Err(error) = &outcome {
+            self.ration.note_failure(error);
+        }
         match &outcome {
             Ok(_) => {
+                self.ration.note_commit();
                 self.committed = self.committed.take().map(|_| self.reader.position());
                 self.end_work();
             }
@@ -241,8 +251,10 @@ impl Worker {
             }
         }
         let Work { tick, transaction, .. } = self.work.as_mut()?;
-        let handing_over = !self.wanted.is_empty() && self.options.mode != CommitMode::Stage;
-        if handing_over || transaction.as_ref().is_some_and(Transaction::is_over) {
+        let is_done = !self.wanted.is_empty() || self.ration.left_bytes() == 0;
+        if (is_done && self.options.mode != CommitMode::Stage)
+            || transaction.as_ref().is_some_and(Transaction::is_over)
+        {
             tick.due = tick.due.min(now);
         }
         (tick.due <= now).then_some(*tick)
@@ -284,6 +296,7 @@ impl Worker {
 
     fn end_work(&mut self) {
         self.work = None;
+        self.ration.start_again();
         self.idle_commit_at = self.source.hosts().env.now() + self.options.idle_commit_every;
     }
 

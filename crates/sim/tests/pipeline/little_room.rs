@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use anabranch_client::{CommitMode, Step, WorkerOptions};
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_storage::file_store::Conditions;
 use anabranch_wire::calls::events::MAX_APPEND_BYTES;
 use anabranch_world::World;
 
-use crate::rig::{AGES, Rig};
+use crate::rig::{AGES, Rig, SECOND};
 
 const EVENTS: u32 = 200;
 const FILLER_BYTES: usize = 4000;
@@ -45,6 +46,37 @@ fn a_transactions_appends_are_cut_down_to_the_room_in_the_log() {
         assert_eq!(world.count("log_server_full"), 0);
         assert_eq!(rig.audit().await, EVENTS as usize);
     });
+}
+
+#[test]
+fn a_worker_whose_backlog_cannot_be_stored_within_one_transactions_time_takes_it_in_several() {
+    for mode in [CommitMode::Worker, CommitMode::Stage] {
+        World::run(0, async |world| {
+            let rig = with_a_log_smaller_than_an_append(&world).await;
+            rig.deployment.finish("writing", rig.write(EVENTS, FILLER_BYTES)).await;
+            let sink = rig.client.create_stream("scored", 1, Default::default()).await.unwrap();
+            let write_bytes_per_s = Some(10 * FILLER_BYTES as u64);
+            rig.deployment.set_storage(Conditions { write_bytes_per_s, ..Conditions::default() }).await;
+            let (commit_every, transaction_timeout) = (SECOND, 4 * SECOND);
+            let options = WorkerOptions { mode, commit_every, transaction_timeout, ..Default::default() };
+            let work = async {
+                let (mut worker, mut done) = (rig.stream.worker("scoring", options).await?, 0);
+                while done < u64::from(EVENTS) {
+                    match worker.step().await? {
+                        Step::Events(events) => {
+                            for event in &events {
+                                worker.write_event(&sink, event).await?;
+                            }
+                        }
+                        Step::Tick(tick) => done += worker.commit().await.map_or(0, |_| tick.events),
+                    }
+                }
+                Ok(done)
+            };
+            assert_eq!(rig.deployment.finish("the backlog", work).await, u64::from(EVENTS));
+            assert!(world.count("transaction_timed_out") > 0);
+        });
+    }
 }
 
 /// The network carries the backlog in seconds, and would take many minutes to carry what follows each entry too.
