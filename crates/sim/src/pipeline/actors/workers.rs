@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Step, StoredEvent, Stream, Transaction, Worker, WorkerOptions};
-use anabranch_model::{Error, Result, StreamId};
+use anabranch_client::{Client, Step, StoredEvent, Stream, Transaction, Worker, WorkerOptions};
+use anabranch_model::{Error, Result, StreamId, TxnId};
+use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::control::TxnStatus;
 
 use super::super::history::{Author, Draft};
@@ -123,7 +124,7 @@ impl Actor {
             hang.await;
             // A commit that was asked for before the replacement may have won, but then it is no longer open.
             let is_too_late =
-                was_replaced && (!was_asked || client.outcome(txn).await == Ok(TxnStatus::Open));
+                was_replaced && (!was_asked || outcome(&client, &env, txn).await == TxnStatus::Open);
             history.ask_to_commit(transaction.id());
             let answer = transaction.commit().await;
             history.end(transaction.id(), &answer);
@@ -131,5 +132,16 @@ impl Actor {
             assert!(!(is_too_late && answer.is_ok()), "a replaced worker committed");
         };
         self.env.spawn(commit).detach();
+    }
+}
+
+async fn outcome(client: &Client, env: &Env, txn: TxnId) -> TxnStatus {
+    let mut backoff = Backoff::default();
+    loop {
+        match client.outcome(txn).await {
+            Ok(status) => return status,
+            Err(error) => assert!(!error.is_refusal(), "asking for an outcome was refused: {error}"),
+        }
+        backoff.wait(env).await;
     }
 }
