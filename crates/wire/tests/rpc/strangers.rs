@@ -2,6 +2,7 @@
 
 use anabranch_model::{ClusterId, Error, ErrorKind, Result, codec};
 use anabranch_wire::rpc::{MAX_BODY_BYTES, PROTOCOL_VERSION, Peer, PeerSettings};
+use anabranch_world::Conditions;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -86,6 +87,27 @@ fn another_cluster_is_refused_before_any_call_is_carried_out() {
         rig.world.sleep(AGES).await;
         drop(undecided.call(&Ask(2)));
         assert_eq!(rig.next_asked().await.request.0, 2);
+    });
+}
+
+/// The reply is far larger than the socket holds, so it is still queued when the server reads the end.
+#[test]
+fn a_caller_that_has_finished_sending_still_gets_what_was_queued_for_it() {
+    Rig::run(async |rig| {
+        const BODY_BYTES: usize = 100_000;
+        rig.world.set_conditions(Conditions { buffer_bytes: 8 << 10, ..Conditions::default() });
+        let mut socket = rig.world.env().connect(&rig.address).await.unwrap();
+        socket.writer.write_all(&after_hello(&frame(REQUEST, 1, &[1], 0))).await.unwrap();
+        rig.next_asked().await.responder.reply_with(&1, &[vec![7; BODY_BYTES].into()]);
+        socket.writer.shutdown().await.unwrap();
+        rig.world.sleep(PATIENCE / 10).await;
+        let mut answer = Vec::new();
+        socket.reader.read_to_end(&mut answer).await.unwrap();
+        assert!(
+            answer.iter().filter(|byte| **byte == 7).count() >= BODY_BYTES,
+            "{} bytes came",
+            answer.len()
+        );
     });
 }
 
