@@ -47,7 +47,7 @@ What it was, what found it, and why earlier tests had not.
 - A server that answered a takeover and then stayed away still counted towards "every member has answered". So the others were believed the moment that they came back, though the guarantees give it a whole wait from then. With one disk rolled back unnoticed, that would lose an entry which the takeover had been told of. Found by an independent check, reading; shown by `a_holder_that_was_given_up_before_the_others_answered_is_still_waited_for`. The model has no clock, and counts any server that is given up as failed.
 - Hosts given 200 MB took up to 223 MB with 24 eager clients. About 80 MB of that was huge pages and freed memory that the allocator kept. A host with under 500 MB now has neither ([small-hosts](small-hosts.md)). Found by `many_eager_clients_all_get_on_while_storage_is_slow_and_memory_stays_within_budget`, which had been passing with little to spare, and printed no figure that would have shown it.
 - Over HTTP, a read that could not reach the controller made the host forget the stream, so appends to it failed too until a controller was back. Now only a refusal makes it forget. Found when the test without a quorum got 503 for 504, its read having overtaken its append; shown by `appends_go_on_without_a_controller_even_after_a_read_has_failed`. That test was also wrong to insist on 504: an append that arrives 3 s after the loss is truly not applied. It now checks that a 503 is true, and catches a planted false one.
-- A caller that sent a malformed request and then closed its sending side once got no answer. The server closed as soon as it saw the end of the input, whatever was still queued, and now sends that first. Found by `a_malformed_or_oversized_frame_or_a_wrong_version_gets_a_clear_error_and_harms_nothing`, once, on a very busy machine. The cause is by reading: a test that froze the server, so that request and close arrived together, passed without the fix, and was dropped.
+- A caller that sent a malformed request and then closed its sending side once got no answer. The server closed as soon as it saw the end of the input, whatever was still queued, and now sends that first. Found by `a_malformed_or_oversized_frame_or_a_wrong_version_gets_a_clear_error_and_harms_nothing`, once, on a very busy machine. That this was the cause is by reading; `a_caller_that_has_finished_sending_still_gets_what_was_queued_for_it` shows the defect itself.
 - A throttled container let in an append of any size once it had any credit. One that was larger than the room left could not be stored, held up the records behind it, and the cluster stopped for good. Now it waits until it is at most half the room. Found by the `pipeline` scenario (seeds 22283 and 28872), beyond the 20,000 that had been run. That rule has since been replaced: see below.
 - A lane that emptied forgot what it had been given, so under throttling one that sent large appends singly got a turn for each, and terminals starved. Found by the same scenario (seed 27226). `a_lane_pays_for_a_large_append_even_if_it_came_alone`.
 - An append of 197 KB was let into a log with 204 KB free, since no limit on size applied while half the log was free. It was slow to store, the log rolled, each roll stored it again, and the reserve was gone. A limit alone would have left such an append waiting for ever, so it is now sent back to be cut down ([room](room.md)). Found by the `pipeline` scenario (seed 29644); `a_writers_appends_are_cut_down_to_the_room_in_the_log`, and the same for a transaction's. The `ledger` scenario had been testing a different rule from the hosts'.
@@ -55,3 +55,4 @@ What it was, what found it, and why earlier tests had not.
 - A log server that restarted forgot the room that it kept for snapshots, and a full log took some of it before the owners asked again. The size is now in the log's record in the registry. Found by an assertion in `writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarted_and_drained`, which had been loosened, and requires zero bytes again; `servers_that_restart_keep_the_room_for_a_snapshot_though_no_owner_asks_again`. The claim had been tested only within one boot.
 - A registry that was restored from a stale backup went unnoticed. Takeovers then ended each log at an older ledger, and deleted the objects that the older state did not name. Found by trying the runbook; the guarantees had assumed it away. Log servers and takeovers now stop ([registry](registry.md)). `log_servers_stop_and_stay_down_on_a_stale_registry_and_nothing_is_lost`, `neither_a_takeover_nor_an_owner_goes_on_from_a_stale_registry_that_no_server_has_noticed`.
 - A worker with a backlog could fail for ever on a throttled store. It read the whole backlog into one transaction, which timed out before it was stored, and then did the same again. After two failures in a row it now reads a quarter as much, and doubles that with each commit. Found by the `pipeline` scenario, drawn towards large events and small logs (1 seed in 3,000); `a_worker_whose_backlog_cannot_be_stored_within_one_transactions_time_takes_it_in_several`. Tests of slow storage had used only plain writers.
+- A write that was denied could be reported as unknown. The first refusal failed all the writer's events while answers about the others were on their way, and a failed flush was always unknown. A writer now stops at once but waits for those answers, and a flush is refused if nothing since the last one was stored. Found by trying the documents; `a_write_without_the_right_is_refused_and_never_left_in_doubt`. Tests of rights had used raw calls, and the error was true, only vague.

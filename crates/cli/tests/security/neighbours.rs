@@ -34,6 +34,23 @@ fn a_writer_name_is_shared_by_a_clients_tokens_and_by_no_other_client() -> Resul
 }
 
 #[test]
+fn a_write_without_the_right_is_refused_and_never_left_in_doubt() -> Result<()> {
+    Rig::secure(async |rig| {
+        rig.stream("s").await?.scale(anabranch_client::ScalePlan::To(8)).await?;
+        let mut writer = rig.client("ann", &[(Read, "s")]).await?.stream("s").await?.writer();
+        let mut acks = Vec::new();
+        for key in 0..50 {
+            acks.extend(writer.write([key], "denied").await);
+        }
+        for ack in acks {
+            assert!(matches!(ack.await, Err(Error::Denied(_))));
+        }
+        assert!(matches!(writer.flush().await, Err(Error::Denied(_))));
+        Ok(())
+    })
+}
+
+#[test]
 fn a_transaction_can_be_passed_to_another_token_of_its_client_even_across_a_failover() -> Result<()> {
     Rig::secure(async |rig| {
         rig.stream("s").await?;

@@ -37,6 +37,10 @@ impl Pending {
         (Self { sequence, after, event, accepted_at, ack, _room: room, stamp, unanswered, in_doubt }, acked)
     }
 
+    pub fn is_unanswered(&self) -> bool {
+        self.unanswered > 0
+    }
+
     pub fn may_be_stored(&self) -> bool {
         self.unanswered > 0 || self.in_doubt
     }

@@ -8,9 +8,10 @@ mod writers;
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
-use anabranch_model::{Error, Event, Result, Sequence, StreamMap, WriterId};
+use anabranch_model::{Error, ErrorKind, Event, Result, Sequence, StreamMap, WriterId};
 use bytes::BytesMut;
 use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -69,6 +70,8 @@ pub struct Writer {
     outlet: Outlet,
     id: WriterId,
     last: Sequence,
+    /// How many events it has accepted since a flush last succeeded.
+    unflushed: u64,
     failure: Failure,
 }
 
@@ -77,7 +80,7 @@ impl Writer {
         let env = &outlet.pump.atlas.hosts.env;
         let id =
             WriterId::Anonymous((u128::from(env.random()) << 64 | u128::from(env.random())).to_le_bytes());
-        Self { outlet, id, last: Sequence(0), failure: Failure::default() }
+        Self { outlet, id, last: Sequence(0), unflushed: 0, failure: Failure::default() }
     }
 
     /// Accepts an event, timed now. This waits only for room in the client's buffer, and is safe to cancel. The
@@ -91,14 +94,26 @@ impl Writer {
         self.accept(self.last.next(), event).await
     }
 
-    /// Waits until all that this writer has accepted is saved.
+    /// Waits until all that this writer has accepted is saved. A refusal means that nothing since the last flush was.
     pub async fn flush(&mut self) -> Result<()> {
         if let Some(flushed) = self.outlet.pump.change(|writers, now| writers.flush(self.id, now)) {
             _ = flushed.await;
         }
-        self.failure.get().map_or(Ok(()), |cause| {
-            Err(Error::Interrupted(format!("the writer has stopped, with some events not saved ({cause})")))
-        })
+        match self.failure.cause.get() {
+            None => self.unflushed = 0,
+            Some(cause)
+                if cause.kind() == ErrorKind::Refused
+                    && self.failure.unstored.load(Relaxed) == self.unflushed =>
+            {
+                return Err(cause.clone());
+            }
+            Some(cause) => {
+                return Err(Error::Interrupted(format!(
+                    "the writer has stopped, with some events not saved ({cause})"
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn encode(&self, key: &[u8], payload: &[u8]) -> Result<Event> {
@@ -108,12 +123,12 @@ impl Writer {
     async fn accept(&mut self, sequence: Sequence, event: Event) -> Result<Ack> {
         let room = self.outlet.buffer.room_for(&event).await;
         self.outlet.pump.change(|writers, now| {
-            if let Some(cause) = self.failure.get() {
+            if let Some(cause) = self.failure.cause.get() {
                 return Err(Error::Invalid(format!("this writer has stopped ({cause}); make another")));
             }
             let (pending, acked) = Pending::new(self.last, sequence, event, now, Some(room));
             writers.push(self.id, &self.failure, pending);
-            self.last = sequence;
+            (self.last, self.unflushed) = (sequence, self.unflushed + 1);
             Ok(Ack(acked))
         })
     }
@@ -130,7 +145,7 @@ impl NamedWriter {
         let atlas = &beside.pump.atlas;
         let layout = atlas.layout_of(map, id, atlas.hosts.settings.call_deadline).await?;
         let outlet = Outlet::new(atlas, &beside.buffer, Some(id), layout);
-        Ok(Self(Writer { outlet, id, last: Sequence(0), failure: Failure::default() }))
+        Ok(Self(Writer { outlet, id, last: Sequence(0), unflushed: 0, failure: Failure::default() }))
     }
 
     /// See [`Writer::write`].

@@ -5,6 +5,7 @@
 //! sequence order. A mark in any segment therefore vouches for all the writer's earlier events in its range.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -14,8 +15,15 @@ use tokio::sync::oneshot;
 use super::lane::{Lane, Pending};
 use crate::append::{Layout, Pass};
 
-/// Why a writer has stopped, once it has.
-pub type Failure = Arc<OnceLock<Error>>;
+pub type Failure = Arc<Stop>;
+
+#[derive(Default)]
+pub struct Stop {
+    /// Why a writer has stopped, once it has.
+    pub cause: OnceLock<Error>,
+    /// How many of its events have failed, and cannot have been stored.
+    pub unstored: AtomicU64,
+}
 
 /// What all of a stream's writers know of its segments.
 pub struct Terrain {
@@ -112,10 +120,26 @@ impl Queue {
         self.lanes.iter().filter_map(|lane| lane.events.front()).chain(self.waiting.first())
     }
 
-    pub fn fail(&mut self, cause: &Error) {
-        self.failure.get_or_init(|| cause.clone());
-        let in_lanes = self.lanes.drain(..).flat_map(|lane| lane.events);
-        in_lanes.chain(self.waiting.drain(..)).for_each(|pending| pending.fail(cause));
+    /// Nothing more is sent after this.
+    pub fn stop(&mut self, cause: Error) {
+        self.failure.cause.get_or_init(|| cause);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.failure.cause.get().is_some()
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        self.lanes.iter().flat_map(|lane| &lane.events).any(Pending::is_unanswered)
+    }
+
+    /// Fails all that is left, if the writer has stopped.
+    pub fn fail(&mut self) {
+        let Some(cause) = self.failure.cause.get() else { return };
+        for pending in self.lanes.drain(..).flat_map(|lane| lane.events).chain(self.waiting.drain(..)) {
+            self.failure.unstored.fetch_add(u64::from(!pending.may_be_stored()), Relaxed);
+            pending.fail(cause);
+        }
     }
 
     fn first_lane_from(&self, segment: Segment) -> usize {

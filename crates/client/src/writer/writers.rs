@@ -109,7 +109,11 @@ impl Writers {
                 let since = lane.events.front().map_or(now, |oldest| oldest.accepted_at);
                 gates.enqueue(segment.container, (writer, segment.id), since);
             }
-            Verdict::Fail(cause) => queue.fail(&cause),
+            Verdict::Fail(cause) => queue.stop(cause),
+        }
+        // Appends that are on their way may be refused too, and until then their outcome is unknown.
+        if queue.is_stopped() && !queue.awaits_answers() {
+            queue.fail();
         }
         queue.note_answer();
         if queue.is_empty() {
@@ -126,7 +130,9 @@ impl Appender for Writers {
     fn take(&mut self, now: Instant) -> Vec<Parcel> {
         let mut parcels = Vec::new();
         self.gates.release(now, |(writer, segment), dose| {
-            let Some(queue) = self.queues.get_mut(&writer) else { return 0 };
+            let Some(queue) = self.queues.get_mut(&writer).filter(|queue| !queue.is_stopped()) else {
+                return 0;
+            };
             let acknowledged = queue.acknowledged();
             let Some(lane) = queue.lane(segment) else { return 0 };
             let stamp = self.clocks.get(&lane.segment.container).unwrap_or(&self.first_clock).stamp(now);
@@ -173,7 +179,10 @@ impl Appender for Writers {
 
     fn give_up(&mut self, cutoff: Instant, cause: &Error) {
         let overdue = self.queues.extract_if(|_, queue| queue.has_waited_since(cutoff));
-        overdue.for_each(|(_, mut queue)| queue.fail(cause));
+        for (_, mut queue) in overdue {
+            queue.stop(cause.clone());
+            queue.fail();
+        }
     }
 
     fn is_idle(&self) -> bool {

@@ -38,7 +38,7 @@ impl Run {
         let index = self.rng.usize(..self.lives.len());
         let life = &mut self.lives[index];
         match self.rng.u8(..100) {
-            0..20 if life.failure.get().is_none() => {
+            0..20 if life.failure.cause.get().is_none() => {
                 self.outbox.get(life.written.len()).inspect(|&event| life.write(self.now, event.clone()));
             }
             20..40 => {

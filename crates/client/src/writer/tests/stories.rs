@@ -190,11 +190,15 @@ fn a_named_writer_vouches_only_for_events_that_it_was_given() {
 
 #[test]
 fn a_refusal_is_reported_as_one_only_for_events_that_cannot_have_been_stored() {
-    let mut story = Story::new(&[4]);
-    let [refused, _unanswered] = story.send(&[(0, 1), (7, 2)]);
-    story.answer(&refused, Outcome::Failed(Error::NotFound("the stream".into())));
-    assert!(story.life.failure.get().is_some());
-    assert_eq!(story.end().1, [Err(ErrorKind::Refused), Err(ErrorKind::Unknown)]);
+    let refusal = || Outcome::Failed(Error::NotFound("the stream".into()));
+    for (outcome, kind) in [(lost(), ErrorKind::Unknown), (refusal(), ErrorKind::Refused)] {
+        let mut story = Story::new(&[4]);
+        let [refused, other] = story.send(&[(0, 1), (7, 2)]);
+        story.answer(&refused, refusal());
+        assert!(story.life.failure.cause.get().is_some());
+        story.answer(&other, outcome);
+        assert_eq!(story.end().1, [Err(ErrorKind::Refused), Err(kind)]);
+    }
 }
 
 #[test]
