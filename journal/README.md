@@ -26,6 +26,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [commit-model](commit-model.md): what a model of commit, scale, carry and cut found.
 - [sharing-keys](sharing-keys.md): sharing a stream's keys among a group's members.
 - [autoscaling](autoscaling.md): following the load without flapping.
+- [old-segments](old-segments.md): what it costs never to forget a sealed segment, and why that stays.
 
 ## Using and running it
 

@@ -26,6 +26,12 @@ that happens to nothing under 700 KB, since the throttle has stopped by then. A 
 
 The reserve, the room kept for snapshots and the rule for moving a large snapshot stay. They are about what frees room, and no rule for data replaces them.
 
+## A transaction that is too large to store in time
+
+To find more of the family, the seeds were drawn for a while with the largest events every time, and with more stages, clients and long storms. One in 3,000 failed,
+and the log was not at fault. A stage with a backlog read all of it into one transaction, which a throttled log could not take before it timed out, again and again.
+A worker now takes less after two failures in a row. It does not after one, or when a member was replaced, so that an ordinary failover does not slow its catching up.
+
 ## A cache smaller than one read
 
 Seeds 43939 and 81676 looked like unfair throttling. The throttle was right: tiering was draining about one entry a second. Each entry that the cache
