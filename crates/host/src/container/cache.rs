@@ -13,7 +13,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
-use crate::state::ObjectNumber;
+use super::object::blocks_of;
+use crate::state::{Located, ObjectNumber, Whereabouts};
 
 /// One part in this many is for what was fetched.
 const FETCHED_SHARE: u64 = 4;
@@ -60,6 +61,23 @@ impl Cache {
 
     pub fn block(&self, id: BlockId) -> Option<&Block> {
         self.written.blocks.get(&id).or_else(|| self.fetched.blocks.get(&id))
+    }
+
+    /// Whether a read would have to wait for any entry, and for any block.
+    pub fn lacks(&self, stream: StreamId, located: &[Located]) -> (bool, bool) {
+        let lacking = located.iter().filter(|it| !self.holds(stream, it));
+        let in_log = lacking.map(|it| matches!(it.whereabouts, Whereabouts::Log { .. }));
+        in_log.fold((false, false), |(entries, blocks), in_log| (entries || in_log, blocks || !in_log))
+    }
+
+    fn holds(&self, stream: StreamId, located: &Located) -> bool {
+        match located.whereabouts {
+            Whereabouts::Log { lsn, .. } => self.entry(lsn).is_some(),
+            Whereabouts::Object { object, at } => blocks_of(at, located.bytes).all(|(index, _)| {
+                self.block(BlockId { stream, object, index }).is_some_and(|it| it.initialized())
+            }),
+            Whereabouts::Page(_) => false,
+        }
     }
 
     pub fn add_entries(&mut self, entries: impl Iterator<Item = (Lsn, Bytes)>) {

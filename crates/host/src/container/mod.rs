@@ -9,6 +9,7 @@ mod cache;
 mod collect;
 mod core;
 mod expiry;
+mod fetch;
 mod gathering;
 mod load;
 mod obey;
@@ -29,7 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use anabranch_ledger::{LogReader, Progress, Replicated, Stopped, Urgency};
+use anabranch_ledger::{Progress, Replicated, Stopped, Urgency};
 use anabranch_model::{ContainerId, Error, OwnerEpoch, Result, SegmentId, WriterId};
 use anabranch_platform::Env;
 use anabranch_storage::LongTerm;
@@ -40,6 +41,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use self::cache::Cache;
 use self::core::Core;
+use self::fetch::Fetches;
 pub(crate) use self::obey::Stranded;
 pub(crate) use self::read::Origin;
 pub(crate) use self::select::Selection;
@@ -49,7 +51,7 @@ use crate::rounds::Rounds;
 use crate::state::{Record, State};
 use crate::write::Pending;
 
-/// How many blocks of long-term objects are fetched at once.
+/// How many blocks of long-term objects are fetched at once, and how many reads may be waiting for them.
 const BLOCK_FETCHES: usize = 32;
 
 /// What a host gives each of its containers.
@@ -79,9 +81,9 @@ pub(crate) struct Container {
     held: Notify,
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
-    /// One read at a time, since each brings in what the next would probably have asked for.
-    log_reader: tokio::sync::Mutex<LogReader>,
+    fetches: Fetches,
     block_fetches: Semaphore,
+    cold_reads: Semaphore,
 }
 
 impl Container {
@@ -91,12 +93,13 @@ impl Container {
             id,
             epoch: machine.log().epoch(),
             progress: machine.log().watch(),
-            log_reader: machine.log().reader().into(),
+            fetches: Fetches::new(machine.log().reader()),
             core: Mutex::new(Core::new(id, machine, &env, &settings)),
             work: Notify::new(),
             held: Notify::new(),
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
+            cold_reads: Semaphore::new(BLOCK_FETCHES),
             env,
             settings,
             storage,
@@ -108,7 +111,8 @@ impl Container {
     /// Works until the log has another owner.
     pub async fn run(self: &Arc<Self>) -> Stopped {
         let this = || self.clone();
-        let _chores: [_; 4] = [
+        let _chores: [_; 5] = [
+            self.env.spawn(fetch::fetch_entries(this())),
             self.env.spawn(tiering::tier(this())),
             self.env.spawn(collect::collect(this())),
             self.env.spawn(unread::drop_read_blocks(this())),
@@ -141,6 +145,7 @@ impl Container {
     /// Turns everyone away, for good.
     pub fn close(&self) {
         self.core.lock().close();
+        self.fetches.clear();
     }
 
     /// The core, unless its answers might be stale or never come.

@@ -6,10 +6,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_ledger::{Parts, Urgency};
-use anabranch_model::{
-    CommitNumber, Error, Lsn, Offset, Result, Segment, SegmentId, ShadowId, StreamId, codec,
-};
+use anabranch_ledger::Urgency;
+use anabranch_model::{CommitNumber, Error, Offset, Result, Segment, SegmentId, ShadowId, StreamId, codec};
 use bytes::Bytes;
 
 use super::Container;
@@ -109,18 +107,25 @@ impl Container {
         ahead: Range<Offset>,
     ) -> Result<Vec<Chunk>> {
         let located = self.open_pages(*stream, located.clone()).await?;
+        let (lacks_entries, lacks_blocks) = self.cache.lock().lacks(*stream, &located);
+        // Readers of the log must all be waiting at once, to share its reads.
+        let mut turn = if lacks_blocks { Some(self.cold_reads.acquire().await) } else { None };
         if self.prefetch(*stream, &located) && !ahead.is_empty() {
             self.env.spawn(self.clone().read_ahead(origin, ahead)).detach();
         }
         let mut chunks = Vec::with_capacity(located.len());
         for Located { mut offset, bytes, commit, whereabouts } in located {
             let mut add = |bytes: Bytes| {
+                // While this read waits, a small part must not keep a whole block or entry in memory.
+                let must_copy = lacks_entries || (lacks_blocks && (bytes.len() as u64) < BLOCK_BYTES / 2);
+                let bytes = if must_copy { Bytes::copy_from_slice(&bytes) } else { bytes };
                 let start = offset;
                 offset += bytes.len() as u64;
                 chunks.push(Chunk { offset: start, commit, bytes });
             };
             match whereabouts {
                 Whereabouts::Log { lsn, at } => {
+                    drop(turn.take());
                     add(self.entry_body(lsn).await?.slice(at as usize..(at + bytes) as usize))
                 }
                 Whereabouts::Object { object, at } => {
@@ -219,25 +224,5 @@ impl Container {
         let maker = state.shelves().get(&stream).and_then(|shelf| shelf.maker(number));
         let maker = maker.ok_or_else(|| Error::NotFound(format!("stream {stream}")))?;
         Ok(ObjectName { container: self.id, stream, number, maker })
-    }
-
-    /// `lsn` must be durable.
-    pub(super) async fn entry_body(&self, lsn: Lsn) -> Result<Bytes> {
-        let cached = || self.cache.lock().entry(lsn).cloned();
-        if let Some(body) = cached() {
-            return Ok(body);
-        }
-        let reader = self.log_reader.lock().await;
-        if let Some(body) = cached() {
-            return Ok(body);
-        }
-        self.env.count("entry_fetched");
-        let durable = self.progress.borrow().acknowledged;
-        // What the cache cannot keep until it is used would be read again for every entry.
-        let ahead_bytes = self.cache.lock().fetched_budget_bytes() / 2;
-        let entries = reader.read_up_to(lsn..durable, Parts::Whole, ahead_bytes).await?;
-        let body = entries[0].body.clone();
-        self.cache.lock().add_fetched_entries(entries.into_iter().map(|entry| (entry.info.lsn, entry.body)));
-        Ok(body)
     }
 }

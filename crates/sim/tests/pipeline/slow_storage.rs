@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use anabranch_client::ReadOptions;
 use anabranch_platform::Task;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
@@ -131,6 +132,33 @@ impl Load {
         let saved = rounds.load(Relaxed) * u64::from(KEYS);
         assert!(rig.audit().await as u64 >= saved);
     }
+}
+
+#[test]
+fn readers_of_many_segments_share_one_pass_through_a_backlog_that_the_cache_has_lost() {
+    const SEGMENTS: u32 = 96;
+    const ROUNDS: u32 = 50;
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (128 << 20, 1 << 20);
+        tuning.host.memory_bytes = 2 << 20;
+        let rig = Rig::start(&world, tuning, SEGMENTS).await;
+        rig.deployment.set_storage(Conditions { write_bytes_per_s: Some(0), ..Conditions::default() }).await;
+        for _ in 0..ROUNDS {
+            rig.write(SEGMENTS, FILLER_BYTES).await.unwrap();
+        }
+        let before = world.count("entry_fetched");
+        let until = Some(rig.stream.tail().await.unwrap());
+        let mut reader = rig.stream.reader(ReadOptions { until, ..ReadOptions::default() }).await.unwrap();
+        let mut events = 0;
+        while let Some(batch) = reader.next_batch().await.unwrap() {
+            events += batch.len() as u32;
+        }
+        let reads = world.count("entry_fetched") - before;
+        assert_eq!(events, ROUNDS * SEGMENTS);
+        // Each round makes an entry in each of three logs.
+        assert!((1..2 * 3 * u64::from(ROUNDS)).contains(&reads), "{reads} reads of the log");
+    });
 }
 
 #[test]
