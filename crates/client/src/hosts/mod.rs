@@ -211,6 +211,11 @@ impl Hosts {
                     self.env.count("client_left_home");
                     state.peers.remove(host);
                 }
+                // Thousands of terminals get such errors in any takeover, and each would open a connection to ask.
+                let is_relayed = route.container.is_some() && !route.direct;
+                if is_relayed && state.routing.has_just_begun_to_err(host, now, self.settings.patience / 2) {
+                    return;
+                }
             }
         }
         drop(state);

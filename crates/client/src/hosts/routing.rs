@@ -154,6 +154,10 @@ impl Routing {
         other.map(|other| self.home = Some(other)).is_some()
     }
 
+    pub fn has_just_begun_to_err(&self, host: &Address, now: Instant, span: Duration) -> bool {
+        self.home.as_ref() == Some(host) && self.home_errors.is_some_and(|(since, _)| now < since + span)
+    }
+
     pub fn note_answer(&mut self, host: &Address) {
         self.failed.remove(host);
     }

@@ -124,6 +124,27 @@ fn a_terminal_that_waits_for_a_slow_store_seldom_opens_a_connection() {
 }
 
 #[test]
+fn terminals_open_no_connection_when_a_host_other_than_their_home_crashes() {
+    run(3, async |cluster| {
+        cluster.stream("events", 6).await;
+        let mut terminals = Vec::new();
+        for _ in 0..12 {
+            let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+            let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+            terminals.push((meter.connections(), meter, stream));
+        }
+        cluster.hosts[0].crash();
+        cluster.world.sleep(MILLISECOND).await;
+        let undisturbed = terminals.iter().filter(|(_, meter, _)| meter.sockets() == 1);
+        let writes = (0..).zip(undisturbed).map(async |(index, (before, meter, stream))| {
+            write(stream, index * 10..(index + 1) * 10).await;
+            assert_eq!(meter.connections(), *before);
+        });
+        assert!(!join_all(writes).await.is_empty() && cluster.world.count("client_append_failed") > 0);
+    });
+}
+
+#[test]
 fn a_client_that_is_told_to_disconnect_stays_away_and_then_resumes() {
     run(3, async |cluster| {
         cluster.stream("events", 6).await;
