@@ -16,14 +16,14 @@ use tokio::runtime::Builder;
 use crate::output::Output;
 use crate::units;
 
-/// Where `anabranch up` puts its first host.
-pub const DEFAULT_ADDRESS: &str = "localhost:7400";
+/// Where `anabranch up` puts its first hosts. The ports just above 7400 are other roles' in a deployment.
+pub const DEFAULT_HOSTS: &str = "localhost:7400,localhost:7410,localhost:7420";
 
 #[derive(Args)]
 #[command(next_help_heading = "Common options")]
 pub struct ClientArgs {
     /// Any of the cluster's hosts
-    #[arg(long, global = true, value_delimiter = ',', default_value = DEFAULT_ADDRESS, value_name = "HOST:PORT,...")]
+    #[arg(long, global = true, value_delimiter = ',', default_value = DEFAULT_HOSTS, value_name = "HOST:PORT,...")]
     connect: Vec<Address>,
 
     /// How long to wait for a cluster that is there, but cannot answer or take a write yet

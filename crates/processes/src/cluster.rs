@@ -27,8 +27,8 @@ pub struct Plan {
     pub etcd: bool,
     /// TLS everywhere, with certificates that are made in `certs`, in the folder.
     pub secure: bool,
-    /// Where the first host listens. Every other port is a free one.
-    pub first_host: Option<Address>,
+    /// Where the first hosts listen. Every other port is a free one.
+    pub first_hosts: Vec<Address>,
     /// Makes every node serve HTTP: the first of a role where this says, and all others on free ports.
     pub http: Option<BTreeMap<Role, Address>>,
     pub flags: Flags,
@@ -44,7 +44,7 @@ impl Plan {
             file_stores: 1,
             etcd: false,
             secure: false,
-            first_host: None,
+            first_hosts: Vec::new(),
             http: None,
             flags: Flags::new(),
         }
@@ -63,7 +63,7 @@ impl Plan {
         let mut places = Vec::new();
         for (role, count) in self.counts() {
             for index in 0..count {
-                let given = self.first_host.clone().filter(|_| (role, index) == (Role::Host, 0));
+                let given = self.first_hosts.get(index).filter(|_| role == Role::Host).cloned();
                 places.push((role, index, given.unwrap_or(reserve(&mut ports)?)));
             }
         }
@@ -93,8 +93,9 @@ impl Plan {
     }
 
     fn make_certs(&mut self) -> Result<PathBuf> {
-        let names: Vec<_> =
-            ["localhost"].into_iter().chain(self.first_host.as_ref().map(Address::host)).collect();
+        let mut names: Vec<_> =
+            ["localhost"].into_iter().chain(self.first_hosts.iter().map(Address::host)).collect();
+        names.dedup();
         let certs = Authority::open(&self.folder.join("certs"))?.issue(&names)?;
         for role in Role::ALL {
             self.flags.entry(role).or_default().push(format!("--certs={}", certs.display()));

@@ -17,14 +17,14 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tokio::runtime::Builder;
 
-use crate::connection::DEFAULT_ADDRESS;
+use crate::connection::DEFAULT_HOSTS;
 use crate::node::run_until_stopped;
-use crate::output::LogFormat;
+use crate::output::{LogFormat, joined};
 
 /// Also keeps a node that cannot start from being restarted in a tight loop.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const ADMIN_TOKEN_FILE: &str = "admin.token";
-/// The API and the status page are here when the first host is at its usual address, unless these are taken.
+/// The API and the status page are here when the hosts are at their usual addresses, unless these are taken.
 const USUAL_HTTP: [(Role, &str); 2] = [(Role::Host, "127.0.0.1:7480"), (Role::Controller, "127.0.0.1:7481")];
 
 #[derive(Args)]
@@ -40,15 +40,15 @@ pub struct Settings {
     #[arg(long, default_value = "anabranch-data", value_name = "FOLDER")]
     data_dir: PathBuf,
 
-    /// Where the first host listens for clients. All other nodes take free ports
-    #[arg(long, default_value = DEFAULT_ADDRESS, value_name = "HOST:PORT")]
-    listen: Address,
+    /// Where the first hosts listen for clients. All other nodes take free ports
+    #[arg(long, value_delimiter = ',', default_value = DEFAULT_HOSTS, value_name = "HOST:PORT,...")]
+    listen: Vec<Address>,
 
     /// Use TLS and tokens. The certificates and an administrator's token are made in the data folder
     #[arg(long)]
     secure: bool,
 
-    /// Listen beyond loopback without --secure. Whoever can reach the host can then do anything
+    /// Listen beyond loopback without --secure. Whoever can reach the hosts can then do anything
     #[arg(long, conflicts_with = "secure")]
     insecure: bool,
 
@@ -66,15 +66,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let folder = &settings.data_dir;
     let _lock =
         RealDisk::lock(folder).with_context(|| format!("cannot keep the data in {}", folder.display()))?;
-    let address = TcpListener::bind(settings.listen.as_str()).and_then(|listener| listener.local_addr());
-    let address = address.with_context(|| {
-        format!("cannot listen on {}; choose another port with --listen", settings.listen)
-    })?;
-    ensure!(
-        settings.secure || settings.insecure || address.ip().is_loopback(),
-        "{address} is open to other machines; give --secure, or else --insecure"
-    );
-    let mut cluster = settings.plan(address.to_string().parse()?)?.start()?;
+    let mut cluster = settings.plan()?.start()?;
 
     let (hosts, certs) = (cluster.addresses(Role::Host), cluster.certs.clone());
     let scheme = if settings.secure { "https" } else { "http" };
@@ -89,7 +81,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         };
         drop(client);
         // No one need be reading.
-        stdout().write_all(settings.greeting(&hosts[0], &urls, &exports).as_bytes()).ok();
+        stdout().write_all(settings.greeting(&hosts, &urls, &exports).as_bytes()).ok();
         std::future::pending::<Result<Infallible>>().await
     };
     run_until_stopped(Builder::new_current_thread(), async |env| {
@@ -105,28 +97,47 @@ pub fn run(settings: &Settings) -> Result<()> {
 }
 
 impl Settings {
-    fn plan(&self, first_host: Address) -> Result<Plan> {
+    fn listens_as_usual(&self) -> bool {
+        joined(&self.listen, ",") == DEFAULT_HOSTS
+    }
+
+    /// Fills in the port if 0 was asked for.
+    fn try_out(&self, wanted: &Address) -> Result<Address> {
+        let address = TcpListener::bind(wanted.as_str()).and_then(|listener| listener.local_addr());
+        let address = address
+            .with_context(|| format!("cannot listen on {wanted}; choose another port with --listen"))?;
+        ensure!(
+            self.secure || self.insecure || address.ip().is_loopback(),
+            "{address} is open to other machines; give --secure, or else --insecure"
+        );
+        Ok(address.to_string().parse()?)
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        let first_hosts = self.listen.iter().take(self.hosts.get()).map(|wanted| self.try_out(wanted));
         let mut flags =
             vec![format!("--log={}", self.log), format!("--log-format={:?}", self.log_format).to_lowercase()];
-        let is_usable =
-            |address| self.listen.as_str() == DEFAULT_ADDRESS && TcpListener::bind(address).is_ok();
+        let is_usable = |address| self.listens_as_usual() && TcpListener::bind(address).is_ok();
         let http = USUAL_HTTP.into_iter().filter(|(_, address)| is_usable(*address));
         flags.extend(self.config.iter().map(|path| format!("--config={}", path.display())));
         flags.extend(self.insecure.then(|| "--insecure".into()));
         Ok(Plan {
             secure: self.secure,
             hosts: self.hosts.get(),
-            first_host: Some(first_host),
+            first_hosts: first_hosts.collect::<Result<_>>()?,
             http: Some(http.map(|(role, address)| Ok((role, address.parse()?))).collect::<Result<_>>()?),
             flags: Role::ALL.map(|role| (role, flags.clone())).into(),
             ..Plan::new(std::env::current_exe()?, &self.data_dir)
         })
     }
 
-    fn greeting(&self, first_host: &Address, [api, page]: &[String; 2], exports: &str) -> String {
-        let (address, export) = match self.listen.as_str() {
-            DEFAULT_ADDRESS => (&self.listen, String::new()),
-            _ => (first_host, format!("  export ANABRANCH_CONNECT={first_host}\n")),
+    fn greeting(&self, hosts: &[Address], [api, page]: &[String; 2], exports: &str) -> String {
+        let (address, export) = match self.listens_as_usual() {
+            true => (joined(self.listen.iter().take(hosts.len()), ","), String::new()),
+            false => (
+                joined(hosts.iter().take(self.listen.len()), ","),
+                format!("  export ANABRANCH_CONNECT={}\n", joined(hosts, ",")),
+            ),
         };
         let program = std::env::args().next().unwrap_or_else(|| "anabranch".into());
         format!(

@@ -74,6 +74,27 @@ fn a_node_that_dies_is_reported_and_restarted() {
 }
 
 #[test]
+fn commands_find_every_host_that_up_starts_by_default_and_need_only_one() {
+    let ports = [(); 3].map(|()| Port::reserve().unwrap());
+    let shell = Shell::at(ports.each_ref().map(|port| port.address().to_string()).join(","));
+    for command in ["up", "status"] {
+        assert!(
+            shell.run(&format!("{command} --help")).contains("localhost:7400,localhost:7410,localhost:7420")
+        );
+    }
+    let up = up(&shell, 3);
+    shell.run("stream create s");
+    let is_first = |id: &u32| fs::read_to_string(format!("/proc/{id}/cmdline")).unwrap().contains("host-0");
+    let first = nodes(&up, Some("host")).into_iter().find(is_first).unwrap();
+    // Or it would start the host again.
+    signal("STOP", up.0.id());
+    signal("KILL", first);
+    shell.pipe("kept", "write s");
+    assert_eq!(shell.run("read s"), "kept");
+    signal("CONT", up.0.id());
+}
+
+#[test]
 fn a_busy_port_is_a_clear_error() {
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = taken.local_addr().unwrap();
