@@ -7,7 +7,7 @@ rule_files: [alerts.yml]
 
 scrape_configs:
   - job_name: anabranch
-    # The cluster's ca.pem, and a token with the admin right to all streams, go beside this file.
+    # The cluster's ca.pem, and a token from `anabranch token create prometheus --monitor`, go beside this file.
     scheme: https
     tls_config: { ca_file: ca.pem }
     authorization: { credentials_file: anabranch.token }

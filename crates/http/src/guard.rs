@@ -61,13 +61,13 @@ impl Bearer {
 }
 
 /// Proof that the request may see the whole cluster.
-pub(crate) struct Admin;
+pub(crate) struct Observer;
 
-impl<S: Sync> FromRequestParts<S> for Admin {
+impl<S: Sync> FromRequestParts<S> for Observer {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
-        Bearer::of(parts).await?.iter().try_for_each(|bearer| bearer.principal.require_cluster_admin())?;
+        Bearer::of(parts).await?.iter().try_for_each(|bearer| bearer.principal.require_monitor())?;
         Ok(Self)
     }
 }

@@ -68,6 +68,8 @@ pub enum Right {
     Read,
     Write,
     Admin,
+    /// To see status and metrics, but no event. It is of use only for all streams.
+    Monitor,
 }
 
 impl fmt::Display for Right {
@@ -76,6 +78,7 @@ impl fmt::Display for Right {
             Self::Read => "read",
             Self::Write => "write",
             Self::Admin => "admin",
+            Self::Monitor => "monitor",
         })
     }
 }
@@ -85,6 +88,12 @@ impl fmt::Display for Right {
 pub struct Grant {
     pub right: Right,
     pub prefix: String,
+}
+
+impl Grant {
+    fn includes(&self, right: Right) -> bool {
+        [right, Right::Admin].contains(&self.right)
+    }
 }
 
 /// What a token stands for.
@@ -101,14 +110,15 @@ impl Principal {
     }
 
     pub fn may(&self, right: Right, stream: &StreamName) -> bool {
-        let covers = |grant: &Grant| {
-            [right, Right::Admin].contains(&grant.right) && stream.as_str().starts_with(&grant.prefix)
-        };
-        self.grants.iter().any(covers)
+        self.grants.iter().any(|grant| grant.includes(right) && stream.as_str().starts_with(&grant.prefix))
     }
 
     pub fn is_cluster_admin(&self) -> bool {
-        self.grants.iter().any(|grant| grant.right == Right::Admin && grant.prefix.is_empty())
+        self.may_everywhere(Right::Admin)
+    }
+
+    fn may_everywhere(&self, right: Right) -> bool {
+        self.grants.iter().any(|grant| grant.includes(right) && grant.prefix.is_empty())
     }
 
     /// Errors do not name the stream, or counting through ids would list them all.
@@ -122,6 +132,10 @@ impl Principal {
 
     pub fn require_cluster_admin(&self) -> Result<()> {
         self.require_that(self.is_cluster_admin(), "lacks the admin right to all streams")
+    }
+
+    pub fn require_monitor(&self) -> Result<()> {
+        self.require_that(self.may_everywhere(Right::Monitor), "lacks the monitor right")
     }
 
     /// Whether it may use a transaction of `owner`'s.

@@ -37,6 +37,10 @@ enum Action {
         /// Lets it read, write, create, scale and delete them. For '*', it also administers the cluster
         #[arg(long, value_name = "PREFIX*", value_parser = prefix)]
         admin: Vec<String>,
+
+        /// Lets it see the cluster's status, metrics and streams' descriptions, but no events
+        #[arg(long)]
+        monitor: bool,
     },
     /// Lists the tokens, without their secrets
     List,
@@ -49,13 +53,18 @@ enum Action {
 
 pub fn run(settings: &Settings) -> Result<()> {
     settings.client.run(async |_, cluster, output| match &settings.action {
-        Action::Create { client, read, write, admin } => {
+        Action::Create { client, read, write, admin, monitor } => {
             let rights = [(Right::Read, read), (Right::Write, write), (Right::Admin, admin)];
             let grants = rights.into_iter().flat_map(|(right, prefixes)| {
                 prefixes.iter().map(move |prefix| Grant { right, prefix: prefix.clone() })
             });
+            let grants =
+                grants.chain(monitor.then(|| Grant { right: Right::Monitor, prefix: String::new() }));
             let principal = Principal { client: client.clone(), grants: grants.collect() };
-            ensure!(!principal.grants.is_empty(), "give the token a right with --read, --write or --admin");
+            ensure!(
+                !principal.grants.is_empty(),
+                "give the token a right with --read, --write, --admin or --monitor"
+            );
             let token = cluster.create_token(principal).await?;
             output.show(
                 &json!({ "id": token.hash().id().to_string(), "token": token.reveal() }),

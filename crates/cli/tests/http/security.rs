@@ -68,10 +68,12 @@ fn every_call_is_refused_with_a_missing_wrong_revoked_or_too_weak_token() {
 }
 
 #[test]
-fn metrics_and_the_status_page_are_for_administrators() {
+fn metrics_and_the_status_page_are_for_monitors_and_administrators() {
     let site = secure_site();
     site.create_stream("payments", Default::default()).unwrap();
-    let [weak, admin] = [Right::Read, Right::Admin].map(|right| token(&site, "someone", right, "").reveal());
+    let rights = [(Right::Read, ""), (Right::Admin, "pay"), (Right::Monitor, ""), (Right::Admin, "")];
+    let [reader, keeper, monitor, admin] =
+        rights.map(|(right, prefix)| token(&site, "someone", right, prefix).reveal());
     for (role, path) in [
         (Role::Host, "/metrics"),
         (Role::LogServer, "/metrics"),
@@ -79,15 +81,20 @@ fn metrics_and_the_status_page_are_for_administrators() {
         (Role::Controller, "/overview"),
         (Role::Controller, "/epochs/payments"),
     ] {
-        let apis = [None, Some(weak.as_str()), Some(admin.as_str())].map(|token| showing(&site, role, token));
-        assert_eq!(apis.each_ref().map(|api| status(api, path)), [401, 403, 200], "{role:?} {path}");
+        let apis = [None, Some(&*reader), Some(&keeper), Some(&monitor), Some(&admin)]
+            .map(|token| showing(&site, role, token));
+        assert_eq!(
+            apis.each_ref().map(|api| status(api, path)),
+            [401, 403, 403, 200, 200],
+            "{role:?} {path}"
+        );
         assert_eq!(status(&apis[0], "/healthz"), 200);
     }
 
     let browser = Browser::open(&showing(&site, Role::Controller, None).url);
     browser.sees("#sign-in:not([hidden])", "token");
     browser.evaluate(&format!(
-        "(form => (form.token.value = '{admin}', form.requestSubmit()))(document.forms[0])"
+        "(form => (form.token.value = '{monitor}', form.requestSubmit()))(document.forms[0])"
     ));
     browser.sees("#streams", "payments");
 }

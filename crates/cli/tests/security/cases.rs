@@ -23,11 +23,13 @@ pub enum Holder {
     Neighbour,
     /// Another client, which administers the stream.
     Keeper,
+    /// Another client, which only monitors.
+    Watcher,
     Root,
 }
 
 impl Holder {
-    pub const ALL: &[Self] = &[Reader, Writer, Elsewhere, Neighbour, Keeper, Root];
+    pub const ALL: &[Self] = &[Reader, Writer, Elsewhere, Neighbour, Keeper, Watcher, Root];
 
     pub async fn token(self, rig: &Rig) -> anyhow::Result<Secret> {
         match self {
@@ -36,6 +38,7 @@ impl Holder {
             Elsewhere => rig.token("owner", &[(Right::Admin, "payments."), (Right::Admin, "ay")]).await,
             Neighbour => rig.token("neighbour", &[(Right::Read, ""), (Right::Write, "")]).await,
             Keeper => rig.token("keeper", &[(Right::Admin, "pay")]).await,
+            Watcher => rig.token("watcher", &[(Right::Monitor, "")]).await,
             Root => rig.token("root", &[(Right::Admin, "")]).await,
         }
     }
@@ -43,7 +46,7 @@ impl Holder {
 
 const READERS: &[Holder] = &[Reader, Neighbour, Keeper, Root];
 const WRITERS: &[Holder] = &[Writer, Neighbour, Keeper, Root];
-const USERS: &[Holder] = &[Reader, Writer, Neighbour, Keeper, Root];
+const USERS: &[Holder] = &[Reader, Writer, Neighbour, Keeper, Watcher, Root];
 const ADMINS: &[Holder] = &[Keeper, Root];
 const OF_TXN: &[Holder] = &[Reader, Writer, Elsewhere, Root];
 const OF_GROUP: &[Holder] = &[Reader, Keeper, Root];
@@ -183,7 +186,7 @@ impl Scene {
         let (hash, client) = (Secret::draw().hash(), "new".parse().unwrap());
         let name = "gone".parse().unwrap();
         vec![
-            (Request::of(GetStatus), &[Root]),
+            (Request::of(GetStatus), &[Watcher, Root]),
             (Request::of(GetPending { controllers: 1 }), &[Root]),
             (Request::of(ChangeNode { role: NodeRole::Host, name, change: NodeChange::Remove }), &[Root]),
             (Request::of(CreateToken { hash, principal: Principal { client, grants: Vec::new() } }), &[Root]),

@@ -99,7 +99,8 @@ impl Rules<'_> {
 
             // Each shows only what is the caller's to see.
             C::ListStreams(_) | C::ListTxns(_) | C::ListGroups(_) => Ok(()),
-            C::GetStatus(_) | C::ChangeNode(_) | C::GetPending(_) => principal.require_cluster_admin(),
+            C::GetStatus(_) => principal.require_monitor(),
+            C::ChangeNode(_) | C::GetPending(_) => principal.require_cluster_admin(),
             C::Identify(_) | C::GetOwner(_) => Err(Error::Denied("only a node may make this call".into())),
         }
     }

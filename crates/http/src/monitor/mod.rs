@@ -12,7 +12,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 
-use crate::guard::Admin;
+use crate::guard::Observer;
 use crate::page::Lookout;
 use exposition::Exposition;
 
@@ -44,7 +44,7 @@ struct Monitor {
 /// A controller gives its `lookout`, and then tells of the whole cluster while it leads.
 pub fn routes(env: &Env, lookout: Option<Arc<Lookout>>) -> Router {
     checks()
-        .route("/metrics", get(async |_: Admin, monitor| metrics(monitor).await))
+        .route("/metrics", get(async |_: Observer, monitor| metrics(monitor).await))
         .with_state(Monitor { env: env.clone(), lookout })
 }
 

@@ -13,7 +13,7 @@ use axum::{Json, Router};
 use serde_json::{Value, json};
 
 use crate::failure::{Answer, Failure};
-use crate::guard::Admin;
+use crate::guard::Observer;
 pub use lookout::Lookout;
 pub(crate) use lookout::View;
 
@@ -37,12 +37,12 @@ pub fn routes(lookout: Arc<Lookout>) -> Router {
     files.route("/overview", get(overview)).route("/epochs/{stream}", get(epochs)).with_state(lookout)
 }
 
-async fn overview(_: Admin, State(lookout): State<Arc<Lookout>>) -> Answer {
+async fn overview(_: Observer, State(lookout): State<Arc<Lookout>>) -> Answer {
     Ok(Json(overview::overview(&*lookout.view().await.map_err(Failure::harmless)?)))
 }
 
 /// A stream's latest epochs, and every segment that was in one of them.
-async fn epochs(_: Admin, State(lookout): State<Arc<Lookout>>, Path(name): Path<String>) -> Answer {
+async fn epochs(_: Observer, State(lookout): State<Arc<Lookout>>, Path(name): Path<String>) -> Answer {
     let stream = lookout.describe(name.parse()?).await.map_err(Failure::harmless)?;
     let first = stream.epochs.len().saturating_sub(EPOCHS_SHOWN);
     let shown = stream.segments.iter().filter(|it| it.sealed.is_none_or(|sealed| sealed.0 as usize > first));
