@@ -21,7 +21,7 @@ from pathlib import Path
 from statistics import median
 from typing import Any, NamedTuple
 
-from cluster import ROOT, TARGET, up
+from cluster import TARGET, up
 from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 from confluent_kafka.cimpl import NewTopic
@@ -34,6 +34,15 @@ DATA = os.urandom(1024)
 # Anabranch syncs before it acknowledges. So does the first of these, and the second is Kafka as usually run.
 KAFKA_STORES = ["kafka", "kafka-no-fsync"]
 KAFKA_LINGERS_MS = [5, 100]
+KAFKA_PRODUCER = {
+    "acks": "all",
+    "enable.idempotence": True,
+    "batch.size": 1_000_000,
+    "message.max.bytes": 2 << 20,
+    "queue.buffering.max.kbytes": 65_536,
+    "socket.nagle.disable": True,
+    "enable.metrics.push": False,
+}
 ANSWER_WITHIN = 60
 
 
@@ -80,7 +89,7 @@ def run_kafka(addresses: str, linger_ms: int, name: str, events: int) -> Run:
     admin.create_topics([NewTopic(name, SEGMENTS, replication_factor=3)])[name].result()
     # Without a report for each event, Kafka's loop need not poll. A failure still shows in the count.
     tuning = {"linger.ms": linger_ms, "delivery.report.only.error": True}
-    producer = Producer({**servers, **published_producer_settings(), **tuning})
+    producer = Producer({**servers, **KAFKA_PRODUCER, **tuning})
     write(iter(KEYS))
     run = timed(events, write)
     consumer = Consumer({**servers, "group.id": name})
@@ -89,13 +98,6 @@ def run_kafka(addresses: str, linger_ms: int, name: str, events: int) -> Run:
     consumer.close()
     admin.delete_topics([name])[name].result()
     return run
-
-
-def published_producer_settings() -> dict[str, str]:
-    """Those of the other comparisons with Kafka: acks=all, idempotence, and large batches."""
-    lines = (ROOT / "crates/bench/kafka/settings.properties").read_text().splitlines()
-    ours = [line.partition(".")[2] for line in lines if line.startswith(("client.", "producer."))]
-    return dict(line.split("=", 1) for line in ours)
 
 
 @contextmanager

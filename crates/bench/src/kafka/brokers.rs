@@ -1,5 +1,6 @@
 //! Starts Kafka's servers. The first three are also its controllers, which costs less than processes of their own.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -64,7 +65,7 @@ fn start_one(index: usize, port: &Port, voters: &[Port], settings: &Settings, ru
         "{name} has no storage:\n{}",
         fs::read_to_string(&log)?
     );
-    let mut serve = java(&settings.java, "kafka.Kafka", &log)?;
+    let mut serve = java(&settings.brokers_java, "kafka.Kafka", &log)?;
     serve.arg(&properties);
     Ok(Node {
         role: Role::LogServer,
@@ -78,7 +79,8 @@ fn start_one(index: usize, port: &Port, voters: &[Port], settings: &Settings, ru
     })
 }
 
-fn java(options: &[String], class: &str, log: &Path) -> Result<Command> {
+/// `class` may be a source file.
+pub fn java(options: &[String], class: impl AsRef<OsStr>, log: &Path) -> Result<Command> {
     let (mut command, log) = (Command::new("java"), File::options().create(true).append(true).open(log)?);
     // Without the first, a process that is killed leaves a file in the temporary folder.
     command.args(["-XX:-UsePerfData", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]).args(options);

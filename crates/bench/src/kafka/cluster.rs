@@ -13,7 +13,9 @@ use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 
+use super::producer::{Producer, Producers};
 use super::{Settings, brokers};
+use crate::meter::Counters;
 use crate::servers::{self, Site};
 use crate::workload::Workload;
 
@@ -25,6 +27,7 @@ const WARM_UP: &str = "warm-up";
 pub struct Cluster {
     pub settings: Settings,
     pub addresses: String,
+    producers: Producers,
     folders: Vec<PathBuf>,
     admin: AdminClient<DefaultClientContext>,
 }
@@ -41,6 +44,7 @@ pub struct Topics {
 impl Cluster {
     pub fn start(workload: &Workload, settings: Settings, folder: &Path) -> Result<(Site, Arc<Self>)> {
         let mut site = brokers::start(workload.hosts, &settings, folder)?;
+        let producers = Producers::start(&settings, folder)?;
         let addresses =
             servers::list(&site.nodes.iter().map(|node| node.address.clone()).collect::<Vec<_>>());
         let admin: AdminClient<_> = ClientConfig::new().set("bootstrap.servers", &addresses).create()?;
@@ -54,7 +58,7 @@ impl Cluster {
             Ok((known == site.nodes.len()).then_some(()))
         })?;
         let folders = site.nodes.iter().map(|node| node.folder.clone()).collect();
-        Ok((site, Arc::new(Self { settings, addresses, folders, admin })))
+        Ok((site, Arc::new(Self { settings, addresses, producers, folders, admin })))
     }
 
     pub fn create(self: &Arc<Self>, workload: &Arc<Workload>, prefix: &'static str) -> Result<Topics> {
@@ -105,17 +109,28 @@ impl Topics {
         audit.map_or(self.workload.segments[0].1, |audit| audit.segments) as i32
     }
 
-    /// With the settings of all clients, and then those of `whose`.
-    pub fn config(&self, whose: &[&str]) -> ClientConfig {
+    /// With the settings of all producers, then those of `whose`, and then `own`.
+    pub fn producer(&self, whose: &str, stream: u32, own: &[String]) -> Result<Producer> {
+        let Cluster { settings, addresses, producers, .. } = &*self.cluster;
+        let mut lines = vec![format!("bootstrap.servers={addresses}")];
+        lines.extend(settings.of(&["producer", whose]).iter().map(|(name, value)| format!("{name}={value}")));
+        producers.connect(&self.name(stream), &[&lines, own].concat().join("\n"))
+    }
+
+    /// With the settings of all consumers, and then those of `whose`.
+    pub fn consumer(&self, whose: &[&str]) -> ClientConfig {
         let mut config = ClientConfig::new();
-        for (name, value) in self.cluster.settings.of(&[&["client"], whose].concat()) {
+        for (name, value) in self.cluster.settings.of(&[&["consumer"], whose].concat()) {
             config.set(name, value);
         }
         // A consumer needs a group even if it never joins it.
-        let group = whose.contains(&"consumer").then(|| ("group.id".into(), "readers".into()));
+        config.set("group.id", "readers").set("bootstrap.servers", &self.cluster.addresses);
         config
-            .extend(group.into_iter().chain([("bootstrap.servers".into(), self.cluster.addresses.clone())]));
-        config
+    }
+
+    pub fn clients_cpu_s(&self) -> f64 {
+        Counters::own().cpu_s()
+            + Counters::of(self.cluster.producers.process.id()).unwrap_or_default().cpu_s()
     }
 
     /// Takes partitions, and the next offset in each.
@@ -133,8 +148,7 @@ impl Topics {
 
     /// Until every partition has a leader, and no transaction that hides its end. A commit is answered before that.
     pub fn wait_until_stable(&self) -> Result<()> {
-        let connect =
-            |level| self.config(&["consumer"]).set("isolation.level", level).create::<BaseConsumer>();
+        let connect = |level| self.consumer(&[]).set("isolation.level", level).create::<BaseConsumer>();
         let connect_both = || anyhow::Ok([connect("read_uncommitted")?, connect("read_committed")?]);
         let mut consumers = connect_both()?;
         for stream in self.workload.streams() {

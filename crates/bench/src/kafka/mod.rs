@@ -1,11 +1,12 @@
 //! Real Kafka brokers in place of the store, for comparison. See `docs/comparisons.md`.
 //!
 //! Only the clients are different. The events, the measuring, the faults, the checker and the report are a run's own.
-//! Kafka's client blocks, so each terminal instance, worker and reader is a thread.
+//! Kafka's clients block, so each terminal instance, worker and reader is a thread.
 
 mod brokers;
 mod cluster;
 mod pipeline;
+mod producer;
 mod reader;
 mod settings;
 mod terminal;

@@ -16,7 +16,6 @@ use crate::clock::Clock;
 use crate::events::Generator;
 use crate::history::{Ending, History, Reader, Target};
 use crate::link::Cue;
-use crate::meter::Counters;
 use crate::workload::Workload;
 
 const NOTICE: Duration = Duration::from_millis(500);
@@ -67,13 +66,13 @@ pub fn run(topics: &Topics, cue: &dyn Fn(Cue)) -> Result<History> {
             readers.iter_mut().map(|reader| scope.spawn(|| reader.follow(clock, scene))).collect();
 
         clock.sleep_until(Duration::ZERO);
-        let at_zero = Counters::own();
+        let at_zero_s = topics.clients_cpu_s();
         let drained =
             direct(workload, clock, scene, cue, || terminals.iter().all(ScopedJoinHandle::is_finished));
         cue(Cue::Stop);
         scene.stopped.store(true, SeqCst);
         history.notes.ending = Some(Ending { at: clock.now(), drained, parts: 1 });
-        history.notes.client_cpu_s = Counters::own().since(at_zero).cpu_s();
+        history.notes.client_cpu_s = topics.clients_cpu_s() - at_zero_s;
         eprintln!("{}; reading every stream again", if drained { "drained" } else { "NOT drained" });
         terminals.into_iter().chain(workers).for_each(|thread| history.absorb(join(thread)));
         readers.into_iter().try_for_each(join)

@@ -39,10 +39,10 @@ impl<'a> Follower<'a> {
     /// Until the run stops. The client recovers by itself from the errors that it reports.
     pub fn follow(&mut self, clock: &Clock, scene: &Scene) -> Result<()> {
         let (whose, count): (&[_], _) = match self.reading.reader {
-            Reader::Tail(_) => (&["consumer", "tail"], &scene.tail_events),
-            _ => (&["consumer"], &scene.final_events),
+            Reader::Tail(_) => (&["tail"], &scene.tail_events),
+            _ => (&[], &scene.final_events),
         };
-        let consumer = self.resume(self.topics.config(whose).create()?)?;
+        let consumer = self.resume(self.topics.consumer(whose).create()?)?;
         while !scene.stopped() {
             if let Some(Ok(message)) = consumer.poll(LOOK_UP_EVERY) {
                 self.take(&message, clock);
@@ -54,7 +54,7 @@ impl<'a> Follower<'a> {
 
     pub fn finish(&mut self, clock: &Clock) -> Result<()> {
         let consumer =
-            self.resume(self.topics.config(&["consumer"]).set("enable.partition.eof", "true").create()?)?;
+            self.resume(self.topics.consumer(&[]).set("enable.partition.eof", "true").create()?)?;
         let (mut ended, mut heard) = (BTreeSet::new(), clock.now());
         while ended.len() < self.offsets.len() {
             match consumer.poll(LOOK_UP_EVERY) {

@@ -14,7 +14,8 @@ pub struct Settings {
     values: BTreeMap<String, BTreeMap<String, String>>,
     pub fsync: bool,
     pub warm_up: Duration,
-    pub java: Vec<String>,
+    pub brokers_java: Vec<String>,
+    pub producers_java: Vec<String>,
 }
 
 impl Settings {
@@ -33,8 +34,9 @@ impl Settings {
             known.insert(name.into(), value.into());
         }
         let warm_up = Duration::from_secs(values["run"]["warm_up_s"].parse().context("run.warm_up_s")?);
-        let java = values["run"]["java"].split_whitespace().map(String::from).collect();
-        Ok(Self { values, fsync: store == Store::Kafka, warm_up, java })
+        let [brokers_java, producers_java] = ["brokers_java", "producers_java"]
+            .map(|name| values["run"][name].split_whitespace().map(String::from).collect());
+        Ok(Self { values, fsync: store == Store::Kafka, warm_up, brokers_java, producers_java })
     }
 
     /// Where several have the same setting, the last one's counts.

@@ -3,16 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::error::{KafkaError, KafkaResult};
-use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer, ThreadedProducer};
 use rdkafka::{Message, Offset};
 
 use super::cluster::{ANSWER_WITHIN, Topics};
 use super::pipeline::Scene;
+use super::producer::Producer;
 use super::reader::{LOOK_UP_EVERY, observe};
-use super::terminal::send;
 use crate::clock::Clock;
 use crate::events::payload::{self, AUDIT_BYTES, Header};
 use crate::history::{Answer, Attempt, AttemptId, History, Moment, Reader, Reading, Request};
@@ -22,7 +20,7 @@ pub struct Worker<'a> {
     topics: &'a Topics,
     stage: u32,
     number: u32,
-    producer: ThreadedProducer<DefaultProducerContext>,
+    producer: Producer,
     /// The next offset in each of its partitions, as of its last commit, and as of now.
     committed: BTreeMap<i32, i64>,
     taken: BTreeMap<i32, i64>,
@@ -56,9 +54,12 @@ impl<'a> Worker<'a> {
         history
     }
 
+    fn group(&self) -> String {
+        format!("{}-stage-{}", self.topics.prefix, self.stage)
+    }
+
     fn work(&mut self, clock: &Clock, scene: &Scene) -> Result<()> {
-        let group = format!("{}-stage-{}", self.topics.prefix, self.stage);
-        let consumer: BaseConsumer = self.topics.config(&["consumer"]).set("group.id", group).create()?;
+        let consumer: BaseConsumer = self.topics.consumer(&[]).set("group.id", self.group()).create()?;
         self.rewind(&consumer)?;
         while let Err(error) = self.live(&consumer, clock, scene) {
             if scene.stopped() {
@@ -90,14 +91,12 @@ impl<'a> Worker<'a> {
         while !scene.stopped() {
             let left = if self.open { tick.saturating_sub(clock.now().time()) } else { LOOK_UP_EVERY };
             if left.is_zero() {
-                self.end(consumer, tick, clock, scene)?;
+                self.end(consumer, tick, clock)?;
             } else if let Some(Ok(message)) = consumer.poll(left.min(LOOK_UP_EVERY)) {
                 if !self.open {
                     tick = self.begin(clock.now())?;
                 }
-                if self.process(&message, clock, scene).is_err() {
-                    self.abort(consumer, clock)?;
-                }
+                self.process(&message, clock)?;
             }
         }
         if self.open { self.abort(consumer, clock) } else { Ok(()) }
@@ -106,7 +105,7 @@ impl<'a> Worker<'a> {
     /// Gives the next tick.
     fn begin(&mut self, began: Moment) -> Result<Duration> {
         let workload = &self.topics.workload;
-        self.producer.begin_transaction()?;
+        self.producer.begin()?;
         self.open = true;
         let id = AttemptId(self.attempts.len() as u32 * workload.workers() + self.number + 1);
         self.attempts.push(Attempt {
@@ -131,30 +130,30 @@ impl<'a> Worker<'a> {
         self.attempts.last_mut().expect("an attempt has begun")
     }
 
-    fn process(&mut self, message: &impl Message, clock: &Clock, scene: &Scene) -> KafkaResult<()> {
+    fn process(&mut self, message: &impl Message, clock: &Clock) -> Result<()> {
         let (workload, id) = (&self.topics.workload, self.attempt().id);
         let (header, seen) = observe(workload, self.stage - 1, message, clock.now(), id);
         self.inputs.push(seen);
         self.taken.insert(message.partition(), message.offset() + 1);
         payload::rewrite(&mut self.buffer, message.payload().unwrap_or_default(), seen.digest, id);
-        self.write(self.stage, header.account, scene)?;
+        self.write(self.stage, header.account)?;
         if workload.audits(self.stage, header.event) {
             let filler = u64::from(id.0) << 32 | u64::from(header.event.0);
             payload::write(&mut self.buffer, &Header { origin: id, ..header }, AUDIT_BYTES, filler);
-            self.write(workload.audit_stream(), header.account, scene)?;
+            self.write(workload.audit_stream(), header.account)?;
         }
         Ok(())
     }
 
-    fn write(&self, stream: u32, account: u64, scene: &Scene) -> KafkaResult<()> {
+    fn write(&mut self, stream: u32, account: u64) -> Result<()> {
         let (name, key) =
             (self.topics.name(stream), payload::routing_key(&self.topics.workload, stream, account));
-        send(&self.producer, BaseRecord::to(&name).key(&key[..]).payload(&self.buffer[..]), scene).map(drop)
+        self.producer.send(&name, &key[..], &self.buffer)
     }
 
-    fn end(&mut self, consumer: &BaseConsumer, tick: Duration, clock: &Clock, scene: &Scene) -> Result<()> {
+    fn end(&mut self, consumer: &BaseConsumer, tick: Duration, clock: &Clock) -> Result<()> {
         self.attempt().tick = tick.into();
-        self.flush();
+        self.producer.flush()?;
         let workload = &self.topics.workload;
         if workload.chance("attempt", [self.number.into(), self.attempts.len() as u64])
             < workload.stages.abort_share
@@ -163,32 +162,19 @@ impl<'a> Worker<'a> {
             return self.abort(consumer, clock);
         }
         self.attempt().request = Request::Commit;
-        let position = self.topics.position(self.stage - 1, self.taken.clone().into_iter())?;
-        let group = consumer.group_metadata().context("the consumer has no group")?;
-        let outcome =
-            retry(scene, || self.producer.send_offsets_to_transaction(&position, &group, ANSWER_WITHIN))
-                .and_then(|()| retry(scene, || self.producer.commit_transaction(ANSWER_WITHIN)));
-        match outcome {
-            Err(KafkaError::Transaction(error)) if error.txn_requires_abort() => {
-                return self.abort(consumer, clock);
-            }
-            outcome => outcome?,
+        if let Err(error) =
+            self.producer.commit(&self.group(), &self.topics.name(self.stage - 1), &self.taken)
+        {
+            eprintln!("worker {} aborts after: {error:#}", self.number);
+            return self.abort(consumer, clock);
         }
         self.close(Answer::Ok, clock);
         self.committed.clone_from(&self.taken);
         Ok(())
     }
 
-    /// The crate's own `flush` lets batches linger on, and looks only every 100 ms. Both would be blamed on Kafka.
-    #[expect(unsafe_code, reason = "the crate has no safe way to make this call wait")]
-    fn flush(&self) {
-        let timeout_ms = ANSWER_WITHIN.as_millis() as i32;
-        // SAFETY: the handle lives as long as the producer, and librdkafka may be called from any thread.
-        unsafe { rdkafka::bindings::rd_kafka_flush(self.producer.client().native_ptr(), timeout_ms) };
-    }
-
     fn abort(&mut self, consumer: &BaseConsumer, clock: &Clock) -> Result<()> {
-        self.producer.abort_transaction(ANSWER_WITHIN)?;
+        self.producer.abort()?;
         let answer = if self.attempt().request == Request::Abort { Answer::Ok } else { Answer::Refused };
         self.close(answer, clock);
         self.rewind(consumer)
@@ -205,22 +191,10 @@ impl<'a> Worker<'a> {
     }
 }
 
-/// Ends any transaction that an earlier one of this worker left open.
-fn producer(topics: &Topics, stage: u32, number: u32) -> Result<ThreadedProducer<DefaultProducerContext>> {
-    let mut config = topics.config(&["producer", "worker"]);
-    config.set("transactional.id", format!("{}-worker-{number}", topics.prefix));
-    config.set("transaction.timeout.ms", topics.workload.stages.txn_timeout.as_millis().to_string());
-    let producer: ThreadedProducer<_> = config.create()?;
-    producer.init_transactions(ANSWER_WITHIN)?;
-    producer.client().fetch_metadata(Some(&topics.name(stage)), ANSWER_WITHIN)?;
-    Ok(producer)
-}
-
-fn retry(scene: &Scene, call: impl Fn() -> KafkaResult<()>) -> KafkaResult<()> {
-    loop {
-        match call() {
-            Err(KafkaError::Transaction(error)) if error.is_retriable() && !scene.stopped() => {}
-            outcome => return outcome,
-        }
-    }
+fn producer(topics: &Topics, stage: u32, number: u32) -> Result<Producer> {
+    let own = [
+        format!("transactional.id={}-worker-{number}", topics.prefix),
+        format!("transaction.timeout.ms={}", topics.workload.stages.txn_timeout.as_millis()),
+    ];
+    topics.producer("worker", stage, &own)
 }
