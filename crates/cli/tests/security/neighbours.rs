@@ -60,7 +60,10 @@ fn a_transaction_can_be_passed_to_another_token_of_its_client_even_across_a_fail
         for index in 0..3 {
             rig.cluster.node(Role::Controller, index).restart()?;
         }
-        assert!(matches!(bob.join_transaction(begun.id()).await, Err(Error::Denied(_))));
+        // A try that went to the old leader would leave the next call's outcome in doubt, and so not simply denied.
+        bob.streams().await?;
+        let refusal = bob.join_transaction(begun.id()).await.err();
+        assert!(matches!(refusal, Some(Error::Denied(_))), "{refusal:?}");
         let mut part = second.join_transaction(begun.id()).await?;
         part.write(&second.stream("s").await?, "key", "passed on").await?;
         part.hand_in().await?;
