@@ -30,7 +30,7 @@ impl Authority {
         let (key_path, ca_path) = (folder.join(CA_KEY_FILE), folder.join(CA_FILE));
         if !ca_path.exists() {
             fs::create_dir_all(folder).map_err(unusable(folder))?;
-            let key = KeyPair::generate().map_err(unusable(&key_path))?;
+            let key = new_key().map_err(unusable(&key_path))?;
             write_private(&key_path, &key.serialize_pem())?;
             let certificate = params.self_signed(&key).map_err(unusable(&ca_path))?;
             fs::write(&ca_path, certificate.pem()).map_err(unusable(&ca_path))?;
@@ -55,7 +55,7 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
 
         let folder = self.folder.join(name);
-        let key = KeyPair::generate().map_err(unusable(&folder))?;
+        let key = new_key().map_err(unusable(&folder))?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(unusable(&folder))?;
         fs::create_dir_all(&folder).map_err(unusable(&folder))?;
         write_private(&folder.join(KEY_FILE), &key.serialize_pem())?;
@@ -63,6 +63,11 @@ impl Authority {
         fs::copy(self.folder.join(CA_FILE), folder.join(CA_FILE)).map_err(unusable(&folder))?;
         Ok(folder)
     }
+}
+
+/// The library's default is P-384, with which a handshake takes many times as long.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn params(subject: &str, names: &[&str], lifetime: Duration) -> Result<CertificateParams> {

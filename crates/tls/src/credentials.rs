@@ -11,7 +11,7 @@ use rustls::client::WantsClientCert;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, ConfigBuilder, RootCertStore};
+use rustls::{ClientConfig, ConfigBuilder, NamedGroup, RootCertStore};
 use tokio::io::AsyncWriteExt;
 use tokio_rustls::TlsConnector;
 
@@ -89,11 +89,13 @@ impl Shield for Credentials {
     }
 }
 
-/// Prefers AES-128, which costs the least where the processor has instructions for it.
+/// Prefers AES-128 and X25519, which cost the least. Handshakes run on the thread that serves everyone else.
 pub(crate) fn provider() -> Arc<CryptoProvider> {
     #[expect(deprecated, reason = "the provider with post-quantum key exchange needs more than a C compiler")]
     let mut provider = ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    // A server picks P-384 if it is offered at all.
+    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
     Arc::new(provider)
 }
 

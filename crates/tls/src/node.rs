@@ -100,3 +100,30 @@ impl Shield for NodeCerts {
         Ok((split(stream), Caller::Bearer(token)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256};
+    use rustls::{CipherSuite, NamedGroup};
+    use tokio_rustls::TlsConnector;
+
+    use super::*;
+    use crate::Authority;
+
+    #[tokio::test]
+    async fn a_handshake_uses_only_the_algorithms_that_are_quick() {
+        let folder = tempfile::tempdir().unwrap();
+        let machine = Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap();
+        let certs = NodeCerts::load(&machine).unwrap();
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let connect = TlsConnector::from(certs.for_bearers.clone()).connect("a".try_into().unwrap(), near);
+        let (client, _server) = tokio::try_join!(connect, certs.calls.accept(far)).unwrap();
+        let agreed = client.get_ref().1;
+        assert_eq!(agreed.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+        assert_eq!(agreed.negotiated_cipher_suite().unwrap().suite(), CipherSuite::TLS13_AES_128_GCM_SHA256);
+        for path in [folder.path().join("ca.key"), machine.join(KEY_FILE)] {
+            let key = KeyPair::from_pem(&std::fs::read_to_string(path).unwrap()).unwrap();
+            assert_eq!(key.algorithm(), &PKCS_ECDSA_P256_SHA256);
+        }
+    }
+}
