@@ -25,7 +25,7 @@ use crate::events::Planned;
 use crate::history::{History, Reader, Reading, Sent};
 use crate::plain::Subject;
 use crate::servers::{Site, Watched};
-use crate::workload::{Action, Fault, Mode, Role, Trigger, Workload};
+use crate::workload::{Action, Fault, Mode, Rate, Role, Trigger, Workload};
 
 const WARM_UP_COMMIT_EVERY: Duration = Duration::from_secs(1);
 
@@ -34,6 +34,7 @@ pub fn run(workload: &Arc<Workload>, settings: Settings, folder: &Path) -> Resul
     let (site, cluster) = Cluster::start(workload, settings, folder)?;
     let mut gentle =
         Workload { duration: cluster.settings.warm_up, faults: Vec::new(), ..(**workload).clone() };
+    gentle.terminals.rate = Rate::new(&[(0.0, cluster.settings.warm_up_events_per_s)]);
     gentle.stages.rows.iter_mut().for_each(|stage| stage.commit_every = WARM_UP_COMMIT_EVERY);
     cluster.warm_up(gentle, |topics| pipeline::run(topics, &|_| ()).map(drop))?;
 

@@ -14,6 +14,7 @@ pub struct Settings {
     values: BTreeMap<String, BTreeMap<String, String>>,
     pub fsync: bool,
     pub warm_up: Duration,
+    pub warm_up_events_per_s: f64,
     pub brokers_java: Vec<String>,
     pub producers_java: Vec<String>,
 }
@@ -34,9 +35,18 @@ impl Settings {
             known.insert(name.into(), value.into());
         }
         let warm_up = Duration::from_secs(values["run"]["warm_up_s"].parse().context("run.warm_up_s")?);
+        let warm_up_events_per_s =
+            values["run"]["warm_up_events_per_s"].parse().context("run.warm_up_events_per_s")?;
         let [brokers_java, producers_java] = ["brokers_java", "producers_java"]
             .map(|name| values["run"][name].split_whitespace().map(String::from).collect());
-        Ok(Self { values, fsync: store == Store::Kafka, warm_up, brokers_java, producers_java })
+        Ok(Self {
+            values,
+            fsync: store == Store::Kafka,
+            warm_up,
+            warm_up_events_per_s,
+            brokers_java,
+            producers_java,
+        })
     }
 
     /// Where several have the same setting, the last one's counts.
