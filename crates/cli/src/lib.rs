@@ -4,6 +4,8 @@ pub mod allocator;
 pub mod commands;
 mod connection;
 mod event_format;
+#[cfg(target_os = "linux")]
+pub mod headroom;
 mod logs;
 mod nap;
 pub mod node;

@@ -58,7 +58,9 @@ struct Terminals {
 pub async fn run(scene: Arc<Scene>, numbers: Vec<u32>, mut drops: Drops) -> Result<History> {
     let connections = stream::iter(numbers).map(|number| Instance::connect(&scene, number));
     let instances: Vec<_> = connections.buffered(CONNECTING_AT_ONCE).try_collect().await?;
-    let sent = Vec::with_capacity(instances.iter().map(|instance| instance.events.ample_events()).sum());
+    let mut sent = Vec::with_capacity(instances.iter().map(|instance| instance.events.ample_events()).sum());
+    // Touching it for the first time would hold up events.
+    sent.spare_capacity_mut().fill_with(std::mem::MaybeUninit::zeroed);
     let alarm = Alarm::new()?;
     scene.tally.connecting.one_less();
 

@@ -77,6 +77,10 @@ pub fn run(settings: &Settings) -> Result<()> {
     if memory_bytes < AMPLE_MEMORY_BYTES {
         allocator::spare_memory();
     }
+    #[cfg(target_os = "linux")]
+    if memory_bytes >= 2 * AMPLE_MEMORY_BYTES {
+        crate::headroom::keep();
+    }
     settings.node.run(async |env| {
         let storage = settings.long_term.connect(&env)?;
         let listener = settings.node.listen(&env).await?;
