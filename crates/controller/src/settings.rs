@@ -18,6 +18,8 @@ pub struct Settings {
     pub settle_time: Duration,
     /// How long a host must have been down for segments to be moved out of its containers.
     pub retire_time: Duration,
+    /// How long a scale waits for open transactions' events to be carried to its successors.
+    pub scale_patience: Duration,
     /// How often containers hear which transactions have ended.
     pub sweep_interval: Duration,
     /// How long a transaction's outcome can be asked for.
@@ -70,6 +72,7 @@ impl Default for Settings {
             takeover_patience: Duration::from_secs(5),
             settle_time: Duration::from_secs(5),
             retire_time: Duration::from_secs(120),
+            scale_patience: Duration::from_secs(4),
             sweep_interval: Duration::from_secs(1),
             outcome_memory: Duration::from_secs(600),
             retention_interval: Duration::from_secs(5),

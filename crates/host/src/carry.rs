@@ -3,12 +3,11 @@
 //! Each target keeps a mark of how much of the shadow it has accounted for, and takes an append only from there. So a
 //! carry may be repeated, resumed by another owner, or run twice at once. What is remembered here only saves work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Error, KeyRange, Offset, Result, Segment, SegmentId, ShadowId};
-use anabranch_platform::Backoff;
+use anabranch_model::{Error, KeyRange, Offset, Result, Segment, SegmentId, ShadowId, TxnId};
 use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, Piece};
 use bytes::Bytes;
@@ -16,27 +15,88 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::container::{Container, Origin, Stranded};
+use crate::Settings;
+use crate::container::{Container, Origin};
 use crate::host::Host;
 
-/// How much of a shadow is copied in one step. It is less if a target has no room for that.
-const STEP_BYTES: u64 = 512 << 10;
-const SHADOWS_PER_COMMIT: usize = 64;
-const SHADOWS_IN_BACKGROUND: usize = 32;
-/// Successors may not have been created yet. If they take longer than this many tries, the commit does the work.
-const BACKGROUND_TRIES: usize = 4;
+/// How much of a shadow is copied in one step: more when there are few to copy side by side.
+const MIN_STEP_BYTES: u64 = 128 << 10;
+const MAX_STEP_BYTES: u64 = 2 << 20;
+pub(crate) const SHADOWS_AT_ONCE: usize = 512;
 
 /// Each target's mark and length, as last heard.
 type Known = BTreeMap<SegmentId, (Offset, Offset)>;
 
 pub(crate) struct Carries {
     known: Mutex<BTreeMap<ShadowId, Known>>,
-    background: Semaphore,
+    committing: Mutex<BTreeSet<TxnId>>,
+    /// A permit for each byte that is being copied. An event that is larger than the window goes alone.
+    window: Semaphore,
+    window_bytes: u64,
 }
 
-impl Default for Carries {
-    fn default() -> Self {
-        Self { known: Mutex::default(), background: Semaphore::new(SHADOWS_IN_BACKGROUND) }
+/// The first `length` bytes of a shadow, which must be durable, and where they belong.
+pub(crate) struct Cargo<'a> {
+    pub shadow: ShadowId,
+    pub length: Offset,
+    targets: &'a [Segment],
+    /// Lowered if a target has no room for it.
+    step_bytes: u64,
+}
+
+impl<'a> Cargo<'a> {
+    /// `targets` are in key order, and may cover more than the shadow's `keys`.
+    pub fn new(shadow: ShadowId, length: Offset, keys: KeyRange, targets: &'a [Segment]) -> Self {
+        let first = targets.partition_point(|target| target.range.end() <= keys.start());
+        let targets = &targets[first..targets.partition_point(|target| target.range.start() < keys.end())];
+        assert!(covers(targets, keys), "the controller's targets cover the shadows");
+        Self { shadow, length, targets, step_bytes: MAX_STEP_BYTES }
+    }
+
+    /// A step copies at least one event, whatever its size.
+    pub fn step_within(&self, share_bytes: u64, from: Offset) -> Step {
+        Step { from, bytes: share_bytes.max(MIN_STEP_BYTES).min(self.step_bytes).min(self.length - from) }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Step {
+    from: Offset,
+    pub bytes: u64,
+}
+
+impl Carries {
+    pub fn new(settings: &Settings) -> Self {
+        let window_bytes = settings.carry_bytes();
+        let window = Semaphore::new(window_bytes as usize);
+        Self { known: Mutex::default(), committing: Mutex::default(), window, window_bytes }
+    }
+
+    pub fn is_committing(&self, txn: TxnId) -> bool {
+        self.committing.lock().contains(&txn)
+    }
+
+    /// Where to go on from, unless all of it has arrived.
+    pub fn rest_of(&self, cargo: &Cargo) -> Option<Offset> {
+        self.progress(cargo).into_iter().map(|(mark, _)| mark).min().filter(|from| *from < cargo.length)
+    }
+
+    fn progress(&self, cargo: &Cargo) -> Vec<(Offset, Offset)> {
+        let all = self.known.lock();
+        let known = all.get(&cargo.shadow);
+        let heard = |target: &Segment| known.and_then(|known| known.get(&target.id)).copied();
+        cargo.targets.iter().map(|target| heard(target).unwrap_or_default()).collect()
+    }
+
+    /// A target that has more than the cargo proves that the shadow has grown since its receipt.
+    fn pieces(&self, cargo: &Cargo) -> Result<Vec<Piece>, FalseReceipt> {
+        let progress = self.progress(cargo);
+        if progress.iter().any(|(mark, _)| *mark != cargo.length) {
+            return Err(FalseReceipt);
+        }
+        let piece =
+            |(target, (_, length)): (&Segment, _)| Piece { segment: target.id, shadow: cargo.shadow, length };
+        Ok(cargo.targets.iter().zip(progress).map(piece).filter(|piece| piece.length > Offset(0)).collect())
     }
 }
 
@@ -46,100 +106,74 @@ impl Host {
         container: &Arc<Container>,
         request: Carry,
     ) -> Result<Result<Vec<Piece>, FalseReceipt>> {
+        self.carries.committing.lock().extend(request.shadows.first().map(|(shadow, _)| shadow.txn));
         if !container.verify(&request.shadows).await?.is_empty() {
             return Ok(Err(FalseReceipt));
         }
-        let carries = stream::iter(request.shadows)
-            .map(|(shadow, length)| self.carry_shadow(container, shadow, length, &request.targets));
+        let (targets, share_bytes) =
+            (&request.targets, self.carries.window_bytes / request.shadows.len().max(1) as u64);
+        let carry = |(shadow, length): (ShadowId, Offset)| async move {
+            let keys =
+                container.inspect(|state| state.segment(shadow.origin).map(|segment| segment.range))?;
+            let mut cargo = Cargo::new(shadow, length, keys, targets);
+            while let Some(from) = self.carries.rest_of(&cargo) {
+                let step = cargo.step_within(share_bytes, from);
+                self.carry_step(container, &mut cargo, step).await?;
+            }
+            Ok(self.carries.pieces(&cargo))
+        };
         // One shadow's failure must not cancel the others, or a full queue could keep all from getting anywhere.
-        let carried: Vec<_> = carries.buffer_unordered(SHADOWS_PER_COMMIT).collect().await;
+        let carries = stream::iter(request.shadows.iter().copied()).map(carry);
+        let carried: Vec<_> = carries.buffer_unordered(SHADOWS_AT_ONCE).collect().await;
         let carried = carried.into_iter().collect::<Result<Vec<_>>>()?;
         Ok(carried.into_iter().collect::<Result<Vec<_>, _>>().map(|pieces| pieces.concat()))
-    }
-
-    /// Starts on what a seal has left behind, so that commits wait only for the remainder.
-    pub async fn carry_ahead(
-        self: Arc<Self>,
-        container: Arc<Container>,
-        Stranded { shadows, successors }: Stranded,
-    ) {
-        let (host, container, successors) = (&self, &container, &successors);
-        let carry = |(shadow, length)| async move {
-            let _turn = host.carries.background.acquire().await;
-            let mut backoff = Backoff::default();
-            for _ in 0..BACKGROUND_TRIES {
-                let is_wanted = container.inspect(|state| state.shadow(shadow).is_some());
-                if !is_wanted || host.carry_shadow(container, shadow, length, successors).await.is_ok() {
-                    return;
-                }
-                backoff.wait(&host.env).await;
-            }
-        };
-        stream::iter(shadows).for_each_concurrent(SHADOWS_IN_BACKGROUND, carry).await;
     }
 
     /// Drops what is known of transactions that have ended, as far as `container` has heard.
     pub fn forget_carries(&self, container: &Container) {
         container.inspect(|state| {
-            self.carries.known.lock().retain(|shadow, _| !state.open_transactions().has_ended(shadow.txn))
+            let open = state.open_transactions();
+            self.carries.known.lock().retain(|shadow, _| !open.has_ended(shadow.txn));
+            self.carries.committing.lock().retain(|txn| !open.has_ended(*txn));
         });
     }
 
-    /// Carries the first `length` bytes of a shadow, which must be durable. A target that has more than that proves
-    /// that the shadow has grown since.
-    async fn carry_shadow(
+    pub async fn carry_step(
         self: &Arc<Self>,
         container: &Arc<Container>,
-        shadow: ShadowId,
-        length: Offset,
-        targets: &[Segment],
-    ) -> Result<Result<Vec<Piece>, FalseReceipt>> {
-        let keys = container.inspect(|state| state.segment(shadow.origin).map(|segment| segment.range))?;
-        let targets: Vec<_> = targets.iter().filter(|target| target.range.overlaps(keys)).collect();
-        assert!(covers(&targets, keys), "the controller's targets cover the shadows");
-        let (mut known, mut step_bytes) = (Known::new(), STEP_BYTES);
-        loop {
-            for (&target, &heard) in self.carries.known.lock().get(&shadow).into_iter().flatten() {
-                known.insert(target, heard.max(known.get(&target).copied().unwrap_or_default()));
+        cargo: &mut Cargo<'_>,
+        Step { from, bytes }: Step,
+    ) -> Result<()> {
+        let (shadow, carries) = (cargo.shadow, &self.carries);
+        let (origin, rest) = (Origin::Shadow(shadow), from..cargo.length);
+        let first_bytes =
+            if from + bytes < cargo.length { container.event_bytes(origin, from).await? } else { 0 };
+        let _room =
+            carries.window.acquire_many(bytes.max(first_bytes).min(carries.window_bytes) as u32).await;
+        let events = container.read_events(origin, rest, bytes, true).await?;
+        let to = events.range.end;
+        let append = |(target, (mark, _)): (&Segment, (Offset, Offset))| {
+            let from = Some(mark).filter(|mark| events.range.contains(mark))?;
+            let events = Bytes::from(events.select(target.range, from).parts.concat());
+            let (bytes, source) = (events.len() as u32, Source::Carried { shadow, from, to });
+            Some((Append { container: target.container, segment: target.id, bytes, source }, events))
+        };
+        let appends = cargo.targets.iter().zip(carries.progress(cargo)).filter_map(append).collect();
+        drop(events);
+        let heard = match self.send_carried(appends).await {
+            Err(Error::NoRoom { limit_bytes }) if limit_bytes < bytes => {
+                cargo.step_bytes = limit_bytes / 2;
+                return Ok(());
             }
-            let progress = |target: &Segment| known.get(&target.id).copied().unwrap_or_default();
-            if targets.iter().any(|target| progress(target).0 > length) {
-                return Ok(Err(FalseReceipt));
-            }
-            let Some(from) =
-                targets.iter().map(|target| progress(target).0).min().filter(|from| *from < length)
-            else {
-                let piece =
-                    |target: &&Segment| Piece { segment: target.id, shadow, length: progress(target).1 };
-                return Ok(Ok(targets.iter().map(piece).filter(|piece| piece.length > Offset(0)).collect()));
-            };
-            let events =
-                container.read_events(Origin::Shadow(shadow), from..length, step_bytes, true).await?;
-            let to = events.range.end;
-            let append = |target: &&Segment| {
-                let from = Some(progress(target).0).filter(|from| *from < to)?;
-                let events = Bytes::from(events.select(target.range, from).parts.concat());
-                let source = Source::Carried { shadow, from, to };
-                Some((
-                    Append {
-                        container: target.container,
-                        segment: target.id,
-                        bytes: events.len() as u32,
-                        source,
-                    },
-                    events,
-                ))
-            };
-            let heard = match self.send_carried(targets.iter().filter_map(append).collect()).await {
-                Err(Error::NoRoom { limit_bytes }) if limit_bytes < step_bytes => {
-                    step_bytes = limit_bytes / 2;
-                    continue;
-                }
-                heard => heard?,
-            };
-            self.carries.known.lock().entry(shadow).or_default().extend(&heard);
-            known.extend(heard);
+            heard => heard?,
+        };
+        let mut all = carries.known.lock();
+        let known = all.entry(shadow).or_default();
+        for (target, heard) in heard {
+            let latest = known.entry(target).or_default();
+            *latest = heard.max(*latest);
         }
+        Ok(())
     }
 
     /// Fails only if no target answered. A busy host turns part of a step away, and the rest must still count.
@@ -162,7 +196,7 @@ impl Host {
     }
 }
 
-fn covers(targets: &[&Segment], keys: KeyRange) -> bool {
+fn covers(targets: &[Segment], keys: KeyRange) -> bool {
     let joined = targets.iter().map(|target| Some(target.range)).reduce(|all, next| all?.join(next?));
     joined.flatten().is_some_and(|all| all.covers(keys))
 }

@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use crate::Settings;
 use crate::access::Access;
 use crate::carry::Carries;
+use crate::carry_ahead::Ahead;
 use crate::checkup::checkup;
 use crate::container::Surroundings;
 use crate::forward::Forwarder;
@@ -37,6 +38,7 @@ pub(crate) struct Host {
     pub phase_changed: Notify,
     pub relay: Relay,
     pub carries: Carries,
+    pub ahead: Ahead,
     forwarder: Arc<Forwarder>,
 }
 
@@ -70,11 +72,12 @@ pub async fn run(
             rounds: Arc::new(Rounds::new(env, settings.gather)),
         },
         logs: LogClient::new(env, &registry, cluster, node, settings.log.clone()),
+        carries: Carries::new(&settings),
         settings,
         tenancies: Mutex::default(),
         phase_changed: Notify::new(),
         relay: Relay::new(env, peers),
-        carries: Carries::default(),
+        ahead: Ahead::default(),
         forwarder: Arc::default(),
     });
     let examined = Arc::downgrade(&host);
@@ -143,6 +146,7 @@ impl Host {
                 report.responder.hasten();
                 self.env.spawn(self.clone().report(report)).detach();
             }
+            OrdersCall::CarryAhead(call) => self.carry_ahead(call),
             OrdersCall::Obey(obey) => self.obey(obey),
             OrdersCall::Verify(Inbound { request, responder, .. }) => {
                 self.answer(responder, |host| async move {
@@ -161,11 +165,8 @@ impl Host {
         let obeying = self.container(request.container).map(|container| (container.obey(request), container));
         self.answer(responder, |host| async move {
             let (durable, container) = obeying?;
-            let (obeyed, stranded) = durable.await?;
+            let obeyed = durable.await?;
             host.forget_carries(&container);
-            for stranded in stranded {
-                host.env.spawn(host.clone().carry_ahead(container.clone(), stranded)).detach();
-            }
             Ok(obeyed)
         });
     }

@@ -6,6 +6,7 @@
 mod access;
 mod beat;
 mod carry;
+mod carry_ahead;
 mod checkup;
 mod container;
 mod forward;

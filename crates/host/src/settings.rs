@@ -76,6 +76,11 @@ impl Settings {
         self.memory_bytes / 24
     }
 
+    /// For all that is being carried. Beyond the upper limit it would only be waiting for the logs.
+    pub(crate) fn carry_bytes(&self) -> u64 {
+        (self.memory_bytes / 256).clamp(1 << 20, 8 << 20)
+    }
+
     /// For one container's extents in the log. Their number also bounds a snapshot, and so a takeover's time.
     pub(crate) fn max_logged_extents(&self) -> u64 {
         (self.memory_bytes / 512).min(2_000_000)

@@ -57,6 +57,7 @@ impl Leader {
             self.propose(abort);
         }
         self.tend_groups();
+        self.tend_scales();
         let (settings, now) = (self.around.settings.clone(), self.uptime);
         if lap(&mut self.chores.swept, settings.sweep_interval, now).is_some() {
             self.propose_any(self.state().admit_sweep(now - settings.outcome_memory));
@@ -77,7 +78,7 @@ impl Leader {
         }
     }
 
-    fn streams_where(&self, wanted: impl Fn(&Stream) -> bool) -> Vec<StreamId> {
+    pub(super) fn streams_where(&self, wanted: impl Fn(&Stream) -> bool) -> Vec<StreamId> {
         self.state().streams.iter().filter(|stream| wanted(stream)).map(Stream::id).collect()
     }
 
@@ -116,7 +117,7 @@ impl Leader {
             });
             if let Some(ranges) =
                 autoscaler.step(&sample.collect::<Vec<_>>(), goal, self.around.settings.sample_interval)
-                && self.may_scale(stream)
+                && stream.may_scale()
             {
                 tracing::info!(stream = %stream.name, segments = ranges.len(), "scaling with the load");
                 let successors = stream.lacking(ranges);
@@ -136,14 +137,14 @@ impl Leader {
         if in_use == state.placement.spread_over || !is_due {
             return;
         }
-        let busy = self.streams_where(|stream| !self.may_scale(stream));
-        for id in self.streams_where(|stream| self.may_scale(stream)) {
+        let busy = self.streams_where(|stream| !stream.may_scale());
+        for id in self.streams_where(Stream::may_scale) {
             let stream = self.journal.state().streams.get(id).expect("it was just listed");
             let successors = self.hosts.spread.even_out(stream, &in_use, &self.hosts.meter);
             if !successors.is_empty() {
                 tracing::info!(stream = %stream.name, segments = successors.len(), "moving segments");
                 self.around.env.count("segments_moved");
-                self.propose(Record::Scale { stream: id, attempt: None, successors });
+                self.propose(Record::PlanScale { stream: id, attempt: None, successors });
             }
         }
         if busy.is_empty() {

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anabranch_model::{ContainerId, Error, Lsn, Offset, OrderNumber, OwnerEpoch, Result, ShadowId, TxnId};
 use anabranch_platform::{Backoff, Env, Task};
-use anabranch_wire::calls::orders::{Assign, Carry, Obey, Obeyed, Verify};
+use anabranch_wire::calls::orders::{Assign, Carry, CarryAhead, Obey, Obeyed, Verify};
 use anabranch_wire::rpc::{Call, Peer};
 use tokio::sync::watch;
 
@@ -134,6 +134,15 @@ impl Couriers {
         self.around.env.spawn(async move {
             let answer = deliver(&env, route, &*request).await;
             events.send(Event::Carried(txn, request, answer)).ok();
+        })
+    }
+
+    pub fn carry_ahead(&mut self, request: CarryAhead) -> Task {
+        let (env, events) = (self.around.env.clone(), self.events.clone());
+        let route = self.couriers.entry(request.container).or_default().route.subscribe();
+        self.around.env.spawn(async move {
+            deliver(&env, route, &request).await.ok();
+            events.send(Event::CarriedAhead(request.map.stream, request.container)).ok();
         })
     }
 

@@ -13,6 +13,7 @@ mod hosts;
 mod journal;
 mod monitor;
 mod nodes;
+mod scales;
 mod status;
 mod streams;
 mod transactions;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
-use anabranch_model::{ContainerId, Error, NodeName, Principal, Result, TxnId};
+use anabranch_model::{ContainerId, Error, NodeName, Principal, Result, StreamId, TxnId};
 use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
@@ -68,6 +69,7 @@ enum Event {
     Obeyed(ContainerId, Obeyed),
     Verified(Arc<Verify>, Vec<TxnId>),
     Carried(TxnId, Arc<Carry>, Result<Result<Vec<Piece>, FalseReceipt>>),
+    CarriedAhead(StreamId, ContainerId),
 }
 
 type Events = mpsc::UnboundedSender<Event>;
@@ -92,6 +94,7 @@ struct Leader {
     couriers: couriers::Couriers,
     waits: streams::Waits,
     commits: commits::Commits,
+    scales: scales::Scales,
     attendance: groups::Attendance,
     chores: chores::Chores,
 }
@@ -154,6 +157,7 @@ impl Leader {
             couriers: couriers::Couriers::new(around, &events),
             waits: streams::Waits::default(),
             commits: commits::Commits::default(),
+            scales: scales::Scales::new(),
             attendance: groups::Attendance::default(),
             chores: chores::Chores::new(state, now),
             journal: Journal::new(replicated, around.settings.log_writes_per_s, now),
@@ -163,6 +167,7 @@ impl Leader {
         leader.couriers.follow(&leader.journal);
         leader.resume_groups();
         leader.resume_commits();
+        leader.resume_scales();
         leader
     }
 
@@ -228,6 +233,7 @@ impl Leader {
             Event::Carried(txn, request, answer) => {
                 self.note_carried(txn, Arc::unwrap_or_clone(request), answer)
             }
+            Event::CarriedAhead(stream, container) => self.note_carried_ahead(stream, container),
         }
         self.follow_changes();
     }

@@ -51,6 +51,7 @@ impl Leader {
     /// Commits go first, or a run of scales could keep them waiting for ever.
     pub(super) fn wake_stream(&mut self, stream: StreamId) {
         self.wake_commits(stream);
+        self.advance_scale(stream);
         self.woken.extend(self.waits.calls.remove(&stream).into_iter().flatten());
         let maps = self.waits.maps.remove(&stream).into_iter().flatten();
         self.woken.extend(maps.map(|(_, call)| ControlCall::GetMap(call)));
@@ -110,7 +111,7 @@ impl Leader {
             Err(error) => return self.journal.answer(call.responder, Err(error)),
         };
         let is_repeat = stream.made_epoch(*attempt);
-        if !(self.may_scale(stream) || (is_repeat && stream.is_published())) {
+        if !(stream.may_scale() || (is_repeat && stream.is_published())) {
             return self.waits.hold(*id, ControlCall::Scale(call));
         }
         let map = stream.latest.clone();
@@ -125,10 +126,6 @@ impl Leader {
         }
     }
 
-    pub(super) fn may_scale(&self, stream: &Stream) -> bool {
-        stream.is_published() && !self.commits.holds_back_scale(stream.id())
-    }
-
     pub(super) fn begin_scale(
         &mut self,
         stream: StreamId,
@@ -139,7 +136,7 @@ impl Leader {
         let successors =
             self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &in_use)?;
         state.queues.require_room(successors.iter().map(|site| site.1), &self.around.settings.limits)?;
-        self.propose(Record::Scale { stream, attempt, successors });
+        self.propose(Record::PlanScale { stream, attempt, successors });
         Ok(())
     }
 

@@ -51,12 +51,14 @@ pub enum Record {
     CreateStream(CreateStream, Vec<Site>),
     ConfigureStream(StreamId, StreamSettings),
     DeleteStream(StreamId),
-    /// Seals whatever the successors overlap. A scale that no client asked for has no attempt.
-    Scale {
+    /// Has the successors created. A scale that no client asked for has no attempt.
+    PlanScale {
         stream: StreamId,
         attempt: Option<Attempt>,
         successors: Vec<Site>,
     },
+    /// Seals whatever the planned successors overlap.
+    Scale(StreamId),
     Cut {
         streams: Vec<StreamId>,
         retention_cuts: usize,
@@ -90,7 +92,7 @@ pub enum Record {
 /// What a record did that someone may be waiting for.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Change {
-    /// The stream has published an epoch, or is gone.
+    /// The stream has published an epoch, has all its planned segments, or is gone.
     Stream(StreamId),
     Cut(CutId, Cut),
     HandedIn(TxnId, Participant),
@@ -128,7 +130,10 @@ impl State {
             Record::CreateStream(request, sites) => self.create_stream(request, &sites),
             Record::ConfigureStream(stream, settings) => self.streams.stream_mut(stream).settings = settings,
             Record::DeleteStream(stream) => self.delete_stream(stream),
-            Record::Scale { stream, attempt, successors } => self.scale(stream, attempt, &successors),
+            Record::PlanScale { stream, attempt, successors } => {
+                self.plan_scale(stream, attempt, &successors)
+            }
+            Record::Scale(stream) => self.scale(stream),
             Record::Cut { streams, retention_cuts } => self.begin_cut(&streams, retention_cuts),
             Record::Retain(stream) => self.retain(stream),
 

@@ -1,21 +1,44 @@
 //! Splits and merges.
 //!
-//! A scale is one record, which queues the successors' creation and the predecessors' seals behind every earlier
-//! merge. Its epoch is *published* when all of those are obeyed. Until then the stream takes no other scale or cut,
-//! and no commit into the scaled ranges is decided, so nothing can land in a successor while a predecessor is open.
+//! A scale is two records. The *plan* has the successors created, and changes nothing that a client can see. The
+//! second queues the predecessors' seals behind every earlier merge. Its epoch is *published* when all of those orders
+//! are obeyed. Until then the stream takes no other scale or cut, and no commit into the scaled ranges is decided, so
+//! nothing can land in a successor while a predecessor is open.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use anabranch_model::{Error, KeyRange, Offset, Result, SegmentId, StreamId, StreamMap};
+use anabranch_model::{Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId, StreamMap};
 use anabranch_wire::calls::control::{Attempt, ScalePlan};
 use anabranch_wire::calls::orders::Order;
+use serde::{Deserialize, Serialize};
 
 use super::streams::{Seal, require_segment_count};
 use super::{Change, Site, State, Stream};
 use crate::Limits;
 
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    attempt: Option<Attempt>,
+    /// In key order.
+    pub(super) successors: Vec<Segment>,
+    uncreated: usize,
+}
+
 impl Stream {
+    /// The epoch that its plan would make, once all of that has been created.
+    pub fn coming(&self) -> Option<StreamMap> {
+        let plan = self.plan.as_ref().filter(|plan| plan.uncreated == 0)?;
+        let planned = self.in_next_epoch(plan.successors.clone());
+        let kept = self.latest.segments.iter().filter(|it| planned.overlapping(it.range).is_empty());
+        Some(self.in_next_epoch(kept.chain(&plan.successors).copied().collect()))
+    }
+
+    fn in_next_epoch(&self, mut segments: Vec<Segment>) -> StreamMap {
+        segments.sort_unstable_by_key(|segment| segment.range);
+        StreamMap { stream: self.id(), epoch: self.latest.epoch.next(), segments }
+    }
+
     /// The ranges of the segments that `plan` creates, in key order. There are none if it changes nothing.
     pub fn successors(&self, plan: &ScalePlan, limits: &Limits) -> Result<Vec<KeyRange>> {
         match plan {
@@ -62,31 +85,31 @@ impl Stream {
 }
 
 impl State {
-    pub(super) fn scale(&mut self, id: StreamId, attempt: Option<Attempt>, sites: &[Site]) {
+    pub(super) fn plan_scale(&mut self, id: StreamId, attempt: Option<Attempt>, sites: &[Site]) {
+        let plan = Plan { attempt, successors: self.create_segments(id, sites), uncreated: sites.len() };
         let stream = self.streams.stream_mut(id);
-        assert!(stream.is_published(), "a stream has one unpublished epoch at most");
-        let (old, epoch) = (stream.latest.clone(), stream.latest.epoch.next());
-        let created = StreamMap { stream: id, epoch, segments: self.create_segments(id, epoch, sites) };
-        let (mut segments, mut steps) = (created.segments.clone(), sites.len());
-        for &segment in &old.segments {
-            let successors = created.overlapping(segment.range).to_vec();
-            if successors.is_empty() {
-                segments.push(segment);
-                continue;
-            }
-            let life = self.streams.segment_mut(segment.id).expect("a stream's segments exist");
-            life.seal = Some(Seal { epoch, successors: successors.clone(), length: None });
-            self.queues.push(segment.container, Order::Seal { segment: segment.id, successors });
-            steps += 1;
-        }
-        segments.sort_unstable_by_key(|segment| segment.range);
+        assert!(stream.may_scale(), "a stream has one scale under way at most");
+        stream.plan = Some(plan);
+    }
 
+    pub(super) fn scale(&mut self, id: StreamId) {
         let stream = self.streams.stream_mut(id);
-        stream.latest = Arc::new(StreamMap { stream: id, epoch, segments });
+        let new = Arc::new(stream.coming().expect("a scale has been planned"));
+        let Plan { attempt, successors, .. } = stream.plan.take().expect("a scale has been planned");
+        let old = std::mem::replace(&mut stream.latest, new.clone());
         assert_eq!(coalesce(&stream.ranges()), [KeyRange::ALL], "an epoch covers every key once");
-        stream.steps_left = steps;
+        let replaced: Vec<_> = old.segments.iter().filter(|&&it| new.overlapping(it.range) != [it]).collect();
+        stream.steps_left = replaced.len();
         stream.epochs.push((self.clock.wall, attempt));
-        stream.segments.extend(created.segments.iter().map(|segment| segment.id));
+        stream.segments.extend(successors.iter().map(|segment| segment.id));
+        self.streams.enrol(id, new.epoch, &successors);
+
+        for segment in replaced {
+            let successors = new.overlapping(segment.range).to_vec();
+            let life = self.streams.segment_mut(segment.id).expect("a stream's segments exist");
+            life.seal = Some(Seal { epoch: new.epoch, successors: successors.clone(), length: None });
+            self.queues.push(segment.container, Order::Seal { segment: segment.id, successors });
+        }
         self.groups.note_scaled(id);
     }
 
@@ -100,8 +123,9 @@ impl State {
 
     pub(super) fn note_scale_step(&mut self, id: StreamId) {
         let Some(stream) = self.streams.find_mut(id) else { return };
-        stream.steps_left -= 1;
-        if stream.is_published() {
+        let steps_left = stream.plan.as_mut().map_or(&mut stream.steps_left, |plan| &mut plan.uncreated);
+        *steps_left -= 1;
+        if *steps_left == 0 {
             stream.published = Some(stream.latest.clone());
             self.changes.push(Change::Stream(id));
         }

@@ -12,6 +12,7 @@ use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
 use super::retention::Retained;
+use super::scale::Plan;
 use super::{Change, Record, Site, State};
 use crate::Limits;
 
@@ -34,6 +35,7 @@ pub struct Stream {
     pub published: Option<Arc<StreamMap>>,
     /// How many creations and seals of the latest epoch are not yet obeyed.
     pub(super) steps_left: usize,
+    pub plan: Option<Plan>,
     /// When each epoch began, and who asked for it.
     pub epochs: Vec<(Timestamp, Option<Attempt>)>,
     /// Past and present, in order.
@@ -75,6 +77,10 @@ impl Stream {
 
     pub fn is_published(&self) -> bool {
         self.steps_left == 0
+    }
+
+    pub fn may_scale(&self) -> bool {
+        self.is_published() && self.plan.is_none()
     }
 
     pub fn made_epoch(&self, attempt: Attempt) -> bool {
@@ -136,6 +142,12 @@ impl Streams {
         }
     }
 
+    /// Until then no receipt, position or cut can name them.
+    pub(super) fn enrol(&mut self, stream: StreamId, created: Epoch, segments: &[Segment]) {
+        let life = |segment| SegmentLife { stream, segment, created, start: Offset(0), seal: None };
+        self.segments.extend(segments.iter().map(|&segment| (segment.id, life(segment))));
+    }
+
     pub(super) fn stream_mut(&mut self, id: StreamId) -> &mut Stream {
         self.find_mut(id).expect("an admitted record names a stream that exists")
     }
@@ -153,12 +165,14 @@ impl State {
     pub(super) fn create_stream(&mut self, request: CreateStream, sites: &[Site]) {
         let id = self.streams.last_stream.next();
         self.streams.last_stream = id;
-        let segments = self.create_segments(id, Epoch(0), sites);
+        let segments = self.create_segments(id, sites);
+        self.streams.enrol(id, Epoch(0), &segments);
         let stream = Stream {
             name: request.name.clone(),
             settings: request.settings,
             published: None,
             steps_left: segments.len(),
+            plan: None,
             epochs: vec![(self.clock.wall, Some(request.attempt))],
             segments: segments.iter().map(|segment| segment.id).collect(),
             cuts_under_way: 0,
@@ -170,17 +184,10 @@ impl State {
         self.streams.streams.insert(id, stream);
     }
 
-    pub(super) fn create_segments(
-        &mut self,
-        stream: StreamId,
-        created: Epoch,
-        sites: &[Site],
-    ) -> Vec<Segment> {
+    pub(super) fn create_segments(&mut self, stream: StreamId, sites: &[Site]) -> Vec<Segment> {
         let create = |&(range, container): &Site| {
             self.streams.last_segment = self.streams.last_segment.next();
             let segment = Segment { id: self.streams.last_segment, container, range };
-            let life = SegmentLife { stream, segment, created, start: Offset(0), seal: None };
-            self.streams.segments.insert(segment.id, life);
             self.queues.push(container, Order::Create { stream, segment });
             segment
         };
@@ -191,7 +198,9 @@ impl State {
         let stream = self.streams.streams.remove(&id).expect("only a stream that exists is deleted");
         self.streams.names.remove(&stream.name);
         let lives = stream.segments.iter().filter_map(|segment| self.streams.segments.remove(segment));
-        for container in lives.map(|life| life.segment.container).collect::<BTreeSet<_>>() {
+        let planned = stream.plan.into_iter().flat_map(|plan| plan.successors);
+        let segments = lives.map(|life| life.segment).chain(planned);
+        for container in segments.map(|segment| segment.container).collect::<BTreeSet<_>>() {
             self.queues.push(container, Order::Delete { stream: id });
         }
         self.groups.reading(id).iter().for_each(|group| self.delete_group(group));

@@ -42,7 +42,6 @@ use tokio::sync::{Notify, Semaphore, watch};
 use self::cache::Cache;
 use self::core::Core;
 use self::fetch::Fetches;
-pub(crate) use self::obey::Stranded;
 pub(crate) use self::read::Origin;
 pub(crate) use self::select::Selection;
 pub(crate) use self::turns::Turns;
@@ -180,6 +179,11 @@ impl Container {
                 .map_err(|_| Error::Interrupted("the container lost its log's quorum, or moved".into()))?;
             Ok(result)
         }
+    }
+
+    /// Waits until all that [`Container::inspect`] has shown is durable.
+    pub async fn settle(&self) -> Result<()> {
+        self.durably(Urgency::Data, |_| Ok(())).await
     }
 
     pub async fn marks(&self, writer: WriterId, segments: &[SegmentId]) -> Result<Vec<Mark>> {

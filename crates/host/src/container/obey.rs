@@ -1,36 +1,29 @@
 //! The controller's side of a container: orders, and the checking of receipts.
 
 use anabranch_ledger::Urgency;
-use anabranch_model::{Offset, OrderNumber, Result, Segment, SegmentId, ShadowId, TxnId};
+use anabranch_model::{Offset, OrderNumber, Result, SegmentId, ShadowId, TxnId};
 use anabranch_wire::calls::orders::{Obey, Obeyed, Order};
 
 use super::Container;
 use super::core::Core;
 use crate::state::Record;
 
-/// Shadows of a segment that has just been sealed, and where their events belong now.
-pub(crate) struct Stranded {
-    pub shadows: Vec<(ShadowId, Offset)>,
-    pub successors: Vec<Segment>,
-}
-
 impl Container {
     /// The orders are carried out before this returns, so calls keep their order. The future waits for the log.
-    pub fn obey(&self, obey: Obey) -> impl Future<Output = Result<(Obeyed, Vec<Stranded>)>> + use<> {
+    pub fn obey(&self, obey: Obey) -> impl Future<Output = Result<Obeyed>> + use<> {
         let env = self.env.clone();
         self.durably(Urgency::Control, move |core| {
             if core.state().keeps_results_up_to(obey.logged) {
                 core.propose(Record::Logged(obey.logged), Urgency::Control);
             }
-            let mut stranded = Vec::new();
             for (order, number) in obey.orders.into_iter().zip(obey.first.0..) {
                 if OrderNumber(number) == core.state().obeyed().next() {
-                    stranded.extend(carry_out(core, order));
+                    carry_out(core, order);
                 } else {
                     env.count("order_passed_over");
                 }
             }
-            Ok((core.state().results(), stranded))
+            Ok(core.state().results())
         })
     }
 
@@ -60,23 +53,17 @@ impl Container {
     }
 }
 
-fn carry_out(core: &mut Core, order: Order) -> Option<Stranded> {
-    let (mut grown, mut stranded): (Vec<SegmentId>, _) = (Vec::new(), None);
-    let deletes = matches!(order, Order::Delete { .. });
-    match &order {
-        Order::Merge { pieces, .. } => grown.extend(pieces.iter().map(|piece| piece.segment)),
-        Order::Seal { segment, successors } => {
-            grown.push(*segment);
-            let shadows = core.state().shadows().filter(|(shadow, _)| shadow.origin == *segment).collect();
-            stranded = Some(Stranded { shadows, successors: successors.clone() });
-        }
-        _ => {}
-    }
+fn carry_out(core: &mut Core, order: Order) {
+    let mut grown: Vec<SegmentId> = match &order {
+        Order::Merge { pieces, .. } => pieces.iter().map(|piece| piece.segment).collect(),
+        Order::Seal { segment, .. } => vec![*segment],
+        _ => Vec::new(),
+    };
+    let ends_segments = matches!(order, Order::Seal { .. } | Order::Delete { .. });
     let lsn = core.propose(Record::Order(order), Urgency::Control);
     grown.dedup();
     grown.into_iter().for_each(|segment| core.reveal(segment, lsn));
-    if deletes || stranded.is_some() {
+    if ends_segments {
         core.forget_ended_segments();
     }
-    stranded
 }

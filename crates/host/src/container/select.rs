@@ -28,6 +28,12 @@ pub(crate) struct Selection {
 }
 
 impl Container {
+    /// The size of the event at `offset`, which must be durable.
+    pub async fn event_bytes(self: &Arc<Self>, origin: Origin, offset: Offset) -> Result<u64> {
+        let end = offset + EventHeader::BYTES as u64;
+        Ok(headers(&self.read(origin, offset..end, end).await?, offset..end)[0].1.end - offset)
+    }
+
     /// Reads whole events from the start of `range`: at least one, and otherwise up to `limit_bytes`.
     ///
     /// `range` must be durable. Only with `by_key` can the result be asked for part of its keys.

@@ -167,7 +167,7 @@ impl State {
     }
 
     /// Every shadow, but no carried piece, with its length.
-    pub fn shadows(&self) -> impl Iterator<Item = (ShadowId, Offset)> {
+    pub fn shadows(&self) -> impl DoubleEndedIterator<Item = (ShadowId, Offset)> {
         self.shadows
             .iter()
             .filter(|((shadow, beside), _)| shadow.origin == *beside)

@@ -42,6 +42,7 @@ pub const UNCOMMON: &[&str] = &[
     "retention_enforced",
     "segments_moved",
     "shadow_carried",
+    "shadows_carried_ahead",
     "snapshot_hurried",
     "snapshot_restored",
     "stream_autoscaled",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anabranch_model::{
     Address, BootId, CommitNumber, ContainerId, Latencies, NodeName, Offset, OrderNumber, OwnerEpoch,
-    Segment, SegmentId, ShadowId, StreamId, TxnId,
+    Segment, SegmentId, ShadowId, StreamId, StreamMap, TxnId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,7 @@ crate::service! {
         3: Obey -> Obeyed,
         4: Verify -> Vec<TxnId>,
         5: Carry -> Result<Vec<Piece>, FalseReceipt>,
+        6: CarryAhead -> (),
     }
 }
 
@@ -188,3 +189,13 @@ pub struct Carry {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FalseReceipt;
+
+/// Starts carrying every shadow of a stream whose segment is not in `map`, and goes on as long as they grow.
+///
+/// It is answered once little is left, and takes the place of the last such call. It only saves commits work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CarryAhead {
+    pub container: ContainerId,
+    /// The coming epoch, whose segments have been created.
+    pub map: Arc<StreamMap>,
+}

@@ -127,11 +127,19 @@ impl Story {
         self.stream(stream).latest.segments.clone()
     }
 
+    /// Has the successors created, and leaves the seals to be obeyed.
     fn begin_scale(&mut self, stream: StreamId, plan: &ScalePlan) -> Result<()> {
+        self.plan_scale(stream, plan)?;
+        self.obey_all();
+        self.apply(Record::Scale(stream));
+        Ok(())
+    }
+
+    fn plan_scale(&mut self, stream: StreamId, plan: &ScalePlan) -> Result<()> {
         let ranges = self.stream(stream).successors(plan, &self.limits)?;
         let (attempt, successors) =
             (Some(self.attempt()), ranges.into_iter().zip(CONTAINERS.into_iter().cycle()));
-        self.apply(Record::Scale { stream, attempt, successors: successors.collect() });
+        self.apply(Record::PlanScale { stream, attempt, successors: successors.collect() });
         Ok(())
     }
 

@@ -85,6 +85,33 @@ fn commit_waits_for_publication_only_if_it_wrote_to_the_scaled_keys() {
 }
 
 #[test]
+fn planned_scale_holds_up_no_commit_and_its_successors_take_none() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    let origin = story.segments(stream)[0];
+    story.plan_scale(stream, &ScalePlan::To(2)).unwrap();
+    story.obey(CONTAINERS[0]);
+    assert_eq!(story.stream(stream).coming(), None);
+    story.obey(CONTAINERS[1]);
+    let successor = story.stream(stream).coming().unwrap().segments[0];
+
+    let (honest, early) = (closed(&mut story, &[(origin, 10)]), closed(&mut story, &[(successor, 10)]));
+    assert!(matches!(story.step(early, &[]), Step::Decide(Record::Abort(..))));
+    story.decide(honest);
+    story.obey_all();
+    assert_eq!(story.lengths, [(origin.id, Offset(10))].into());
+}
+
+#[test]
+fn deleting_a_stream_drops_its_planned_segments() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    story.plan_scale(stream, &ScalePlan::To(2)).unwrap();
+    story.enact(story.state.streams.admit_delete(stream)).unwrap();
+    assert!(CONTAINERS.iter().all(|&it| story.obey(it).last() == Some(&Order::Delete { stream })));
+}
+
+#[test]
 fn writes_on_both_sides_of_a_merge_and_a_second_seal_land_oldest_first() {
     let mut story = Story::default();
     let stream = story.create("payments", 2);

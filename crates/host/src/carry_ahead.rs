@@ -1,0 +1,126 @@
+//! Carries open transactions' shadows before their commits ask for it, from a scale's plan until they stop growing.
+//!
+//! It begins with little in flight, so that terminals hardly notice, and doubles that for each second that it is
+//! behind. The newest transactions go first, since the oldest may well commit before the seals.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{ContainerId, Result, ShadowId, StreamId, StreamMap};
+use anabranch_platform::Task;
+use anabranch_wire::calls::orders::CarryAhead;
+use anabranch_wire::rpc::{Inbound, Responder};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+
+use crate::carry::{Cargo, SHADOWS_AT_ONCE};
+use crate::container::Container;
+use crate::host::Host;
+use crate::state::State;
+
+const FIRST_WINDOW_BYTES: u64 = 512 << 10;
+const MOST_DOUBLINGS: u64 = 3;
+/// Shadows are looked at this often. If what is new takes no longer than that to carry, it has caught up.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Participants hear of a scale when they next send, which may be seconds after it.
+const QUIET_FOR: Duration = Duration::from_secs(15);
+
+pub(crate) struct Ahead {
+    followers: Mutex<BTreeMap<(ContainerId, StreamId), Task>>,
+    /// Each doubling halves what a byte takes of it.
+    window: Semaphore,
+}
+
+impl Default for Ahead {
+    fn default() -> Self {
+        Self { followers: Mutex::default(), window: Semaphore::new(FIRST_WINDOW_BYTES as usize) }
+    }
+}
+
+impl Host {
+    pub fn carry_ahead(self: &Arc<Self>, Inbound { request, responder, .. }: Inbound<CarryAhead>) {
+        let (host, key) = (self.clone(), (request.container, request.map.stream));
+        let follower = self.env.spawn(async move {
+            let mut caller = Some(responder);
+            let ended = host.follow_shadows(&request, &mut caller).await;
+            caller.into_iter().for_each(|caller| caller.finish(ended.clone()));
+            host.ahead.followers.lock().remove(&key);
+        });
+        self.ahead.followers.lock().insert(key, follower);
+    }
+
+    async fn follow_shadows(
+        self: &Arc<Self>,
+        request: &CarryAhead,
+        caller: &mut Option<Responder<CarryAhead>>,
+    ) -> Result<()> {
+        let (mut worked_at, mut caught_up_at) = (self.env.now(), self.env.now());
+        while self.env.now() < worked_at + QUIET_FOR {
+            let (container, next_look) = (self.container(request.container)?, self.env.now() + LOOK_EVERY);
+            let mut cargoes = container.inspect(|state| stranded(state, &request.map));
+            cargoes.retain(|it| {
+                self.carries.rest_of(it).is_some() && !self.carries.is_committing(it.shadow.txn)
+            });
+            let mut all_arrived = true;
+            if !cargoes.is_empty() {
+                container.settle().await?;
+                all_arrived = self.carry_all(&container, cargoes, caught_up_at).await;
+                worked_at = self.env.now();
+            }
+            if all_arrived && self.env.now() <= next_look {
+                caught_up_at = self.env.now();
+                caller.take().into_iter().for_each(|caller| caller.reply(&()));
+            }
+            self.env.sleep_until(next_look).await;
+        }
+        Ok(())
+    }
+
+    /// Gives whether all went well.
+    async fn carry_all(
+        self: &Arc<Self>,
+        container: &Arc<Container>,
+        cargoes: Vec<Cargo<'_>>,
+        since: Instant,
+    ) -> bool {
+        self.env.count("shadows_carried_ahead");
+        let shadows = cargoes.len() as u64;
+        let carries =
+            stream::iter(cargoes).map(|cargo| self.carry_gently(container, cargo, shadows, since)).boxed();
+        carries.buffer_unordered(SHADOWS_AT_ONCE).fold(true, async |all, one| all && one.is_ok()).await
+    }
+
+    async fn carry_gently(
+        self: &Arc<Self>,
+        container: &Arc<Container>,
+        mut cargo: Cargo<'_>,
+        among: u64,
+        since: Instant,
+    ) -> Result<()> {
+        while let Some(from) = self.carries.rest_of(&cargo) {
+            let doublings = (self.env.now() - since).as_secs().min(MOST_DOUBLINGS);
+            let step = cargo.step_within((FIRST_WINDOW_BYTES << doublings) / among, from);
+            let _room = self.ahead.window.acquire_many((step.bytes >> doublings) as u32).await;
+            if self.carries.is_committing(cargo.shadow.txn) {
+                break;
+            }
+            self.carry_step(container, &mut cargo, step).await?;
+        }
+        Ok(())
+    }
+}
+
+/// The shadows of the stream's segments that are not in `map`, newest first.
+fn stranded<'a>(state: &State, map: &'a StreamMap) -> Vec<Cargo<'a>> {
+    let replaced: FxHashMap<_, _> = (state.segments())
+        .filter(|(id, segment)| segment.stream == map.stream && map.overlapping(segment.range)[0].id > *id)
+        .map(|(id, segment)| (id, segment.range))
+        .collect();
+    let cargo = |(shadow, length): (ShadowId, _)| {
+        Some(Cargo::new(shadow, length, *replaced.get(&shadow.origin)?, &map.segments))
+    };
+    if replaced.is_empty() { Vec::new() } else { state.shadows().rev().filter_map(cargo).collect() }
+}
