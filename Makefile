@@ -1,4 +1,4 @@
-.PHONY: build build-kafka demo test test-python audit soak mutants fuzz lint tools bench-log bench-python bench-restart bench-takeover
+.PHONY: build build-kafka demo test test-python audit soak mutants fuzz lint tools bench-commit bench-log bench-python bench-restart bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -47,6 +47,10 @@ mutants:
 lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# Commits of flushed transactions to 300 segments, at 18,000 a minute. It fails over 25 ms at p99. HOSTS is 3 unless given.
+bench-commit:
+	cargo bench --locked -p anabranch-cli --bench commit -- $(HOSTS)
 
 # One log on three servers, against fio on the same disk. It takes 10 GB under TMPDIR.
 bench-log:
