@@ -5,6 +5,7 @@
 
 mod access;
 mod beat;
+mod burst;
 mod carry;
 mod carry_ahead;
 mod checkup;

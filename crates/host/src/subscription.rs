@@ -1,19 +1,23 @@
 //! Pushes a segment's events to a reader, as they become durable and as fast as it takes them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{Error, Offset, Result};
 use anabranch_wire::calls::events::{Delivery, Subscribe};
 use anabranch_wire::rpc::{Inbound, Peer, Responder};
 use futures::{FutureExt, StreamExt};
 
-use crate::container::{Container, Origin, Selection};
+use crate::burst::Burst;
+use crate::container::{Container, Events, Origin, Selection};
 use crate::host::Host;
 
 /// How much of the segment one delivery covers, as far as the reader has room.
 const DELIVERY_BYTES: u64 = 256 << 10;
 const MIN_DELIVERY_BYTES: u64 = 16 << 10;
+/// Timers are no finer than this.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 
 impl Host {
     pub async fn subscribe(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Subscribe>) {
@@ -43,6 +47,7 @@ impl Host {
         let Subscribe { segment, range: keys, from: mut next, until, .. } = *request;
         let by_key =
             !container.inspect(|state| state.segment(segment).map(|segment| keys.covers(segment.range)))?;
+        let mut burst = request.ticks.map(|ticks| Burst::new(ticks, self.env.now()));
         while responder.ready().await {
             if until.is_some_and(|until| until <= next) {
                 return responder.push(&Delivery { stretches: Vec::new(), next, successors: None }, &[]);
@@ -60,6 +65,9 @@ impl Host {
                 let events =
                     container.read_events(Origin::Segment(segment), unread, limit_bytes, by_key).await?;
                 selection = if by_key { events.select(keys, next) } else { events.all() };
+                if let Some(burst) = &mut burst {
+                    self.spread(burst, &events, length).await;
+                }
                 next = events.range.end;
             }
             let delivery = Delivery {
@@ -77,11 +85,26 @@ impl Host {
         }
         Ok(())
     }
+
+    /// Only commits come in bursts.
+    async fn spread(&self, burst: &mut Burst, events: &Events, length: Offset) {
+        let (Range { start, end }, chance) =
+            (events.range.clone(), self.env.random() as f64 / u64::MAX as f64);
+        let pause =
+            events.has_commit().then(|| burst.pause(self.env.now(), end - start, length - start, chance));
+        if let Some(pause) = pause.filter(|pause| *pause >= SHORTEST_PAUSE) {
+            self.env.count("burst_spread");
+            self.env.sleep(pause).await;
+        }
+        if end == length {
+            burst.note_caught_up();
+        }
+    }
 }
 
 /// Leaves the owner whenever the reader has no room, so that nothing is kept here for one that never reads.
 async fn relay(owner: &Peer, request: &Subscribe, responder: &Responder<Subscribe>) -> Result<()> {
-    let mut request = Subscribe { relayed: true, ..request.clone() };
+    let mut request = Subscribe { relayed: true, ticks: None, ..request.clone() };
     while responder.ready().await {
         let mut deliveries = owner.subscribe(&request, DELIVERY_BYTES as u32);
         loop {

@@ -163,6 +163,7 @@ fn readers_that_never_read_leave_owners_and_relays_bounded_and_serving() -> Resu
             from: Offset(0),
             until: None,
             linger_ms: 0,
+            ticks: None,
         };
         let (env, read) = (attacker(rig).await?, Request::of(read));
         let reads =
@@ -192,6 +193,7 @@ fn subscriptions_beyond_the_bound_are_turned_away() -> Result<()> {
             from: Offset(0),
             until: None,
             linger_ms: 0,
+            ticks: None,
         };
         let (env, wait) = (attacker(rig).await?, Request::of(wait));
         let frames: Vec<_> = (1..=50_000).flat_map(|id| wait.frame(id, 1)).collect();

@@ -119,6 +119,7 @@ impl Scene {
                 from: start,
                 until: Some(start),
                 linger_ms: 0,
+                ticks: None,
             })
         };
         vec![

@@ -135,6 +135,7 @@ fn revoking_a_token_ends_its_subscriptions_at_every_host_and_stops_its_readers_a
             from: Offset(0),
             until: None,
             linger_ms: 0,
+            ticks: None,
         };
         let mut sockets = Vec::new();
         for host in rig.hosts() {

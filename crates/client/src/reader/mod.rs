@@ -13,6 +13,7 @@ use anabranch_model::{CommitNumber, Error, Event, KeyRange, Offset, Position, Re
 use anabranch_platform::Task;
 use tokio::sync::mpsc;
 
+use crate::worker::TickClock;
 use crate::{Stream, position};
 use cursor::{Cursor, Leg};
 use subscription::{Haul, Subscription, Tag};
@@ -89,6 +90,7 @@ pub struct Reader {
     cursor: Cursor,
     keys: KeyRange,
     linger_ms: u32,
+    clock: Option<TickClock>,
     buffer_bytes: u32,
     head: Head,
     finished: bool,
@@ -127,16 +129,22 @@ impl Reader {
             .iter()
             .chain([&position])
             .try_for_each(|it| position::require_valid(it, stream.id()))?;
-        Ok(Self::new(stream, position, options))
+        Ok(Self::new(stream, position, options, None))
     }
 
-    pub(crate) fn new(stream: &Stream, position: Position, options: ReadOptions) -> Self {
+    pub(crate) fn new(
+        stream: &Stream,
+        position: Position,
+        options: ReadOptions,
+        clock: Option<TickClock>,
+    ) -> Self {
         let (sender, hauls) = mpsc::channel(1);
         let mut reader = Self {
             stream: stream.clone(),
             cursor: Cursor::new(position.clone(), options.until),
             keys: options.keys,
             linger_ms: options.linger.as_millis().try_into().unwrap_or(u32::MAX),
+            clock,
             buffer_bytes: options.buffer_bytes,
             head: if matches!(options.from, Start::Head) { Head::Following } else { Head::Left },
             finished: false,
@@ -257,8 +265,9 @@ impl Reader {
     fn subscribe(&mut self, leg: Leg, window_bytes: u32) -> Running {
         self.serial += 1;
         let (hosts, tag) = (self.stream.hosts(), Tag { range: leg.from.range, serial: self.serial });
-        let (linger_ms, hauls) = (self.linger_ms, self.sender.clone());
-        let subscription = Subscription { hosts: hosts.clone(), tag, leg, linger_ms, window_bytes, hauls };
+        let (linger_ms, clock, hauls) = (self.linger_ms, self.clock, self.sender.clone());
+        let subscription =
+            Subscription { hosts: hosts.clone(), tag, leg, linger_ms, clock, window_bytes, hauls };
         Running { leg, tag, _task: hosts.env.spawn(subscription.run()) }
     }
 }

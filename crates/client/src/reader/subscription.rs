@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use super::StoredEvent;
 use super::cursor::Leg;
 use crate::hosts::{Hosts, Need, Wait};
+use crate::worker::TickClock;
 
 /// A delivery that has been checked.
 pub struct Haul {
@@ -34,6 +35,7 @@ pub struct Subscription {
     pub tag: Tag,
     pub leg: Leg,
     pub linger_ms: u32,
+    pub clock: Option<TickClock>,
     pub window_bytes: u32,
     pub hauls: mpsc::Sender<(Tag, Result<Haul>)>,
 }
@@ -61,7 +63,9 @@ impl Subscription {
         let Segment { id: segment, container, .. } = from.segment;
         let route = self.hosts.route(Need::Owner(container))?;
         let (range, linger_ms, relayed) = (from.range, self.linger_ms, route.direct);
-        let request = Subscribe { relayed, container, segment, range, from: from.offset, until, linger_ms };
+        let ticks = self.clock.map(|clock| clock.ticks(self.hosts.env.wall_clock()));
+        let request =
+            Subscribe { relayed, container, segment, range, from: from.offset, until, linger_ms, ticks };
         let mut replies = route.peer.subscribe(&request, self.window_bytes);
         loop {
             let ended_early = || Err(Error::Unavailable("a subscription ended early".into()));

@@ -57,7 +57,7 @@ impl Transaction {
         Self {
             hosts: hosts.clone(),
             who,
-            pacing: Pacing { linger, longest_leisure, window_bytes, flush_at: None },
+            pacing: Pacing { linger, longest_leisure, window_bytes, flush_at: None, is_in_crowd: false },
             streams: BTreeMap::new(),
             scratch: BytesMut::new(),
             advances: Vec::new(),
@@ -156,6 +156,10 @@ impl Transaction {
     /// slower way that costs the store far less. An earlier flush is still safe, but has more to wait for.
     pub fn expect_flush_in(&mut self, span: Duration) {
         self.pacing.flush_at = self.hosts.env.now().checked_add(span);
+    }
+
+    pub(crate) fn expect_crowd(&mut self) {
+        self.pacing.is_in_crowd = true;
     }
 
     pub(crate) fn set_advance(&mut self, advance: Option<Advance>) {

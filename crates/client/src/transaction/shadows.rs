@@ -26,6 +26,8 @@ const MAX_HELD_UP: Duration = Duration::from_millis(100);
 const FEW_APPENDS: usize = 4;
 const SMALL_APPEND_BYTES: usize = 8 << 10;
 const MOST_EXTENSIONS: u8 = 15;
+/// What goes on gathering may be left for the flush, and a crowd's flushes add up.
+const MOST_EXTENDED_IN_CROWD_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Halt {
@@ -165,7 +167,8 @@ impl Shadows {
 
     fn is_spread_thin(&self) -> bool {
         let appends = self.lanes.values().filter(|lane| !lane.gathered.is_empty()).count();
-        appends > FEW_APPENDS && self.gathered_bytes < appends * SMALL_APPEND_BYTES
+        let is_too_much = self.pacing.is_in_crowd && self.gathered_bytes > MOST_EXTENDED_IN_CROWD_BYTES;
+        !is_too_much && appends > FEW_APPENDS && self.gathered_bytes < appends * SMALL_APPEND_BYTES
     }
 
     fn queue_from(&mut self, least_bytes: usize) {

@@ -17,6 +17,7 @@ const PACING: Pacing = Pacing {
     longest_leisure: Duration::from_secs(2),
     window_bytes: 2 << 20,
     flush_at: None,
+    is_in_crowd: false,
 };
 
 /// The store's rules on shadows.

@@ -18,6 +18,7 @@ use bytes::BytesMut;
 
 use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Transaction, position};
 use member::Member;
+pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
 use ration::Ration;
 
@@ -97,7 +98,7 @@ impl Worker {
             member,
             version,
             wanted,
-            reader: Reader::new(source, position.clone(), reading),
+            reader: Reader::new(source, position.clone(), reading, Some(options.clock())),
             committed: Some(position),
             work: None,
             ration: Ration::default(),
@@ -308,7 +309,7 @@ impl Worker {
     fn work(&mut self) -> &mut Work {
         let hosts = self.source.hosts();
         self.work.get_or_insert_with(|| {
-            let (round, wait) = self.options.next_tick(hosts.env.wall_clock());
+            let (round, wait) = self.options.clock().next_tick(hosts.env.wall_clock());
             let tick = Tick { due: hosts.env.now() + wait, events: 0 };
             Work { round, tick, attempt: hosts.attempt(), transaction: None }
         })
@@ -324,6 +325,9 @@ impl Worker {
             let hosts = self.source.hosts();
             let mut transaction = Transaction::new(hosts, hosts.insist(&request).await?);
             transaction.expect_flush_in(tick.due.saturating_duration_since(hosts.env.now()));
+            if self.options.mode != CommitMode::Worker {
+                transaction.expect_crowd();
+            }
             self.work().transaction = Some(transaction);
         }
         Ok(self.work().transaction.as_mut().expect("it has just been begun"))

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anabranch_model::Timestamp;
+use anabranch_wire::calls::events::Ticks;
 
 use crate::{ReadOptions, Start};
 
@@ -55,16 +56,33 @@ impl Default for WorkerOptions {
 }
 
 impl WorkerOptions {
-    /// The number of the first tick after `now`, and how far off it is.
-    pub(super) fn next_tick(&self, now: Timestamp) -> (u64, Duration) {
-        let period_us = self.commit_every.as_micros().max(1) as u64;
-        let since_us = now.0.saturating_sub(self.origin.0 % period_us);
-        (since_us / period_us, Duration::from_micros(period_us - since_us % period_us))
+    pub(super) fn clock(&self) -> TickClock {
+        TickClock { origin: self.origin, period: self.commit_every }
     }
 
     /// Input that waits this long adds little to the wait for a commit, and comes in far fewer deliveries.
     pub(super) fn read_linger(&self) -> Duration {
         (self.commit_every / 20).min(Duration::from_millis(200))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct TickClock {
+    origin: Timestamp,
+    period: Duration,
+}
+
+impl TickClock {
+    /// The number of the first tick after `now`, and how far off it is.
+    pub fn next_tick(self, now: Timestamp) -> (u64, Duration) {
+        let period_us = self.period.as_micros().max(1) as u64;
+        let since_us = now.0.saturating_sub(self.origin.0 % period_us);
+        (since_us / period_us, Duration::from_micros(period_us - since_us % period_us))
+    }
+
+    pub fn ticks(self, now: Timestamp) -> Ticks {
+        let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u32::MAX);
+        Ticks { next_in_ms: millis(self.next_tick(now).1), every_ms: millis(self.period) }
     }
 }
 
@@ -76,9 +94,9 @@ mod tests {
     #[test]
     fn ticks_fall_at_the_origin_plus_multiples_of_the_interval() {
         let origin = Timestamp(0) + SECOND * 103;
-        let options = WorkerOptions { origin, commit_every: SECOND * 10, ..WorkerOptions::default() };
-        assert_eq!(options.next_tick(origin - SECOND), (9, SECOND));
-        assert_eq!(options.next_tick(origin), (10, SECOND * 10));
-        assert_eq!(options.next_tick(origin + SECOND * 29), (12, SECOND));
+        let clock = TickClock { origin, period: SECOND * 10 };
+        assert_eq!(clock.next_tick(origin - SECOND), (9, SECOND));
+        assert_eq!(clock.next_tick(origin), (10, SECOND * 10));
+        assert_eq!(clock.next_tick(origin + SECOND * 29), (12, SECOND));
     }
 }

@@ -98,6 +98,10 @@ fn headers(mut chunks: &[Chunk], range: Range<Offset>) -> Vec<(KeyHash, Range<Of
 }
 
 impl Events {
+    pub fn has_commit(&self) -> bool {
+        self.chunks.iter().any(|chunk| chunk.commit.is_some())
+    }
+
     pub fn all(&self) -> Selection {
         self.slice(std::iter::once(self.range.clone()))
     }

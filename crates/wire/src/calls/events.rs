@@ -143,6 +143,14 @@ pub struct Subscribe {
     pub until: Option<Offset>,
     /// How long the host may hold events back at the tail, to send fewer and larger deliveries.
     pub linger_ms: u32,
+    pub ticks: Option<Ticks>,
+}
+
+/// When a reader commits what it has made of its events. It gains nothing by having them long before.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ticks {
+    pub next_in_ms: u32,
+    pub every_ms: u32,
 }
 
 /// The reply's body is the stretches' bytes, in order: whole events, perhaps none.
