@@ -109,6 +109,9 @@ impl Leader {
         for (id, goal) in goals.collect::<Vec<(StreamId, Autoscale)>>() {
             let mut autoscaler = autoscalers.remove(&id).unwrap_or_default();
             let stream = self.state().streams.get(id).expect("it was just listed");
+            let bytes = stream.latest.segments.iter().map(|it| self.hosts.meter.reading(it.id).sampled_bytes);
+            let (appended, readable) = bytes.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            autoscaler.note_bytes(appended, readable);
             let sample = stream.latest.segments.iter().map(|segment| {
                 let reading = self.hosts.meter.reading(segment.id);
                 let (events_per_s, hottest_key_share) =

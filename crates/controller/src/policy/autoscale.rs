@@ -4,6 +4,7 @@
 //! moment. A burst that comes early doubles a window for a moment, so splits go by load that has lasted a few
 //! samples, or by half the latest window. Merges go by the busiest recent window, at a threshold far below.
 //! Whatever the keys do, a stream is held to a few times the segments that its busiest recent window needed.
+//! A stream that gets its events in rare commits is scaled just after one, when there is least to carry.
 //! History is kept by key range, and so outlives the segments that it was measured in.
 
 use std::collections::VecDeque;
@@ -27,6 +28,8 @@ const HOT_KEY_SHARE: f64 = 2.0 / 3.0;
 const MERGE_WORTH_ONE_IN: usize = 8;
 /// For each target of load. A stream with more segments than this comes down to half as many.
 const MOST_SEGMENTS: f64 = 3.0;
+/// A sample in which one part in this many of what was open became readable is a good time to scale.
+const COMMITTED_ONE_IN: u64 = 8;
 
 #[derive(Default)]
 pub struct Autoscaler {
@@ -34,6 +37,9 @@ pub struct Autoscaler {
     samples: VecDeque<Vec<Sample>>,
     window_samples: usize,
     samples_since_scale: usize,
+    /// What has gone into transactions since much was last committed, and in how many samples.
+    open_bytes: u64,
+    open_samples: usize,
 }
 
 /// A segment in one interval.
@@ -61,6 +67,15 @@ struct Candidate {
 }
 
 impl Autoscaler {
+    /// Notes how much was appended in a sample, and how much became readable.
+    pub fn note_bytes(&mut self, appended: u64, readable: u64) {
+        let open_bytes = self.open_bytes + appended;
+        (self.open_bytes, self.open_samples) = match readable * COMMITTED_ONE_IN >= open_bytes {
+            true => (0, 0),
+            false => (open_bytes - readable, self.open_samples + 1),
+        };
+    }
+
     /// Takes the next sample of every segment. Gives the ranges that the stream should have, if it should scale.
     pub fn step(
         &mut self,
@@ -73,7 +88,8 @@ impl Autoscaler {
         self.samples.push_front(segments.to_vec());
         self.samples.truncate(2 * self.window_samples);
         self.samples_since_scale += 1;
-        if self.samples_since_scale < SAMPLES_BETWEEN_SCALES.min(self.window_samples / 2) {
+        let awaits_commit = (1..self.window_samples * 3 / 2).contains(&self.open_samples);
+        if self.samples_since_scale < SAMPLES_BETWEEN_SCALES.min(self.window_samples / 2) || awaits_commit {
             return None;
         }
         let candidates: Vec<_> = segments.iter().map(|segment| self.weigh(segment.range, goal)).collect();

@@ -26,6 +26,7 @@ struct Gauge {
     /// Since the last sample.
     events: u64,
     bytes: u64,
+    grown_bytes: u64,
     reading: Reading,
 }
 
@@ -33,6 +34,8 @@ struct Gauge {
 pub struct Reading {
     /// In the last sample alone.
     pub sampled_events_per_s: f64,
+    /// What was appended, shadows included, and what became readable.
+    pub sampled_bytes: (u64, u64),
     pub events_per_s: f64,
     pub bytes_per_s: f64,
     pub hottest_key_share: f64,
@@ -54,12 +57,20 @@ impl Meter {
             let nothing = SegmentReport { events: 0, bytes: 0, ..report };
             let gauge = self.gauges.entry(report.segment).or_insert_with(|| {
                 let latest = if report.segment <= self.inherited { report } else { nothing };
-                Gauge { owner: container.epoch, latest, events: 0, bytes: 0, reading: Reading::default() }
+                Gauge {
+                    owner: container.epoch,
+                    latest,
+                    events: 0,
+                    bytes: 0,
+                    grown_bytes: 0,
+                    reading: Reading::default(),
+                }
             });
             if container.epoch >= gauge.owner {
                 let before = if container.epoch == gauge.owner { gauge.latest } else { nothing };
                 gauge.events += report.events.saturating_sub(before.events);
                 gauge.bytes += report.bytes.saturating_sub(before.bytes);
+                gauge.grown_bytes += report.length.0.saturating_sub(gauge.latest.length.0);
                 (gauge.owner, gauge.latest) = (container.epoch, report);
             }
         }
@@ -70,8 +81,9 @@ impl Meter {
         self.was_throttled = std::mem::take(&mut self.is_throttled);
         self.gauges
             .retain(|&segment, _| streams.segment(segment).is_some_and(|life| life.final_length().is_none()));
-        for Gauge { latest, events, bytes, reading, .. } in self.gauges.values_mut() {
+        for Gauge { latest, events, bytes, grown_bytes, reading, .. } in self.gauges.values_mut() {
             let rate = |count: &mut u64| std::mem::take(count) as f64 / span.as_secs_f64();
+            reading.sampled_bytes = (*bytes, std::mem::take(grown_bytes));
             reading.sampled_events_per_s = rate(events);
             reading.events_per_s += SMOOTHING * (reading.sampled_events_per_s - reading.events_per_s);
             reading.bytes_per_s += SMOOTHING * (rate(bytes) - reading.bytes_per_s);

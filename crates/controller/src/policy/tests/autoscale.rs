@@ -157,3 +157,16 @@ fn idle_stream_comes_down_to_even_ranges_and_a_lowered_maximum_is_obeyed() {
         Some(32)
     );
 }
+
+#[test]
+fn stream_is_scaled_just_after_a_commit_unless_none_comes_in_time() {
+    let first_scale = |commit_at| {
+        let busy = [Sample { range: KeyRange::ALL, events_per_s: 1e4, hottest_key_share: 0.0 }];
+        let mut autoscaler = Autoscaler::default();
+        (1..60).find(|&second| {
+            autoscaler.note_bytes(1000, if second == commit_at { 1000 * second } else { 0 });
+            autoscaler.step(&busy, GOAL, SECOND).is_some()
+        })
+    };
+    assert_eq!([first_scale(10), first_scale(60)], [Some(10), Some(GOAL.react_s.into())]);
+}
