@@ -46,7 +46,7 @@ impl Container {
     ) -> Result<Events> {
         let mut end = range.end.min(range.start + limit_bytes.max(EventHeader::BYTES as u64));
         if end - range.start >= BULK_BYTES {
-            self.turns.wait().await;
+            self.turns.wait(end - range.start).await;
         }
         loop {
             let chunks = self.read(origin, range.start..end, range.end).await?;
