@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Result, ShadowId, StreamId, StreamMap};
+use anabranch_model::{ContainerId, Result, SegmentId, ShadowId, StreamId, StreamMap};
 use anabranch_platform::Task;
 use anabranch_wire::calls::orders::CarryAhead;
 use anabranch_wire::rpc::{Inbound, Responder};
@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use crate::carry::{Cargo, SHADOWS_AT_ONCE};
 use crate::container::Container;
 use crate::host::Host;
-use crate::state::State;
+use crate::state::{SegmentState, State};
 
 const FIRST_WINDOW_BYTES: u64 = 512 << 10;
 const MOST_DOUBLINGS: u64 = 3;
@@ -57,20 +57,16 @@ impl Host {
         request: &CarryAhead,
         caller: &mut Option<Responder<CarryAhead>>,
     ) -> Result<()> {
-        let (mut worked_at, mut caught_up_at) = (self.env.now(), self.env.now());
+        let (mut worked_at, mut caught_up_at, mut followed) = (self.env.now(), self.env.now(), None);
         while self.env.now() < worked_at + QUIET_FOR {
             let (container, next_look) = (self.container(request.container)?, self.env.now() + LOOK_EVERY);
-            let mut cargoes = container.inspect(|state| stranded(state, &request.map));
-            cargoes.retain(|it| {
-                self.carries.rest_of(it).is_some() && !self.carries.is_committing(it.shadow.txn)
-            });
-            let mut all_arrived = true;
-            if !cargoes.is_empty() {
-                container.settle().await?;
-                all_arrived = self.carry_all(&container, cargoes, caught_up_at).await;
+            let appends = container
+                .inspect(|state| replaced(state, &request.map).map(|(_, it)| it.shadow_appends).sum::<u64>());
+            if followed != Some(appends) {
+                followed = self.carry_all(&container, &request.map, caught_up_at).await?.then_some(appends);
                 worked_at = self.env.now();
             }
-            if all_arrived && self.env.now() <= next_look {
+            if followed.is_some() && self.env.now() <= next_look {
                 caught_up_at = self.env.now();
                 caller.take().into_iter().for_each(|caller| caller.reply(&()));
             }
@@ -83,14 +79,19 @@ impl Host {
     async fn carry_all(
         self: &Arc<Self>,
         container: &Arc<Container>,
-        cargoes: Vec<Cargo<'_>>,
+        map: &StreamMap,
         since: Instant,
-    ) -> bool {
-        self.env.count("shadows_carried_ahead");
+    ) -> Result<bool> {
+        let mut cargoes = container.inspect(|state| stranded(state, map));
+        cargoes.retain(|it| self.carries.rest_of(it).is_some() && !self.carries.is_committing(it.shadow.txn));
+        if !cargoes.is_empty() {
+            self.env.count("shadows_carried_ahead");
+            container.settle().await?;
+        }
         let shadows = cargoes.len() as u64;
         let carries =
             stream::iter(cargoes).map(|cargo| self.carry_gently(container, cargo, shadows, since)).boxed();
-        carries.buffer_unordered(SHADOWS_AT_ONCE).fold(true, async |all, one| all && one.is_ok()).await
+        Ok(carries.buffer_unordered(SHADOWS_AT_ONCE).fold(true, async |all, one| all && one.is_ok()).await)
     }
 
     async fn carry_gently(
@@ -113,14 +114,15 @@ impl Host {
     }
 }
 
-/// The shadows of the stream's segments that are not in `map`, newest first.
+fn replaced<'a>(state: &'a State, map: &StreamMap) -> impl Iterator<Item = (SegmentId, &'a SegmentState)> {
+    state.segments().filter(|(id, it)| it.stream == map.stream && map.overlapping(it.range)[0].id > *id)
+}
+
+/// The shadows of replaced segments, newest first.
 fn stranded<'a>(state: &State, map: &'a StreamMap) -> Vec<Cargo<'a>> {
-    let replaced: FxHashMap<_, _> = (state.segments())
-        .filter(|(id, segment)| segment.stream == map.stream && map.overlapping(segment.range)[0].id > *id)
-        .map(|(id, segment)| (id, segment.range))
-        .collect();
+    let replaced: FxHashMap<_, _> = replaced(state, map).map(|(id, segment)| (id, segment.range)).collect();
     let cargo = |(shadow, length): (ShadowId, _)| {
         Some(Cargo::new(shadow, length, *replaced.get(&shadow.origin)?, &map.segments))
     };
-    if replaced.is_empty() { Vec::new() } else { state.shadows().rev().filter_map(cargo).collect() }
+    state.shadows().rev().filter_map(cargo).collect()
 }

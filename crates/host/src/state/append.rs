@@ -155,7 +155,9 @@ impl State {
     }
 
     fn advance_shadow(&mut self, id: SegmentId, shadow: ShadowId, mark: Offset) -> RunId {
-        let create = || Shadow { run: self.runs.create(self.segments[&id].stream, id), mark };
+        let segment = self.segments.get_mut(&id).expect("an append was judged");
+        segment.shadow_appends += u64::from(shadow.origin == id);
+        let create = || Shadow { run: self.runs.create(segment.stream, id), mark };
         let shadow = self.shadows.entry((shadow, id)).or_insert_with(create);
         shadow.mark = mark;
         shadow.run

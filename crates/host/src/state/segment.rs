@@ -20,6 +20,9 @@ pub(crate) struct SegmentState {
     pub length: Offset,
     /// `Some` once it is sealed.
     pub successors: Option<Vec<Segment>>,
+    /// Changes whenever one of its own shadows grows.
+    #[serde(skip)]
+    pub shadow_appends: u64,
     pub archive: Vec<Archived>,
     /// From the first that is not wholly tiered.
     spans: VecDeque<Span>,
@@ -43,6 +46,7 @@ impl SegmentState {
             head: Offset(0),
             length: Offset(0),
             successors: None,
+            shadow_appends: 0,
             archive: Vec::new(),
             spans: VecDeque::new(),
         }
