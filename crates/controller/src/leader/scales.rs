@@ -53,6 +53,7 @@ impl Leader {
             if !carrying.is_empty() {
                 self.around.env.count("scale_lost_patience");
             }
+            self.around.env.count("scale_sealing");
             self.scales.remove(&id);
             self.propose(Record::Scale(id));
         }

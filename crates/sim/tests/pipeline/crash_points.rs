@@ -20,7 +20,11 @@ enum Operation {
     Scale,
     /// The scale starts once the commit's receipt is on its way.
     CommitThenScale,
-    /// The commit finds its segments sealed, and must carry.
+    /// The commit starts once the scale's request is on its way, and is decided before the seals.
+    PlanThenCommit,
+    /// The receipt is handed in before the seals, and the commit is asked for just after them.
+    SealDuringCommit,
+    /// The commit finds its segments sealed, and must carry, since the scale has not waited for that.
     ScaleThenCommit,
 }
 
@@ -41,7 +45,9 @@ enum Fault {
 
 /// Tells whether the fault struck before the operation was over.
 async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, steps: u64) -> bool {
-    let rig = Rig::start(&world, Tuning { hosts: HOSTS, ..Tuning::default() }, 3).await;
+    let mut tuning = Tuning { hosts: HOSTS, ..Tuning::default() };
+    tuning.controller.scale_patience *= u32::from(operation != Operation::ScaleThenCommit);
+    let rig = Rig::start(&world, tuning, 3).await;
     rig.write(KEYS, 10).await.unwrap();
     let (mut first, mut second) = (rig.begin_filled(AGES, KEYS).await, rig.begin_filled(AGES, KEYS).await);
     let victim = match victim {
@@ -50,8 +56,15 @@ async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, s
     };
     let lag = rig.deployment.cluster.conditions.latency * 2;
     let after = |is_second: bool| world.sleep(lag * u32::from(is_second));
+    let must_carry = matches!(operation, Operation::SealDuringCommit | Operation::ScaleThenCommit);
     let commit = async {
-        after(operation == Operation::ScaleThenCommit).await;
+        after(operation == Operation::PlanThenCommit).await;
+        if operation == Operation::SealDuringCommit {
+            first.hand_in().await?;
+        }
+        while must_carry && world.count("scale_sealing") == 0 {
+            world.sleep(lag / 8).await;
+        }
         OptionFuture::from((operation != Operation::Scale).then(|| rig.commit(&mut first))).await.transpose()
     };
     let scale = async {
@@ -62,7 +75,7 @@ async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, s
     let work = pin!(rig.deployment.finish("the operation", try_join(commit, scale)));
     let Either::Right(((), work)) = select(work, pin!(victim.node.pause_after(steps))).await else {
         let has_carried = world.count("commit_carried") > 0;
-        assert!(has_carried || operation != Operation::ScaleThenCommit, "the commit missed the scale");
+        assert!(has_carried || !must_carry, "the commit missed the scale");
         return false;
     };
     let strike = async {
@@ -138,11 +151,15 @@ fn the_controller_may_fail_at_every_step_of_a_scale() {
 #[test]
 fn a_host_may_fail_at_every_step_of_a_commit_and_a_scale_at_once() {
     at_every_step(Operation::CommitThenScale, hosts());
+    at_every_step(Operation::PlanThenCommit, hosts());
+    at_every_step(Operation::SealDuringCommit, hosts());
     at_every_step(Operation::ScaleThenCommit, hosts());
 }
 
 #[test]
 fn the_controller_may_fail_at_every_step_of_a_commit_and_a_scale_at_once() {
     at_every_step(Operation::CommitThenScale, controller());
+    at_every_step(Operation::PlanThenCommit, controller());
+    at_every_step(Operation::SealDuringCommit, controller());
     at_every_step(Operation::ScaleThenCommit, controller());
 }
