@@ -5,7 +5,7 @@ VENV = $(CURDIR)/target/python/venv/bin
 build:
 	cargo build --release --locked
 
-# As `build`, with a benchmark that can also run Kafka, which this fetches. It needs Java 17 and Maven.
+# As `build`, with a benchmark that can also run Kafka, which this fetches. It needs JDK 17 and Maven.
 build-kafka:
 	rm -rf target/kafka
 	mvn -B -q -f crates/bench/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory="$(CURDIR)/target/kafka"

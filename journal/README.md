@@ -33,13 +33,14 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [python](python.md): waiting without the GIL, when a stage commits, and fork.
 - [http-and-metrics](http-and-metrics.md): why the HTTP API is a client, and how metrics are gathered.
 - [security](security.md): where rights are checked, and what TLS costs.
+- [tls](tls.md): a storm of slow handshakes, and where the rest of the cost goes.
 - [draining](draining.md): restarting and replacing machines under load.
 
 ## Speed
 
 - [benchmark](benchmark.md): the load, and a checker that is exact.
 - [floor](floor.md): the program with no logic that the score is measured against.
-- [kafka-comparison](kafka-comparison.md): running Kafka fairly.
+- [kafka-comparison](kafka-comparison.md): running Kafka fairly, and the search for its settings.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
 - [small-hosts](small-hosts.md): where a small host's memory went, and why it has no huge pages.

@@ -60,5 +60,5 @@ Every event was verified in all six. Latencies meant nothing, as the generator w
 | 2 | 11,723 | 8,990 | 10.7, 17.9 | 15.0, 15.5 | 0.5, 0.8 |
 | 3 | 11,696 | 9,392 | 9.6, 17.9 | 16.1, 14.1 | 4.8, 12.3 |
 
-So it cost 20% to 35% of the score, all in user time. In the long stalls the load generator itself sent nothing for seconds. Why they were
-longer with TLS was not found out.
+So it cost 20% to 35% of the score, all in user time. In the long stalls the load generator itself sent nothing for seconds. [The cause](tls.md)
+was found later.
