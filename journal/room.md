@@ -37,3 +37,9 @@ A worker now takes less after two failures in a row. It does not after one, or w
 Seeds 43939 and 81676 looked like unfair throttling. The throttle was right: tiering was draining about one entry a second. Each entry that the cache
 lacked cost a read of 2 MB, hedged to the other servers, and the cache kept 13 KB of it. Reading ahead only what the cache can keep drains a backlog of 3.6 MB in under 24 simulated
 seconds, where before 3.0 MB were left after 150.
+
+## Tried and dropped: sparing terminals
+
+With commits of 400 MB and a budget of 200 MB, a stage's burst engages the throttle, and terminals wait with it. Exempting appends outside transactions while a quarter
+of the room was free did not help: their p99 was 271 ms without that and 340 ms with it (one run each, on a busy machine). The journal's files reached 175 MB in both, so the room
+seems to fall past a quarter before any truncation comes. The cause was not traced further.
