@@ -142,7 +142,7 @@ async fn the_folder_stays_within_its_budget_as_files_are_used_again() {
         assert!(cluster.files().values().map(Vec::len).sum::<usize>() <= BUDGET_BYTES);
         assert_eq!(server.read_from(start).await.len() as u64, next - start);
         let start = LogStart { ledger: LEDGER, lsn: Lsn(next) };
-        server.peer.call(&Survey { log: LOG, start, snapshot_bytes: 0 }).await.unwrap();
+        server.peer.call(&Survey { start, ..Survey::of(LOG) }).await.unwrap();
     }
 }
 

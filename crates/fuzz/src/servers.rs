@@ -60,9 +60,7 @@ async fn call_log_server(caller: &mut Caller<'_>, boot: BootId) -> Option<BootId
             let (entries, parts) = (lsn..Lsn(u64::MAX), Parts::Whole);
             caller.call(Read { log, ledger, entries, parts, max_bytes: 10_000 }).await;
         }
-        8 => drop(
-            caller.call(Survey { log, start: LogStart { ledger, lsn: Lsn(1) }, snapshot_bytes: 0 }).await,
-        ),
+        8 => drop(caller.call(Survey { start: LogStart { ledger, lsn: Lsn(1) }, ..Survey::of(log) }).await),
         9 if dice.one_in(4) => caller.call(LimitWrites { bytes_per_second: Some(1 << 20) }).await?,
         _ => return Some(caller.call(Fence { log, owner, ledger }).await?.ok()?.identity.boot),
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use anabranch_model::{LogId, NodeName, Result};
 use anabranch_registry::records::{Ledger, LogRecord, Member};
-use anabranch_wire::calls::log_server::{LogStart, Survey};
+use anabranch_wire::calls::log_server::Survey;
 use futures::future::join_all;
 
 use crate::LogClient;
@@ -30,13 +30,7 @@ impl LogClient {
         leaving: Option<&NodeName>,
     ) -> Option<String> {
         let holders = BTreeSet::from_iter(record.servers().cloned());
-        let answers = self
-            .survey(
-                Survey { log, start: LogStart::default(), snapshot_bytes: 0 },
-                Vec::from_iter(holders),
-                usize::MAX,
-            )
-            .await;
+        let answers = self.survey(Survey::of(log), Vec::from_iter(holders), usize::MAX).await;
         let roster = self.roster();
         let stays = |server: &NodeName| Some(server) != leaving && self.is_staying(server);
         let machines = roster.values().filter(|it| stays(&it.name)).map(|it| &it.machine);

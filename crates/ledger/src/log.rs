@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anabranch_model::{LogId, Lsn, NodeName, OwnerEpoch};
 use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord};
-use anabranch_wire::calls::log_server::{Room, Survey, Urgency};
+use anabranch_wire::calls::log_server::{LogStart, Room, Survey, Urgency};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -256,6 +256,12 @@ impl Shared {
             log: self.id,
             start: record.log_start(),
             snapshot_bytes: record.snapshot_bytes.max(self.snapshot_bytes.load(Relaxed)),
+            later_ledgers: record
+                .ledgers
+                .iter()
+                .skip(1)
+                .map(|it| LogStart { ledger: it.number, lsn: it.first })
+                .collect(),
         }
     }
 

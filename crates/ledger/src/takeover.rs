@@ -217,9 +217,9 @@ impl Takeover<'_> {
         self.client
             .survey(
                 Survey {
-                    log: self.log,
                     start: self.record.log_start(),
                     snapshot_bytes: self.record.snapshot_bytes,
+                    ..Survey::of(self.log)
                 },
                 servers,
                 enough,

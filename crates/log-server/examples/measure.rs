@@ -40,7 +40,7 @@ impl Owner {
     async fn truncate(&self, lsn: Lsn) -> Result<BootId> {
         Ok(self
             .peer
-            .call(&Survey { log: LOG, start: LogStart { ledger: LEDGER, lsn }, snapshot_bytes: 0 })
+            .call(&Survey { start: LogStart { ledger: LEDGER, lsn }, ..Survey::of(LOG) })
             .await?
             .identity
             .boot)

@@ -31,6 +31,8 @@ pub struct Ledger {
     accepted: RangeSet<Lsn>,
     held: RangeSet<Lsn>,
     entries: BTreeMap<Lsn, Located>,
+    /// A later ledger begins here. Entries from here on may still be on their way to the disk, but are never held.
+    superseded_from: Option<Lsn>,
     pub end: Lsn,
     pub acknowledged: Lsn,
 }
@@ -101,6 +103,17 @@ impl Log {
         std::mem::replace(&mut self.start, start) != start
     }
 
+    /// Forgets what earlier ledgers have from where `later` begins. Tells whether they had anything.
+    pub fn supersede(&mut self, later: LogStart) -> bool {
+        let mut had_any = false;
+        for ledger in self.ledgers.range_mut(..later.ledger).map(|(_, ledger)| ledger) {
+            had_any |= ledger.accepted.overlaps(&(later.lsn..Lsn(u64::MAX)));
+            ledger.forget(later.lsn..Lsn(u64::MAX));
+            ledger.superseded_from = Some(ledger.superseded_from.map_or(later.lsn, |lsn| lsn.min(later.lsn)));
+        }
+        had_any
+    }
+
     /// Stops holding an entry whose bytes at `place` proved damaged, unless it has since been put elsewhere.
     pub fn discard(&mut self, ledger: LedgerNumber, lsn: Lsn, place: Position) -> bool {
         let lies_there = |entry: &Located| entry.extents.iter().any(|extent| extent.start == place);
@@ -116,7 +129,7 @@ impl Log {
         let (ledger, lsn) = (self.ledgers.entry(record.ledger).or_default(), record.entry.lsn);
         ledger.end = ledger.end.max(lsn.next());
         ledger.acknowledged = ledger.acknowledged.max(record.acknowledged);
-        if lsn >= self.start.lsn {
+        if lsn >= self.start.lsn && ledger.superseded_from.is_none_or(|end| lsn < end) {
             ledger.accepted.insert(lsn..lsn.next());
             ledger.held.insert(lsn..lsn.next());
             ledger.entries.insert(lsn, entry);

@@ -184,6 +184,7 @@ impl State {
     fn survey(&mut self, survey: &Survey, mark: MarkNumber) -> Holdings {
         self.surveyed.insert(survey.log);
         self.store.truncate(survey.log, survey.start);
+        survey.later_ledgers.iter().for_each(|later| self.store.supersede(survey.log, *later));
         self.store.expect_snapshot(survey.log, survey.snapshot_bytes);
         let holdings = self.store.holdings(survey.log, mark);
         Holdings { room: self.queue.less_waiting(holdings.room), ..holdings }

@@ -155,6 +155,15 @@ impl Store {
         }
     }
 
+    /// A roll sends what is unacknowledged again. The first copies would otherwise take room for as long as the second.
+    pub fn supersede(&mut self, id: LogId, later: LogStart) {
+        let log = self.index.log(id);
+        if log.supersede(later) {
+            self.journal.files.supersede(id, later);
+            self.journal.files.truncate(id, log.start);
+        }
+    }
+
     pub fn expect_snapshot(&mut self, id: LogId, bytes: u64) {
         if self.index.log(id).ledgers.is_empty() {
             self.budget.snapshot_bytes.remove(&id);

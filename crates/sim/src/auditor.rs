@@ -10,7 +10,7 @@ use std::time::Duration;
 use anabranch_model::{ContainerId, LedgerNumber, LogId, Lsn, NodeName};
 use anabranch_registry::records::{JournalMark, Ledger, LogRecord, Member};
 use anabranch_registry::{Backend, Registry};
-use anabranch_wire::calls::log_server::{EntryInfo, Holdings, LogStart, Parts, Read, Survey};
+use anabranch_wire::calls::log_server::{EntryInfo, Holdings, Parts, Read, Survey};
 use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
 
 use crate::Cluster;
@@ -162,11 +162,7 @@ impl Auditor {
 
     /// Asks about a log that does not exist, since a server takes a survey for a sign of that log's owner.
     async fn survey(&self, server: &NodeName) -> Verdict<Holdings> {
-        let survey = Survey {
-            log: LogId::Container(ContainerId(u32::MAX)),
-            start: LogStart::default(),
-            snapshot_bytes: 0,
-        };
+        let survey = Survey::of(LogId::Container(ContainerId(u32::MAX)));
         self.peer(server).call(&survey).await.map_err(|error| error.to_string())
     }
 

@@ -10,7 +10,7 @@ use anabranch_platform::Env;
 use anabranch_processes::{Etcd, Flags, Launcher, Node, Port, Role, wait_for};
 use anabranch_registry::records::LogRecord;
 use anabranch_registry::{Location, Registry};
-use anabranch_wire::calls::log_server::{Holdings, LogStart, Survey};
+use anabranch_wire::calls::log_server::{Holdings, Survey};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
@@ -146,7 +146,7 @@ impl Rig {
     fn survey(&self, server: &Node) -> Option<Holdings> {
         let settings = PeerSettings { cluster: None, patience: PATIENCE };
         let peer = Peer::new(&self.env, server.address.clone(), settings);
-        block_on(peer.call(&Survey { log: LOG, start: LogStart::default(), snapshot_bytes: 0 })).ok()
+        block_on(peer.call(&Survey::of(LOG))).ok()
     }
 
     /// Takes the log over and reads it. Each writer's entries lie together, and include all it saw acknowledged.

@@ -4,7 +4,7 @@ use anabranch_model::{ContainerId, Error, LogId, Result};
 use anabranch_platform::Timing;
 use anabranch_registry::records::{LogRecord, LogServerRecord};
 use anabranch_wire::calls::control::{GetStatus, LogServerStatus, LogStatus, Status};
-use anabranch_wire::calls::log_server::{LogStart, Survey};
+use anabranch_wire::calls::log_server::Survey;
 use anabranch_wire::rpc::Inbound;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
@@ -38,11 +38,7 @@ pub async fn survey_log_servers(
     let servers = around.registry.list::<LogServerRecord>().await?.entries.into_iter();
     let surveys = servers.map(|(_, stored)| {
         let LogServerRecord { name, machine, address, identity, draining } = stored.value;
-        let survey = around.peers.get(&address).call(&Survey {
-            log: LogId::Controller,
-            start: LogStart::default(),
-            snapshot_bytes: 0,
-        });
+        let survey = around.peers.get(&address).call(&Survey::of(LogId::Controller));
         survey.map(move |holdings| {
             let room =
                 holdings.ok().filter(|holdings| holdings.identity == identity).map(|holdings| holdings.room);

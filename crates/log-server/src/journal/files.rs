@@ -13,8 +13,8 @@ pub struct File {
 }
 
 /// What one ledger has in a file.
-#[derive(Default)]
 struct Pin {
+    first: Lsn,
     end: Lsn,
     bytes: u64,
 }
@@ -83,8 +83,10 @@ impl Files {
 
     pub fn pin(&mut self, turn: Turn, record: &Record) {
         let file = self.used.get_mut(&turn).expect("a record lies in a file that is in use");
-        let pin = file.pins.entry((record.log, record.ledger)).or_default();
-        pin.end = pin.end.max(record.entry.lsn.next());
+        let lsn = record.entry.lsn;
+        let pin =
+            file.pins.entry((record.log, record.ledger)).or_insert(Pin { first: lsn, end: lsn, bytes: 0 });
+        (pin.first, pin.end) = (pin.first.min(lsn), pin.end.max(lsn.next()));
         pin.bytes += u64::from(record.extent.bytes);
     }
 
@@ -92,6 +94,19 @@ impl Files {
         for file in self.used.values_mut() {
             file.pins
                 .retain(|&(of, ledger), pin| of != log || (ledger >= start.ledger && pin.end > start.lsn));
+        }
+        self.release();
+    }
+
+    /// Lets go of what earlier ledgers have from where `later` begins.
+    pub fn supersede(&mut self, log: LogId, later: LogStart) {
+        for file in self.used.values_mut() {
+            let earlier = (log, LedgerNumber(0))..(log, later.ledger);
+            let is_spent = |_: &_, pin: &mut Pin| {
+                pin.end = pin.end.min(later.lsn);
+                pin.first >= pin.end
+            };
+            file.pins.extract_if(earlier, is_spent).for_each(drop);
         }
         self.release();
     }

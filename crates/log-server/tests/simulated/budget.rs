@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_model::Lsn;
+use anabranch_model::{LedgerNumber, Lsn};
 use anabranch_wire::calls::log_server::{Entry, LogStart, Stored, Survey, Urgency};
 
 use crate::rig::{BUDGET_BYTES, FILE_BYTES, PEN, Pen, QUIET, with_server};
@@ -46,7 +46,7 @@ fn room_is_kept_for_a_snapshot_that_is_larger_than_the_usual_reserve() {
         let snapshot_bytes = BUDGET_BYTES / 5;
         rig.append(PEN, 0).await;
         let usual = rig.survey(PEN, 0).await.room;
-        let survey = Survey { log: PEN.log, start: LogStart::default(), snapshot_bytes };
+        let survey = Survey { snapshot_bytes, ..Survey::of(PEN.log) };
         assert_eq!(
             rig.peer.call(&survey).await.unwrap().room.total_bytes,
             usual.total_bytes - snapshot_bytes
@@ -56,6 +56,39 @@ fn room_is_kept_for_a_snapshot_that_is_larger_than_the_usual_reserve() {
         let relief = rig.fill(RELIEF, control).await;
         let written_bytes: usize = PEN.entries(control..relief).iter().map(Entry::bytes).sum();
         assert!(written_bytes as u64 > BUDGET_BYTES / 4, "{written_bytes}");
+    });
+}
+
+#[test]
+fn copies_that_a_roll_has_left_behind_take_no_room_once_the_owner_says_so() {
+    with_server(10, async |rig| {
+        let rolled = Pen { ledger: LedgerNumber(2), first: Lsn(5), ..PEN };
+        rig.store(PEN, 0..60).await;
+        let once_bytes = rig.survey(PEN, 0).await.room.free_bytes;
+        rig.store(rolled, 5..60).await;
+        let later_ledgers = vec![LogStart { ledger: rolled.ledger, lsn: rolled.first }];
+        let room = rig.peer.call(&Survey { later_ledgers, ..Survey::of(PEN.log) }).await.unwrap().room;
+        assert!(room.free_bytes + 2 * FILE_BYTES >= once_bytes, "{room:?} of {once_bytes}");
+
+        let end = rig.fill(rolled, 60).await;
+        assert!(rig.power_cycle().await);
+        assert_eq!(rig.read(PEN, 0..5).await, PEN.entries(0..5));
+        assert_eq!(rig.read(rolled, 5..end).await, rolled.entries(5..end));
+    });
+}
+
+/// Its file may be used again, so it must not be found there.
+#[test]
+fn a_copy_that_is_left_behind_on_its_way_to_the_disk_is_never_held() {
+    with_server(11, async |rig| {
+        rig.store(PEN, 0..1).await;
+        rig.disk.stall(true);
+        let late = rig.append(PEN, 1);
+        let later_ledgers = vec![LogStart { ledger: LedgerNumber(2), lsn: Lsn(1) }];
+        rig.peer.call(&Survey { later_ledgers, ..Survey::of(PEN.log) }).await.unwrap();
+        rig.disk.stall(false);
+        late.await;
+        assert_eq!(rig.read(PEN, 0..2).await, PEN.entries(0..1));
     });
 }
 
@@ -130,7 +163,7 @@ fn the_smaller_its_snapshot_the_fewer_files_a_quiet_log_may_keep_alive() {
             rig.settings.budget_bytes = 200 * FILE_BYTES;
             assert!(rig.power_cycle().await);
             let start = LogStart { ledger: QUIET.ledger, lsn: Lsn(0) };
-            let (survey, mut round) = (Survey { log: QUIET.log, start, snapshot_bytes }, 0);
+            let (survey, mut round) = (Survey { start, snapshot_bytes, ..Survey::of(QUIET.log) }, 0);
             while rig.peer.call(&survey).await.unwrap().pinned_before.is_none() {
                 rig.store(QUIET, round..round + 1).await;
                 rig.store(PEN, round * 7..(round + 1) * 7).await;

@@ -239,7 +239,7 @@ impl Rig {
 
     pub async fn survey(&self, pen: Pen, start: u64) -> Holdings {
         let start = LogStart { ledger: pen.ledger, lsn: Lsn(start) };
-        self.peer.call(&Survey { log: pen.log, start, snapshot_bytes: 0 }).await.unwrap()
+        self.peer.call(&Survey { start, ..Survey::of(pen.log) }).await.unwrap()
     }
 
     /// Tells the registry that the log starts at this entry of the pen's ledger.

@@ -221,6 +221,16 @@ pub struct Survey {
     /// About what the log's next snapshot will take, or 0 if the caller does not know. While the server holds any
     /// of the log it adds this to its reserve, since the log cannot be truncated without one.
     pub snapshot_bytes: u64,
+    /// Where each ledger after the first begins, if the caller is the owner. What a lower ledger has from there on was
+    /// sent again under the later one, or given up, and will never be read.
+    pub later_ledgers: Vec<LogStart>,
+}
+
+impl Survey {
+    /// One that only asks.
+    pub fn of(log: LogId) -> Self {
+        Self { log, start: LogStart::default(), snapshot_bytes: 0, later_ledgers: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
