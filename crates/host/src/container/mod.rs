@@ -72,6 +72,8 @@ pub(crate) struct Container {
     settings: Arc<Settings>,
     storage: Arc<dyn LongTerm>,
     turns: Arc<Turns>,
+    /// Its own, since it must keep up however many readers are behind.
+    tiering_turns: Turns,
     rounds: Arc<Rounds>,
     core: Mutex<Core>,
     /// Tells the driver that there may be something to do.
@@ -103,6 +105,7 @@ impl Container {
             settings,
             storage,
             turns,
+            tiering_turns: Turns::default(),
             rounds,
         }
     }

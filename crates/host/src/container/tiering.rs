@@ -177,7 +177,7 @@ async fn assemble(
     let mut worked_on = async |bytes: usize| {
         bytes_since_turn += bytes as u64;
         if bytes_since_turn >= BLOCK_BYTES {
-            container.turns.wait(std::mem::take(&mut bytes_since_turn)).await;
+            container.tiering_turns.wait(std::mem::take(&mut bytes_since_turn)).await;
         }
     };
     while let bytes @ 1.. = draft.add_zeros_up_to(plan.event_bytes) {
