@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use anabranch_ledger::LogSettings;
 
+/// A writer costs a few hundred bytes, with its place in a snapshot.
+const MEMORY_BYTES_PER_WRITER: u64 = 2000;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// How many containers it has when no host is down.
@@ -59,6 +62,16 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// Cuts down what each container holds, so that a host with this much memory can take over two others'.
+    #[must_use]
+    pub fn within(mut self, memory_bytes: u64) -> Self {
+        self.memory_bytes = memory_bytes;
+        self.object_bytes = self.object_bytes.min(memory_bytes / 48);
+        self.log.max_lag_bytes = self.log.max_lag_bytes.min(memory_bytes / 24);
+        self.max_writers = self.max_writers.min((memory_bytes / MEMORY_BYTES_PER_WRITER) as usize);
+        self
+    }
+
     /// For each of so many containers. Their uploads and their logs' windows come out of it, as far as they can.
     pub(crate) fn cache_bytes(&self, containers: u64) -> u64 {
         let working_bytes = self.uploads as u64 * self.object_bytes + self.log.max_lag_bytes;

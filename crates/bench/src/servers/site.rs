@@ -14,7 +14,7 @@ use crate::workload::{Action, CONTROLLERS, Workload};
 
 /// Of a host's memory, what is left for the log server beside it.
 const LOG_SERVER_MEMORY_SHARE: u64 = 5;
-const LOG_SERVER_MOST_MEMORY_BYTES: u64 = 300_000_000;
+const LOG_SERVER_MEMORY_BYTES: (u64, u64) = (100_000_000, 300_000_000);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
 pub enum Registry {
@@ -143,7 +143,8 @@ impl Machines {
 /// The store's settings are its defaults, apart from these.
 fn flags(workload: &Workload) -> Flags {
     let budget = workload.log_budget_bytes.map(|bytes| (Role::LogServer, vec![format!("--budget={bytes}")]));
-    let for_host = |bytes: u64| bytes - (bytes / LOG_SERVER_MEMORY_SHARE).min(LOG_SERVER_MOST_MEMORY_BYTES);
+    let (least, most) = LOG_SERVER_MEMORY_BYTES;
+    let for_host = |bytes: u64| bytes.saturating_sub((bytes / LOG_SERVER_MEMORY_SHARE).clamp(least, most));
     let memory =
         workload.memory_bytes.map(|bytes| (Role::Host, vec![format!("--memory={}", for_host(bytes))]));
     budget.into_iter().chain(memory).collect()

@@ -11,11 +11,9 @@ use crate::logs::LogArgs;
 use crate::node::{NodeArgs, RegistryArgs, announce};
 use crate::{allocator, units};
 
-const MIN_MEMORY_BYTES: u64 = 200_000_000;
+const MIN_MEMORY_BYTES: u64 = 100_000_000;
 /// A host with less has no room for what the allocator would hold to save CPU.
 const AMPLE_MEMORY_BYTES: u64 = 500_000_000;
-/// A writer costs a few hundred bytes, with its place in a snapshot, and a host may be given several containers.
-const MEMORY_BYTES_PER_WRITER: u64 = 2000;
 
 #[derive(Args)]
 pub struct Settings {
@@ -59,21 +57,19 @@ pub struct Settings {
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
-    let defaults = anabranch_host::Settings::default();
+    let defaults = anabranch_host::Settings { log: settings.logs.settings(), ..Default::default() };
     let memory_bytes = settings.memory.unwrap_or(defaults.memory_bytes);
-    let writers_that_fit = (memory_bytes / MEMORY_BYTES_PER_WRITER) as usize;
+    let defaults = defaults.within(memory_bytes);
     let chosen = anabranch_host::Settings {
         containers: settings.containers,
-        memory_bytes,
         gather: settings.gather.unwrap_or(defaults.gather),
         relay_gather: settings.gather.unwrap_or(defaults.relay_gather),
         tier_after: settings.tier_after.unwrap_or(defaults.tier_after),
         marks_for: settings.marks_for.unwrap_or(defaults.marks_for),
-        max_writers: settings.max_writers.unwrap_or(defaults.max_writers.min(writers_that_fit)),
-        log: settings.logs.settings(),
+        max_writers: settings.max_writers.unwrap_or(defaults.max_writers),
         ..defaults
     };
-    ensure!(chosen.memory_bytes >= MIN_MEMORY_BYTES, "a host needs --memory of at least 200MB");
+    ensure!(chosen.memory_bytes >= MIN_MEMORY_BYTES, "a host needs --memory of at least 100MB");
     if memory_bytes < AMPLE_MEMORY_BYTES {
         allocator::spare_memory();
     }
