@@ -18,6 +18,27 @@ const DELIVERY_BYTES: u64 = 256 << 10;
 const MIN_DELIVERY_BYTES: u64 = 16 << 10;
 /// Timers are no finer than this.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
+/// A reader that has reached the tail counts as there until it is this far behind.
+const TAIL_BYTES: u64 = 2 << 20;
+
+/// Tells a reader that follows writers as they write, and so must not wait in line with those that catch up. Commits
+/// come in bursts, which must take turns whoever reads them.
+#[derive(Default)]
+struct Follower {
+    has_reached_tail: bool,
+    has_met_commit: bool,
+}
+
+impl Follower {
+    fn is_at_tail(&self, unread_bytes: u64) -> bool {
+        self.has_reached_tail && !self.has_met_commit && unread_bytes <= TAIL_BYTES
+    }
+
+    fn note(&mut self, delivery: &Delivery, length: Offset) {
+        self.has_reached_tail |= delivery.next == length;
+        self.has_met_commit |= delivery.stretches.iter().any(|stretch| stretch.commit.is_some());
+    }
+}
 
 impl Host {
     pub async fn subscribe(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Subscribe>) {
@@ -48,6 +69,7 @@ impl Host {
         let by_key =
             !container.inspect(|state| state.segment(segment).map(|segment| keys.covers(segment.range)))?;
         let mut burst = request.ticks.map(|ticks| Burst::new(ticks, self.env.now()));
+        let mut follower = Follower::default();
         while responder.ready().await {
             if until.is_some_and(|until| until <= next) {
                 return responder.push(&Delivery { stretches: Vec::new(), next, successors: None }, &[]);
@@ -62,8 +84,11 @@ impl Host {
             if next < length {
                 let limit_bytes = responder.credit_bytes().clamp(MIN_DELIVERY_BYTES, DELIVERY_BYTES);
                 let unread = next..until.map_or(length, |until| until.min(length));
-                let events =
-                    container.read_events(Origin::Segment(segment), unread, limit_bytes, by_key).await?;
+                let origin = Origin::Segment(segment);
+                let events = match request.linger_ms == 0 && follower.is_at_tail(length - next) {
+                    true => container.read_events_out_of_turn(origin, unread, limit_bytes, by_key).await?,
+                    false => container.read_events(origin, unread, limit_bytes, by_key).await?,
+                };
                 selection = if by_key { events.select(keys, next) } else { events.all() };
                 if let Some(burst) = &mut burst {
                     self.spread(burst, &events, length).await;
@@ -76,6 +101,7 @@ impl Host {
                 successors: successors.filter(|_| next == length),
             };
             responder.push(&delivery, &selection.parts)?;
+            follower.note(&delivery, length);
             if delivery.successors.is_some() || Some(next) == until {
                 break;
             }
@@ -120,4 +146,28 @@ async fn relay(owner: &Peer, request: &Subscribe, responder: &Responder<Subscrib
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::CommitNumber;
+    use anabranch_wire::calls::events::Stretch;
+
+    use super::*;
+
+    #[test]
+    fn only_a_reader_that_keeps_up_with_writers_goes_out_of_turn() {
+        let up_to = |next, commit| Delivery {
+            stretches: vec![Stretch { offset: Offset(0), bytes: 1, commit }],
+            next: Offset(next),
+            successors: None,
+        };
+        let mut follower = Follower::default();
+        follower.note(&up_to(5, None), Offset(9));
+        assert!(!follower.is_at_tail(4));
+        follower.note(&up_to(9, None), Offset(9));
+        assert!(follower.is_at_tail(1 << 20) && !follower.is_at_tail(2 * TAIL_BYTES));
+        follower.note(&up_to(10, Some(CommitNumber(1))), Offset(10));
+        assert!(!follower.is_at_tail(1));
+    }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::read::Chunk;
 use super::{Container, Origin};
 
-/// A reader with this much to read is not at the tail, and takes turns.
+/// A read of this much takes turns.
 const BULK_BYTES: u64 = 16 << 10;
 
 /// Consecutive whole events.
@@ -44,10 +44,20 @@ impl Container {
         limit_bytes: u64,
         by_key: bool,
     ) -> Result<Events> {
-        let mut end = range.end.min(range.start + limit_bytes.max(EventHeader::BYTES as u64));
-        if end - range.start >= BULK_BYTES {
-            self.turns.wait(end - range.start).await;
+        if let bytes @ BULK_BYTES.. = limit_bytes.min(range.end - range.start) {
+            self.turns.wait(bytes).await;
         }
+        self.read_events_out_of_turn(origin, range, limit_bytes, by_key).await
+    }
+
+    pub async fn read_events_out_of_turn(
+        self: &Arc<Self>,
+        origin: Origin,
+        range: Range<Offset>,
+        limit_bytes: u64,
+        by_key: bool,
+    ) -> Result<Events> {
+        let mut end = range.end.min(range.start + limit_bytes.max(EventHeader::BYTES as u64));
         loop {
             let chunks = self.read(origin, range.start..end, range.end).await?;
             if end == range.end && !by_key {
