@@ -8,10 +8,13 @@ impl Workload {
 
 #[test]
 fn every_shipped_workload_is_valid() {
-    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
-    let valid =
-        files.map(|file| Workload::from_toml(&std::fs::read_to_string(file.unwrap().path()).unwrap()));
-    assert!(valid.map(Result::unwrap).count() >= 8);
+    let root = std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads"));
+    for folder in [root, &root.join("variants")] {
+        let files =
+            folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
+        let valid = files.map(|file| Workload::from_toml(&std::fs::read_to_string(file).unwrap()));
+        assert!(valid.map(Result::unwrap).count() >= 8);
+    }
 }
 
 #[test]
