@@ -1,6 +1,7 @@
 //! The whole store in the simulator: the failures that it was built for, one by one.
 
 mod bypass;
+mod carrying;
 mod crash_points;
 mod frozen_owner;
 mod full_queues;
