@@ -21,7 +21,7 @@ use crate::access::Access;
 use crate::carry::Carries;
 use crate::carry_ahead::Ahead;
 use crate::checkup::checkup;
-use crate::container::Surroundings;
+use crate::container::{Surroundings, Turns};
 use crate::forward::Forwarder;
 use crate::relay::Relay;
 use crate::rounds::Rounds;
@@ -68,7 +68,7 @@ pub async fn run(
             settings: settings.clone(),
             storage,
             cache_bytes: Arc::default(),
-            turns: Arc::default(),
+            turns: Arc::new(Turns::new(env)),
             rounds: Arc::new(Rounds::new(env, settings.gather)),
         },
         logs: LogClient::new(env, &registry, cluster, node, settings.log.clone()),

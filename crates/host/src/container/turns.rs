@@ -4,21 +4,34 @@
 //! So backlogged readers, tiering and carrying work in small steps, and take turns: one step, then a look at every
 //! socket. They still get all of the thread's idle time.
 
+use anabranch_platform::Env;
+use tokio::sync::Mutex;
+
 /// How much bulk work is done between two looks.
 const TURN_BYTES: u64 = 256 << 10;
+/// After a long look it is more, or an overloaded host would take events in faster than it could tier or carry them.
+const LEAST_BYTES_PER_S: f64 = 200e6;
+const LONGEST_TURN_BYTES: u64 = 4 << 20;
 
-/// The bytes worked on since the last look.
-#[derive(Default)]
-pub(crate) struct Turns(tokio::sync::Mutex<u64>);
+pub(crate) struct Turns {
+    env: Env,
+    left_bytes: Mutex<u64>,
+}
 
 impl Turns {
+    pub fn new(env: &Env) -> Self {
+        Self { env: env.clone(), left_bytes: Mutex::new(0) }
+    }
+
     /// Small steps share a turn, or a busy host would get less done the smaller they were.
     pub async fn wait(&self, bytes: u64) {
-        let mut worked_bytes = self.0.lock().await;
-        *worked_bytes += bytes;
-        if *worked_bytes >= TURN_BYTES {
-            *worked_bytes = 0;
+        let mut left_bytes = self.left_bytes.lock().await;
+        if *left_bytes < bytes {
+            let began = self.env.now();
             tokio::task::yield_now().await;
+            let earned_bytes = (self.env.now() - began).as_secs_f64() * LEAST_BYTES_PER_S;
+            *left_bytes = (earned_bytes as u64).clamp(TURN_BYTES, LONGEST_TURN_BYTES);
         }
+        *left_bytes = left_bytes.saturating_sub(bytes);
     }
 }
