@@ -101,11 +101,11 @@ impl Container {
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
             cold_reads: Semaphore::new(BLOCK_FETCHES),
+            tiering_turns: Turns::new(&env),
             env,
             settings,
             storage,
             turns,
-            tiering_turns: Turns::default(),
             rounds,
         }
     }

@@ -132,7 +132,7 @@ impl State {
         let segment = self.segments.get_mut(&id).expect("an append was judged");
         segment.append(body, &mut self.runs);
         self.marks.update(segment.stream, id, mark);
-        self.shelves.entry(segment.stream).or_default().note_logged(body);
+        self.shelves.entry(segment.stream).or_default().note_logged(body, false);
     }
 
     pub(super) fn append_to_shadow(
@@ -144,8 +144,9 @@ impl State {
     ) {
         let run = self.advance_shadow(id, shadow, mark);
         if body.bytes > 0 {
+            let &Run { stream, length, .. } = self.runs.get(run);
             self.runs.append(run, body);
-            self.shelves.entry(self.segments[&id].stream).or_default().note_logged(body);
+            self.shelves.entry(stream).or_default().note_logged(body, length == 0);
         }
     }
 

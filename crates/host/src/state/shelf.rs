@@ -12,14 +12,25 @@ use serde::{Deserialize, Serialize};
 
 use super::ObjectNumber;
 
+/// An object is planned and recorded in one go, at a cost for each run, and nothing else is served meanwhile.
+const MOST_SHADOWS_PER_OBJECT: u32 = 4096;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Shelf {
-    /// The entries with bytes of this stream that are not tiered, and how many. Dropped shadows still count.
-    backlog: VecDeque<(Lsn, u64)>,
+    /// The entries with bytes of this stream that are not tiered. Dropped shadows still count.
+    backlog: VecDeque<Logged>,
     backlog_bytes: u64,
     next_object: ObjectNumber,
     /// Each owner that has made objects, with the first that it made.
     makers: Vec<(ObjectNumber, OwnerEpoch)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Logged {
+    lsn: Lsn,
+    bytes: u64,
+    /// How many begin in it.
+    shadows: u32,
 }
 
 impl Shelf {
@@ -28,17 +39,20 @@ impl Shelf {
     }
 
     pub fn oldest_entry(&self) -> Option<Lsn> {
-        self.backlog.front().map(|(lsn, _)| *lsn)
+        self.backlog.front().map(|logged| logged.lsn)
     }
 
-    /// The first of the backlog's entries among `entries`, enough to hold `limit_bytes`, and what they hold.
+    /// The first of the backlog's entries among `entries`, enough to hold `limit_bytes`, and what they hold. Very
+    /// many shadows count as that much, however small they are.
     pub fn next_batch(&self, entries: Range<Lsn>, limit_bytes: u64) -> Option<(Range<Lsn>, u64)> {
-        let first = self.backlog.partition_point(|(lsn, _)| *lsn < entries.start);
-        let mut batch: Option<(Range<Lsn>, u64)> = None;
-        for &(lsn, bytes) in self.backlog.range(first..).take_while(|(lsn, _)| *lsn < entries.end) {
-            let (taken, taken_bytes) = batch.get_or_insert((lsn..lsn, 0));
-            (taken.end, *taken_bytes) = (lsn.next(), *taken_bytes + bytes);
-            if *taken_bytes >= limit_bytes {
+        let first = self.backlog.partition_point(|logged| logged.lsn < entries.start);
+        let (mut batch, mut shadows): (Option<(Range<Lsn>, u64)>, _) = (None, 0);
+        for logged in self.backlog.range(first..).take_while(|logged| logged.lsn < entries.end) {
+            let (taken, taken_bytes) = batch.get_or_insert((logged.lsn..logged.lsn, 0));
+            (taken.end, *taken_bytes) = (logged.lsn.next(), *taken_bytes + logged.bytes);
+            shadows += logged.shadows;
+            if *taken_bytes >= limit_bytes || shadows >= MOST_SHADOWS_PER_OBJECT {
+                *taken_bytes = limit_bytes.max(*taken_bytes);
                 break;
             }
         }
@@ -55,17 +69,20 @@ impl Shelf {
         (object < self.next_object).then_some(*epoch)
     }
 
-    pub(super) fn note_logged(&mut self, body: BodyPlace) {
+    pub(super) fn note_logged(&mut self, body: BodyPlace, begins_shadow: bool) {
+        let (bytes, shadows) = (u64::from(body.bytes), u32::from(begins_shadow));
         match self.backlog.back_mut() {
-            Some((lsn, bytes)) if *lsn == body.lsn => *bytes += u64::from(body.bytes),
-            _ => self.backlog.push_back((body.lsn, body.bytes.into())),
+            Some(last) if last.lsn == body.lsn => {
+                (last.bytes, last.shadows) = (last.bytes + bytes, last.shadows + shadows)
+            }
+            _ => self.backlog.push_back(Logged { lsn: body.lsn, bytes, shadows }),
         }
-        self.backlog_bytes += u64::from(body.bytes);
+        self.backlog_bytes += bytes;
     }
 
     pub(super) fn note_tiered(&mut self, before: Lsn) {
-        let tiered = self.backlog.partition_point(|(lsn, _)| *lsn < before);
-        self.backlog_bytes -= self.backlog.drain(..tiered).map(|(_, bytes)| bytes).sum::<u64>();
+        let tiered = self.backlog.partition_point(|logged| logged.lsn < before);
+        self.backlog_bytes -= self.backlog.drain(..tiered).map(|logged| logged.bytes).sum::<u64>();
     }
 
     pub(super) fn add_object(&mut self, object: ObjectNumber, maker: OwnerEpoch) {
@@ -74,5 +91,23 @@ impl Shelf {
             self.makers.push((object, maker));
         }
         self.next_object.0 += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_small_shadows_fill_an_object_but_as_many_small_appends_do_not() {
+        let batch = |are_shadows| {
+            let mut shelf = Shelf::default();
+            for lsn in (0..10_000).map(Lsn) {
+                shelf.note_logged(BodyPlace { lsn, offset: 0, bytes: 1 }, are_shadows);
+            }
+            shelf.next_batch(Lsn(0)..Lsn(10_000), 1 << 20)
+        };
+        assert_eq!(batch(true), Some((Lsn(0)..Lsn(MOST_SHADOWS_PER_OBJECT.into()), 1 << 20)));
+        assert_eq!(batch(false), Some((Lsn(0)..Lsn(10_000), 10_000)));
     }
 }
