@@ -58,3 +58,4 @@ What it was, what found it, and why earlier tests had not.
 - A write that was denied could be reported as unknown. The first refusal failed all the writer's events while answers about the others were on their way, and a failed flush was always unknown. A writer now stops at once but waits for those answers, and a flush is refused if nothing since the last one was stored. Found by trying the documents; `a_write_without_the_right_is_refused_and_never_left_in_doubt`. Tests of rights had used raw calls, and the error was true, only vague.
 - A secure cluster under overload could stall for 14 s. Handshakes used P-384, the libraries' default, and took 3 ms of the threads that serve everyone, so connections timed out and were opened again ([tls](tls.md)). Found by profiling the load generator in such a run; `a_handshake_uses_only_the_algorithms_that_are_quick`. Earlier profiles had been of the servers, once all were connected.
 - Each roll left a second copy of what had been unacknowledged, and servers kept it until the log was truncated past it. A large snapshot that was being written during a roll took twice its room for as long as it stayed, and left none for data. Owners now tell servers where each ledger begins. Found by the `pipeline` scenario, drawn towards long storms and small logs (1 seed in 8,000); `copies_that_a_roll_has_left_behind_take_no_room_once_the_owner_says_so`. Tests of the budget had used one ledger.
+- An append that was held for the bypass kept its connection's whole read buffer. 250 tiny ones, each sent behind a frame of 4 MB, took a host that was given 200 MB to 1,023 MB. It is now copied, and the same host peaks at 25 MB. Found by an independent review; `tiny_appends_that_are_held_for_an_object_leave_a_host_bounded`. No hostile caller had asked for leisure.

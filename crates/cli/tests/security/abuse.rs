@@ -3,7 +3,7 @@
 use std::fs;
 
 use anabranch_client::{Error, Right};
-use anabranch_model::{Address, Offset, Segment};
+use anabranch_model::{Address, Event, KeyHash, Offset, Segment};
 use anabranch_platform::{Env, Socket};
 use anabranch_processes::{Node, Plan, Role};
 use anabranch_wire::calls::events::{Append, GetRoutes, Source, Subscribe, Write};
@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::cases::Scene;
 use crate::raw::{self, Request};
-use crate::rig::{Rig, connect, contents};
+use crate::rig::{AN_HOUR, Rig, connect, contents};
 
 const MB: usize = 1 << 20;
 
@@ -205,6 +205,31 @@ fn subscriptions_beyond_the_bound_are_turned_away() -> Result<()> {
         }
         assert_serving(rig, host).await?;
         assert_bounded(rig.cluster.node(Role::Host, 0))
+    })
+}
+
+/// Each arrives at the end of a large frame's buffer.
+#[test]
+fn tiny_appends_that_are_held_for_an_object_leave_a_host_bounded() -> Result<()> {
+    Rig::secure(async |rig| {
+        let (scene, env) = (Scene::set(rig).await?, attacker(rig).await?);
+        let Segment { id: segment, container, range } = scene.segment;
+        let transaction = connect(&env, &rig.hosts()).await?.begin(AN_HOUR).await?;
+        let key = (0..u32::MAX).map(u32::to_le_bytes).find(|key| range.contains(KeyHash::of(key))).unwrap();
+        let body = Event::encode(&mut Default::default(), &key, &[], env.wall_clock())?.encoded().to_vec();
+        let source =
+            Source::Shadow { txn: transaction.id(), participant: Default::default(), offset: Offset(0) };
+        let appends = vec![Append { container, segment, bytes: body.len() as u32, source }];
+        let tiny = Request { body, ..Request::of(Write { relayed: true, leisure_ms: u16::MAX, appends }) };
+        let large = Request { body: vec![1; 4 * MB], ..Request::of(GetRoutes) };
+        let routes = rig.root.routes().await?.hosts;
+        let (owner, _) = routes.iter().find(|(_, containers)| containers.contains(&container)).unwrap();
+        let mut socket = raw::open(&env, owner, &[]).await?;
+        for id in (1..500).step_by(2) {
+            socket.writer.write_all(&[large.frame(id, 0), tiny.frame(id + 1, 0)].concat()).await?;
+        }
+        assert_serving(rig, owner).await?;
+        assert_bounded(rig.cluster.nodes.iter().find(|node| node.address == *owner).unwrap())
     })
 }
 

@@ -59,7 +59,9 @@ impl Bypass {
         due <= now + 2 * self.upload_time + SLACK
     }
 
-    pub fn hold(&mut self, party: Party, held: Held) {
+    pub fn hold(&mut self, party: Party, mut held: Held) {
+        // It would otherwise keep all of its connection's read buffer, which may be thousands of times its size.
+        held.pending.events = Bytes::copy_from_slice(&held.pending.events);
         self.held_bytes += held.pending.held_bytes();
         self.parties.entry(party).or_default().push_back(held);
     }
