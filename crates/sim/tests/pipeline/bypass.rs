@@ -1,9 +1,14 @@
 //! A transaction's appends wait to go straight into an object, and something gets in their way.
 
-use anabranch_client::Transaction;
+use anabranch_client::{Event, Transaction};
+use anabranch_model::{Offset, Participant, Segment, ShadowId};
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_storage::file_store::Conditions;
+use anabranch_wire::calls::events::{Append, Outcome, Source, Write};
+use anabranch_wire::calls::orders::Verify;
+use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
+use bytes::BytesMut;
 
 use crate::rig::{AGES, Rig, SECOND};
 
@@ -99,4 +104,37 @@ fn held_events_are_stored_once_whenever_the_power_fails() {
             assert_eq!(rig.audit().await, 2 * EVENTS as usize);
         });
     }
+}
+
+/// A client may hand in its receipt without waiting for the answer, and the commit would then rest on this alone.
+#[test]
+fn events_in_an_object_are_neither_acknowledged_nor_verified_until_the_log_has_their_record() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        tuning.host.object_bytes = 1;
+        let (rig, env) = (Rig::start(&world, tuning, 1).await, world.env());
+        let Segment { id: segment, container, .. } = rig.stream.map().await.unwrap().segments[0];
+        let (txn, participant) = (rig.begin_filled(AGES, 0).await.id(), Participant(0));
+        let address = rig.deployment.host_addresses().swap_remove(0);
+        let host = Peer::new(&env, address, PeerSettings { cluster: None, patience: AGES });
+        let event = Event::encode(&mut BytesMut::new(), b"key", b"", env.wall_clock()).unwrap();
+        let body = [event.encoded().clone()];
+        let source = Source::Shadow { txn, participant, offset: Offset(0) };
+        let appends = vec![Append { container, segment, bytes: body[0].len() as u32, source }];
+        let shadows = vec![(ShadowId { txn, origin: segment, participant }, Offset(body[0].len() as u64))];
+        let verify = Verify { container, shadows };
+
+        rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.pause());
+        let written = host.call_with(&Write { relayed: true, leisure_ms: 2000, appends }, &body);
+        while world.count("log_bypassed") == 0 {
+            world.next_count().await;
+        }
+        assert!(host.call(&verify).await.is_err(), "it was verified");
+        let (written, _) = written.await.unwrap();
+        assert!(matches!(written.outcomes[..], [Outcome::Failed(_)]), "it was answered with {written:?}");
+
+        rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.resume());
+        let is_verified = async || host.call(&verify).await.map_err(|error| error.to_string());
+        assert_eq!(rig.deployment.require("verification", is_verified).await, []);
+    });
 }
