@@ -59,3 +59,4 @@ What it was, what found it, and why earlier tests had not.
 - A secure cluster under overload could stall for 14 s. Handshakes used P-384, the libraries' default, and took 3 ms of the threads that serve everyone, so connections timed out and were opened again ([tls](tls.md)). Found by profiling the load generator in such a run; `a_handshake_uses_only_the_algorithms_that_are_quick`. Earlier profiles had been of the servers, once all were connected.
 - Each roll left a second copy of what had been unacknowledged, and servers kept it until the log was truncated past it. A large snapshot that was being written during a roll took twice its room for as long as it stayed, and left none for data. Owners now tell servers where each ledger begins. Found by the `pipeline` scenario, drawn towards long storms and small logs (1 seed in 8,000); `copies_that_a_roll_has_left_behind_take_no_room_once_the_owner_says_so`. Tests of the budget had used one ledger.
 - An append that was held for the bypass kept its connection's whole read buffer. 250 tiny ones, each sent behind a frame of 4 MB, took a host that was given 200 MB to 1,023 MB. It is now copied, and the same host peaks at 25 MB. Found by an independent review; `tiny_appends_that_are_held_for_an_object_leave_a_host_bounded`. No hostile caller had asked for leisure.
+- Each held append had tiering look at every stream, and for each stream at every party of every stream. With 2,000 streams and 2,500 parties, one look took 17.6 ms of the host's thread, and it now takes 0.27 (one run each, on a busy machine). Found by an independent review. No workload has both many streams and the bypass, and no test guards it, since only the time differs.

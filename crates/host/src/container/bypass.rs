@@ -5,6 +5,7 @@
 //! may be lost, or be sent through the log after all. That is done whenever an object would be late or small.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{KeyHash, Participant, SegmentId, StreamId, TxnId};
@@ -67,7 +68,7 @@ impl Bypass {
     }
 
     pub fn waiting(&self, stream: StreamId, now: Instant) -> Waiting {
-        let of_stream = self.parties.iter().filter(|((of, ..), _)| *of == stream).flat_map(|(_, all)| all);
+        let of_stream = self.parties.range(parties_of(stream)).flat_map(|(_, all)| all);
         of_stream.filter(|held| held.place.is_none()).fold(Waiting::default(), |sum, held| Waiting {
             bytes: sum.bytes + held.pending.events.len() as u64,
             is_ripe: sum.is_ripe || self.is_ripe(held.due, now),
@@ -82,7 +83,7 @@ impl Bypass {
         mut at: u32,
         limit_bytes: u64,
     ) -> Vec<Bytes> {
-        let of_stream = self.parties.iter_mut().filter(|((of, ..), _)| *of == stream);
+        let of_stream = self.parties.range_mut(parties_of(stream));
         let mut taken: Vec<(SegmentId, &mut Held)> = Vec::new();
         let mut taken_bytes = 0;
         for held in of_stream.flat_map(|(_, all)| all).filter(|held| held.place.is_none()) {
@@ -131,4 +132,8 @@ impl Bypass {
         self.held_bytes = 0;
         std::mem::take(&mut self.parties).into_values().flatten().map(|held| held.pending)
     }
+}
+
+fn parties_of(stream: StreamId) -> RangeInclusive<Party> {
+    (stream, TxnId(0), Participant(0))..=(stream, TxnId(u64::MAX), Participant(u32::MAX))
 }
