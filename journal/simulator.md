@@ -158,8 +158,10 @@ Wrong turns:
 | truncation before tiering | 0 | a read is refused |
 | "not applied" said of an unknown outcome | 0 | the event appears |
 | a merge skipped | 1 | a committed event is lost |
+| a bypass recorded before its object is durable | 4 | a read is refused |
 | an open transaction's object deleted | 9 | a read is refused |
 | answering before the log | 12 | an acknowledged event is lost |
 | an order obeyed twice | 25 | the container's own assertion |
 | orphaned objects kept | 31 | the file store never empties |
 | positions not checked | | a named test, since the client almost never offers a wrong position |
+| a bypass answered, or verified, before its record is durable | | a named test, which holds the log still at that moment |
