@@ -61,7 +61,11 @@ impl Leader {
         self.even_out_load();
     }
 
-    pub(super) fn note_report(&mut self, HostReport { host, containers, acknowledgements, .. }: HostReport) {
+    pub(super) fn note_report(
+        &mut self,
+        HostReport { host, boot, containers, acknowledgements, .. }: HostReport,
+    ) {
+        self.hosts.roster.caution.note_report(&host, boot, self.now);
         self.hosts.roster.note_acknowledgements(&host, acknowledgements);
         containers.iter().for_each(|container| self.hosts.meter.note(container));
         let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
@@ -98,6 +102,7 @@ impl Leader {
         {
             tracing::warn!(%host, "a host is down");
             self.around.env.count("host_declared_down");
+            self.hosts.roster.caution.note_verdict(&host, self.now);
             self.propose(Record::Placement(PlacementChange::HostDown(host)));
             self.place_containers();
         }

@@ -222,7 +222,7 @@ impl Leader {
         match event {
             Event::Enrolled(records) => self.enrol(records),
             Event::Reported(report) => self.note_report(report),
-            Event::Broke(host) => self.hosts.roster.note_break(&host),
+            Event::Broke(host) => self.hosts.roster.note_break(&host, self.now),
             Event::Missed(host, asked) => self.call_witnesses(host, asked),
             Event::Witnessed(host) => self.condemn(host),
             Event::Obeyed(container, answer) => {

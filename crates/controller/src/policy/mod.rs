@@ -1,6 +1,7 @@
 //! Judgements that may be wrong without breaking a promise. Nothing here does I/O, and a new leader starts afresh.
 
 mod autoscale;
+mod caution;
 mod meter;
 mod pace;
 mod roster;

@@ -12,6 +12,7 @@ use anabranch_wire::calls::control::{HostStatus, Pending};
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 
 use super::Spread;
+use super::caution::Caution;
 use crate::Settings;
 use crate::state::{Placement, PlacementChange, Seat};
 
@@ -21,6 +22,7 @@ const WITNESSES: usize = 3;
 const STUCK_AGAIN_FACTOR: u32 = 16;
 
 pub struct Roster {
+    pub caution: Caution,
     settings: Settings,
     began: Instant,
     contacts: BTreeMap<NodeName, Contact>,
@@ -30,6 +32,7 @@ pub struct Roster {
 struct Contact {
     record: HostRecord,
     link: Link,
+    broke_at: Instant,
     containers: Vec<ContainerReport>,
     acknowledgements: Latencies,
     shunned_until: Option<Instant>,
@@ -70,7 +73,8 @@ impl Contact {
 
 impl Roster {
     pub fn new(settings: &Settings, now: Instant) -> Self {
-        Self { settings: settings.clone(), began: now, contacts: BTreeMap::new(), unserved: BTreeMap::new() }
+        let (caution, contacts, unserved) = Default::default();
+        Self { caution, settings: settings.clone(), began: now, contacts, unserved }
     }
 
     /// Gives `true` if the host is new, or at a new address.
@@ -79,6 +83,7 @@ impl Roster {
             let contact = Contact {
                 record,
                 link: Link::Untried,
+                broke_at: self.began,
                 containers: Vec::new(),
                 acknowledgements: Latencies::default(),
                 shunned_until: None,
@@ -96,6 +101,7 @@ impl Roster {
 
     pub fn forget(&mut self, host: &NodeName) {
         self.contacts.remove(host);
+        self.caution.forget(host);
     }
 
     /// Gives `true` if anything but load has changed.
@@ -122,9 +128,9 @@ impl Roster {
         }
     }
 
-    pub fn note_break(&mut self, host: &NodeName) {
+    pub fn note_break(&mut self, host: &NodeName, now: Instant) {
         if let Some(contact) = self.contacts.get_mut(host) {
-            (contact.link, contact.containers) = (Link::Broken, Vec::new());
+            (contact.link, contact.broke_at, contact.containers) = (Link::Broken, now, Vec::new());
         }
     }
 
@@ -136,10 +142,11 @@ impl Roster {
 
     /// Who could condemn a host that has not answered since `asked`, by answering now.
     pub fn witnesses(&self, host: &NodeName, asked: Instant, now: Instant) -> Vec<&HostRecord> {
+        let grace = self.caution.grace(now);
         let suspect = self.contacts.get(host).is_some_and(|contact| match contact.link {
             Link::Untried => now - self.began >= self.settings.patience,
             Link::Sound { .. } => false,
-            Link::Broken => true,
+            Link::Broken => now >= contact.broke_at + grace,
         });
         let qualifies =
             |it: &&Contact| matches!(it.link, Link::Sound { witness_from, .. } if witness_from <= asked);

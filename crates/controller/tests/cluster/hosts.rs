@@ -43,6 +43,25 @@ fn swamped_host_is_kept_until_it_freezes() {
 }
 
 #[test]
+fn hosts_that_keep_falling_silent_for_a_moment_are_soon_left_in_place_until_that_is_over() {
+    run(1, 1, async |cluster @ Cluster { world, .. }| {
+        let tills = Tills::open(cluster).await;
+        for host in HOSTS.map(|name| world.node(name)).iter().cycle().take(9) {
+            host.pause();
+            world.sleep(SECOND * 3 / 2).await;
+            host.resume();
+            world.sleep(SECOND * 3 / 2).await;
+        }
+        assert_eq!(world.count("host_declared_down"), 3);
+
+        world.sleep(30 * SECOND).await;
+        world.node(HOSTS[0]).pause();
+        assert!(cluster.until(async || cluster.host_of(0).await != HOSTS[0]).await < SECOND * 3 / 2);
+        tills.audit().await;
+    });
+}
+
+#[test]
 fn host_and_leader_failing_together_stall_commits_for_under_three_seconds() {
     for seed in 0..4 {
         run(seed, 3, async |cluster @ Cluster { world, .. }| {

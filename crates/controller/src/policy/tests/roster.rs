@@ -58,7 +58,7 @@ impl Hosts {
     }
 
     fn condemn(&mut self, host: &str) {
-        self.roster.note_break(&name(host));
+        self.roster.note_break(&name(host), self.now);
         self.placement.apply(PlacementChange::HostDown(name(host)), Uptime::default());
     }
 
@@ -126,10 +126,10 @@ fn host_that_is_back_first_after_a_cut_is_no_witness_against_the_rest() {
     let mut hosts = Hosts::new();
     let witnesses = |hosts: &Hosts| hosts.roster.witnesses(&name("a"), hosts.now, hosts.now).len();
     assert_eq!(witnesses(&hosts), 0);
-    hosts.roster.note_break(&name("a"));
+    hosts.roster.note_break(&name("a"), hosts.now);
     assert_eq!(witnesses(&hosts), 2);
 
-    ["b", "c"].into_iter().for_each(|host| hosts.roster.note_break(&name(host)));
+    ["b", "c"].into_iter().for_each(|host| hosts.roster.note_break(&name(host), hosts.now));
     hosts.report("b", &[(1, 1, Phase::Serving)]);
     hosts.after(1);
     assert_eq!(witnesses(&hosts), 0);
