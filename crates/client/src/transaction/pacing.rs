@@ -29,6 +29,12 @@ impl Pacing {
         }
     }
 
+    /// Whether a gathering that begins now is the last to end before the flush.
+    pub fn is_last_gathering(self, now: Instant) -> bool {
+        let is_near = |time| self.flush_at.is_some_and(|at| at <= time + LAST_STRETCH);
+        !is_near(now) && is_near(self.gather_until(now))
+    }
+
     pub fn leisure(self, now: Instant) -> Duration {
         let left = self.flush_at.map(|at| at.saturating_duration_since(now + LEISURE_ENDS_BEFORE));
         left.unwrap_or_default().min(self.longest_leisure)

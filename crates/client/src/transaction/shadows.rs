@@ -1,7 +1,7 @@
 //! Gathers one participant's events for one stream into few, large appends to its shadows.
 //!
 //! Nobody reads a shadow before the commit, so events are held for as long as memory and a quick flush allow. An
-//! event stays with the segment that it was gathered for, sealed or not. Epochs only go forward and older segments'
+//! append stays with the segment that it was made for, sealed or not. Epochs only go forward and older segments'
 //! shadows are merged first, so each key's events keep their order.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -171,6 +171,14 @@ impl Shadows {
         !is_too_much && appends > FEW_APPENDS && self.gathered_bytes < appends * SMALL_APPEND_BYTES
     }
 
+    /// One append finds out whether the stream has scaled, while the rest can still go straight to the successors.
+    fn send_scout(&mut self, now: Instant) {
+        if let Some((&segment, lane)) = self.lanes.iter_mut().max_by_key(|(_, lane)| lane.gathered.len()) {
+            self.gathered_bytes -= lane.queue(segment, &mut self.queued);
+            self.fill_window(now);
+        }
+    }
+
     fn queue_from(&mut self, least_bytes: usize) {
         for (&segment, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.gathered.len() >= least_bytes) {
             self.gathered_bytes -= lane.queue(segment, &mut self.queued);
@@ -185,7 +193,7 @@ impl Shadows {
             && self.window_bytes <= limit_bytes
             && let Some((segment, bytes)) = self.queued.pop_front()
         {
-            let lane = self.lanes.get_mut(&segment).expect("lanes are never removed");
+            let lane = self.lanes.get_mut(&segment).expect("a lane that has had an append stays");
             self.gates.enqueue(lane.container, segment, now);
             self.window_bytes += bytes.len();
             self.moved_at.get_or_insert(now);
@@ -208,7 +216,7 @@ impl Shadows {
     }
 
     fn start_again(&mut self, now: Instant, segment: SegmentId) {
-        let lane = self.lanes.get_mut(&segment).expect("lanes are never removed");
+        let lane = self.lanes.get_mut(&segment).expect("a lane that has had an append stays");
         lane.sent = 0;
         lane.pass.advance();
         self.gates.enqueue(lane.container, segment, now);
@@ -225,6 +233,9 @@ impl Appender for Shadows {
             if self.extensions < MOST_EXTENSIONS && self.is_spread_thin() {
                 self.extensions += 1;
                 self.gathering_until = Some(self.pacing.gather_until(now));
+                if self.pacing.is_last_gathering(now) {
+                    self.send_scout(now);
+                }
             } else {
                 self.stop_gathering(now);
             }
@@ -235,7 +246,7 @@ impl Appender for Shadows {
         let (mut parcels, leisure) = (Vec::new(), self.leisure(now));
         self.gates.release(now, |segment, dose| {
             let before = parcels.len();
-            let lane = self.lanes.get_mut(&segment).expect("lanes are never removed");
+            let lane = self.lanes.get_mut(&segment).expect("a lane that has had an append stays");
             let leisure = if dose == Dose::All { leisure } else { Duration::ZERO };
             lane.send(self.who, segment, dose, leisure, &mut parcels);
             parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()
@@ -278,8 +289,20 @@ impl Appender for Shadows {
         self.outdated.then_some(self.map.epoch)
     }
 
-    fn adopt(&mut self, _now: Instant, layout: Layout) {
+    fn adopt(&mut self, now: Instant, layout: Layout) {
+        let gathered = self.lanes.values_mut().map(|lane| Bytes::from(std::mem::take(&mut lane.gathered)));
+        let gathered: Vec<_> = gathered.collect();
+        self.unacknowledged_bytes -= std::mem::take(&mut self.gathered_bytes);
+        self.lanes.retain(|segment, lane| {
+            let is_queued = || self.queued.iter().any(|(queued, _)| queued == segment);
+            lane.acknowledged > Offset(0) || !lane.appends.is_empty() || is_queued()
+        });
         (self.map, self.outdated) = (layout.map, false);
+        for mut events in gathered {
+            while !events.is_empty() {
+                self.push(now, &Event::split_from(&mut events).expect("whole events are gathered"));
+            }
+        }
     }
 
     fn give_up(&mut self, cutoff: Instant, cause: &Error) {

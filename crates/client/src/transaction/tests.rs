@@ -193,6 +193,23 @@ fn events_spread_thinly_over_many_segments_wait_until_their_appends_are_worth_se
 }
 
 #[test]
+fn events_that_wait_for_the_flush_go_straight_to_successors_but_for_one_append() {
+    let start = some_instant();
+    let pacing = Pacing { flush_at: Some(start + SECOND * 10), ..PACING };
+    let (mut store, mut shadows) = Store::new(&Vec::from_iter(1..KEYS), pacing);
+    (0..KEYS).for_each(|key| shadows.push(start, &event(key, 0)));
+    store.epochs.scale(&[]);
+    let appends: usize =
+        (1..100).map(|tenths| store.serve(start + SECOND / 10 * tenths, &mut shadows).len()).sum();
+    assert!(appends == 1 && shadows.outdated().is_some());
+
+    let now = start + SECOND * 10;
+    shadows.adopt(now, Layout::new(store.epochs.latest(), vec![]));
+    shadows.flush(now);
+    assert_eq!(store.serve(now, &mut shadows), [(KEYS as usize - 1) * event(0, 0).encoded().len()]);
+}
+
+#[test]
 fn a_transaction_that_has_ended_sends_nothing_more() {
     let (now, (_, mut shadows)) = (some_instant(), Store::new(&[], PACING));
     shadows.push(now, &event(0, 1));
