@@ -7,6 +7,8 @@ A short average follows a rise soonest, but sees a burst as ten times the load. 
 burst at any moment. Segments split when over 1.5 times their target, as many times as it takes in one step. Neighbours merge when the
 busiest window of the last 20 s has them under 0.7 together. History is kept by key range, so it survives the scales.
 
+Those times are for the default `react_s` of 15. A stream may [ask for others](other-workloads.md#autoscaling).
+
 ## What failed
 
 Bursts do not come exactly 10 s apart, so a window sometimes holds two. The first version allowed for that by putting the thresholds more

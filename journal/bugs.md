@@ -60,3 +60,6 @@ What it was, what found it, and why earlier tests had not.
 - Each roll left a second copy of what had been unacknowledged, and servers kept it until the log was truncated past it. A large snapshot that was being written during a roll took twice its room for as long as it stayed, and left none for data. Owners now tell servers where each ledger begins. Found by the `pipeline` scenario, drawn towards long storms and small logs (1 seed in 8,000); `copies_that_a_roll_has_left_behind_take_no_room_once_the_owner_says_so`. Tests of the budget had used one ledger.
 - An append that was held for the bypass kept its connection's whole read buffer. 250 tiny ones, each sent behind a frame of 4 MB, took a host that was given 200 MB to 1,023 MB. It is now copied, and the same host peaks at 25 MB. Found by an independent review; `tiny_appends_that_are_held_for_an_object_leave_a_host_bounded`. No hostile caller had asked for leisure.
 - Each held append had tiering look at every stream, and for each stream at every party of every stream. With 2,000 streams and 2,500 parties, one look took 17.6 ms of the host's thread, and it now takes 0.27 (one run each, on a busy machine). Found by an independent review. No workload has both many streams and the bypass, and no test guards it, since only the time differs.
+- Readers of a backlog that the cache had lost each read all of the log, kept every reply in memory, and starved tiering. A host given 240 MB took 7 GB, and the pipeline never drained. Found by `workloads/variants/cold-backlog.toml` ([other-workloads](other-workloads.md)); `readers_of_many_segments_share_one_pass_through_a_backlog_that_the_cache_has_lost`. Tests of slow storage had few segments, and read only after it had recovered.
+- With three log servers, one that had been slow was left out for up to 16 s, and a pause of another then stalled every log. Found by `workloads/variants/log-faults.toml`; `a_server_that_was_slow_is_soon_used_again_if_there_is_no_other`. `failover.toml` has two servers to spare.
+- A transaction began with the map that its client had last needed, so a worker wrote a whole burst to segments that had been sealed seconds before. All of it was carried, and none counted as load. Found by looking into why autoscaling flapped; `a_transaction_that_begins_well_after_a_scale_has_nothing_to_carry`. It broke no promise, so no check could see it.
