@@ -11,6 +11,7 @@ use anabranch_model::{SegmentId, Sequence, StreamId, Timestamp, WriterId};
 use anabranch_wire::calls::events::Sequenced;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Marks {
@@ -23,8 +24,8 @@ pub(crate) struct Marks {
 #[derive(Default, Serialize, Deserialize)]
 struct Writer {
     acknowledged: Sequence,
-    /// Those above `acknowledged`.
-    marks: Vec<(SegmentId, Sequence)>,
+    /// Those above `acknowledged`. There is usually one.
+    marks: SmallVec<[(SegmentId, Sequence); 1]>,
     newest_stamp: Timestamp,
 }
 
@@ -93,7 +94,7 @@ impl Marks {
     pub(super) fn update(&mut self, stream: StreamId, segment: SegmentId, update: &MarkUpdate) {
         let writer = self.writers.entry((stream, update.writer)).or_insert_with(|| {
             self.named += usize::from(is_named(update.writer));
-            Writer { marks: Vec::with_capacity(1), ..Writer::default() }
+            Writer::default()
         });
         writer.acknowledged = writer.acknowledged.max(update.acknowledged);
         writer.newest_stamp = writer.newest_stamp.max(update.stamp);

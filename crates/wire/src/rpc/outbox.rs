@@ -86,6 +86,7 @@ impl Outbox {
         let head_bytes = queue.gathered.len() - start - HEADER_BYTES;
         check_sizes(head_bytes, body_bytes).inspect_err(|_| queue.gathered.truncate(start))?;
         header.write(&mut queue.gathered[start..], body_bytes);
+        queue.gathered.reserve(body.iter().map(Bytes::len).filter(|bytes| *bytes < COPY_BELOW_BYTES).sum());
         for part in body {
             if part.len() < COPY_BELOW_BYTES {
                 queue.gathered.put_slice(part);
