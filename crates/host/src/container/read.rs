@@ -30,6 +30,8 @@ pub(crate) struct Chunk {
     pub offset: Offset,
     pub commit: Option<CommitNumber>,
     pub bytes: Bytes,
+    /// It is the first of an extent, and so begins with an event, unless the read began here.
+    pub leads_extent: bool,
 }
 
 impl Container {
@@ -115,13 +117,14 @@ impl Container {
         }
         let mut chunks = Vec::with_capacity(located.len());
         for Located { mut offset, bytes, commit, whereabouts } in located {
+            let first = offset;
             let mut add = |bytes: Bytes| {
                 // While this read waits, a small part must not keep a whole block or entry in memory.
                 let must_copy = lacks_entries || (lacks_blocks && (bytes.len() as u64) < BLOCK_BYTES / 2);
                 let bytes = if must_copy { Bytes::copy_from_slice(&bytes) } else { bytes };
                 let start = offset;
                 offset += bytes.len() as u64;
-                chunks.push(Chunk { offset: start, commit, bytes });
+                chunks.push(Chunk { offset: start, commit, bytes, leads_extent: start == first });
             };
             match whereabouts {
                 Whereabouts::Log { lsn, at } => {

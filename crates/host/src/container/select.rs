@@ -60,8 +60,11 @@ impl Container {
         let mut end = range.end.min(range.start + limit_bytes.max(EventHeader::BYTES as u64));
         loop {
             let chunks = self.read(origin, range.start..end, range.end).await?;
-            if end == range.end && !by_key {
-                return Ok(Events { chunks, headers: Vec::new(), range });
+            // Finding an event's end by the headers would bring each into the processor's cache.
+            let last_extent = chunks.iter().rfind(|chunk| chunk.leads_extent).map(|chunk| chunk.offset);
+            let known_end = (end == range.end).then_some(end).or(last_extent.filter(|at| *at > range.start));
+            if let Some(end) = known_end.filter(|_| !by_key) {
+                return Ok(Events { chunks, headers: Vec::new(), range: range.start..end });
             }
             let mut headers = headers(&chunks, range.start..end);
             match headers.pop_if(|(_, event)| event.end > end) {
@@ -133,7 +136,7 @@ impl Events {
         let mut selection = Selection::default();
         for range in ranges {
             let first = self.chunks.partition_point(|chunk| chunk.offset <= range.start) - 1;
-            for Chunk { offset, commit, bytes } in
+            for Chunk { offset, commit, bytes, .. } in
                 self.chunks[first..].iter().take_while(|chunk| chunk.offset < range.end)
             {
                 let start = range.start.max(*offset);
