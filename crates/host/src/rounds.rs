@@ -4,64 +4,65 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_platform::Env;
-use anabranch_wire::rpc::Lull;
+use anabranch_platform::{Env, Lull};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::beat::Beat;
 
-/// A host is busy for two beats after a write of this many appends.
+/// A host is busy for a while after a write of this many appends. Moving sockets in and out of the lull is not free.
 const BUSY_APPENDS: usize = 8;
-/// A lull ends this share of a beat early, so that no container writes before it.
+const BUSY_FOR: Duration = Duration::from_millis(500);
+/// Sockets are looked at this share of a beat early, so that no container writes first.
 const LEADS_PER_BEAT: u32 = 32;
+/// A shorter beat is not worth waiting for.
+const SHORTEST_PERIOD: Duration = Duration::from_millis(2);
 
 pub(crate) struct Rounds {
+    pub lull: Arc<Lull>,
     env: Env,
     period: Duration,
-    lull: Arc<Lull>,
     beat: Mutex<Beat>,
     busy_until: Mutex<Instant>,
+    got_busy: Notify,
 }
 
 impl Rounds {
     pub fn new(env: &Env, period: Duration) -> Self {
-        let beat = Beat::new(period, period / LEADS_PER_BEAT).into();
-        Self { env: env.clone(), period, lull: Arc::default(), beat, busy_until: env.now().into() }
+        let (beat, busy_until) = (Beat::new(period, period / LEADS_PER_BEAT).into(), env.now().into());
+        Self { lull: Arc::default(), env: env.clone(), period, beat, busy_until, got_busy: Notify::new() }
     }
 
     pub fn note_write(&self, appends: usize) {
-        if appends >= BUSY_APPENDS {
-            *self.busy_until.lock() = self.env.now() + 2 * self.period;
+        if appends >= BUSY_APPENDS && self.period >= SHORTEST_PERIOD {
+            *self.busy_until.lock() = self.env.now() + BUSY_FOR;
+            self.got_busy.notify_one();
         }
-    }
-
-    /// What a writer's next call should wait for, unless the host is quiet.
-    pub fn lull(&self, now: Instant) -> Option<Arc<Lull>> {
-        (now < *self.busy_until.lock()).then(|| self.lull.clone())
     }
 
     /// Lets in all that has been waiting for this beat.
     pub async fn let_in(&self) {
-        self.end_lull_if_due();
+        self.look_if_due();
         tokio::task::yield_now().await;
     }
 
     pub async fn keep_time(&self) -> Infallible {
         loop {
-            self.lull.begun().await;
-            if let Some(next) = self.end_lull_if_due() {
-                self.env.sleep_until(next).await;
+            self.got_busy.notified().await;
+            self.lull.begin();
+            while self.env.now() < *self.busy_until.lock() {
+                self.env.sleep_until(self.look_if_due()).await;
             }
+            self.lull.end();
         }
     }
 
-    /// Otherwise gives when it will be.
-    fn end_lull_if_due(&self) -> Option<Instant> {
+    /// Gives when it is next due.
+    fn look_if_due(&self) -> Instant {
         let mut beat = self.beat.lock();
         if beat.take(&self.env) {
-            self.lull.end();
-            return None;
+            self.lull.look();
         }
-        beat.next()
+        beat.next().expect("it has been taken")
     }
 }

@@ -78,10 +78,8 @@ impl Host {
         match check_lengths(&request.appends, &body) {
             Ok(()) => {
                 let (env, arrived) = (self.env.clone(), self.env.now());
-                if let Some(lull) =
-                    self.surroundings.rounds.lull(arrived).filter(|_| is_a_trickle(&request, &body))
-                {
-                    responder.lull(lull);
+                if is_a_trickle(&request, &body) {
+                    responder.lull(self.surroundings.rounds.lull.clone());
                 }
                 let appends =
                     request.appends.into_iter().map(|append| (append, body.split_to(append.bytes as usize)));

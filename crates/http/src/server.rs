@@ -62,7 +62,7 @@ async fn converse(env: Env, socket: Socket, guard: Option<Arc<Guard>>, routes: R
         Some(guard) => env.timeout(PATIENCE, guard.accept(socket)).await,
         None => Some(Ok(socket)),
     };
-    let Some(Ok(Socket { reader, writer })) = socket else { return };
+    let Some(Ok(Socket { reader, writer, .. })) = socket else { return };
     let mut writer = TimeoutWriter::new(writer);
     writer.set_timeout(Some(PATIENCE));
     let connection = http1::Builder::new()

@@ -118,7 +118,11 @@ impl Env {
     /// Finds out who is calling on an accepted socket. It takes as long as the caller likes.
     pub async fn admit(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
         match &self.shield {
-            Some(shield) => shield.accept(socket).await,
+            Some(shield) => {
+                let damper = socket.damper.clone();
+                let (socket, caller) = shield.accept(socket).await?;
+                Ok((Socket { damper, ..socket }, caller))
+            }
             None => Ok((socket, Caller::Anyone)),
         }
     }

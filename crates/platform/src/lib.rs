@@ -7,10 +7,12 @@
 //! Three habits keep a simulated run repeatable: `tokio::select!` is always `biased`, hash maps have a fixed
 //! hasher, and of tokio only `sync`, `select!`, `yield_now` and the I/O traits are used directly.
 
+mod accepted;
 mod backoff;
 mod buffer;
 mod disk;
 mod env;
+mod lull;
 mod net;
 mod real;
 mod real_disk;
@@ -22,6 +24,7 @@ pub use backoff::Backoff;
 pub use buffer::AlignedBuffer;
 pub use disk::{Disk, DiskFile};
 pub use env::{Env, Platform};
+pub use lull::{Damper, Lull};
 pub use net::{Listener, Socket};
 pub use real_disk::RealDisk;
 pub use shield::{Caller, Shield};

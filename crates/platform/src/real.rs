@@ -14,7 +14,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 
-use crate::{Env, Listener, Platform, Socket};
+use crate::{Env, Listener, Platform, Socket, accepted};
 
 /// Room for every terminal of a failed host to arrive at once.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -78,7 +78,8 @@ impl Platform for Real {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        socket(TcpStream::connect(address.as_str()).await?)
+        let (reader, writer) = tuned(TcpStream::connect(address.as_str()).await?)?.into_split();
+        Ok(Socket::new(reader, writer))
     }
 
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
@@ -100,15 +101,14 @@ impl Listener for TcpListener {
     }
 
     async fn accept(&mut self) -> io::Result<Socket> {
-        socket(TcpListener::accept(self).await?.0)
+        Ok(accepted::socket(tuned(TcpListener::accept(self).await?.0)?))
     }
 }
 
-fn socket(stream: TcpStream) -> io::Result<Socket> {
+fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
-    let (reader, writer) = stream.into_split();
-    Ok(Socket { reader: Box::new(reader), writer: Box::new(writer) })
+    Ok(stream)
 }
 
 #[cfg(test)]

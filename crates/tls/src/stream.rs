@@ -14,5 +14,5 @@ pub fn join(socket: Socket) -> Joined {
 
 pub fn split(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Socket {
     let (reader, writer) = tokio::io::split(stream);
-    Socket { reader: Box::new(reader), writer: Box::new(writer) }
+    Socket::new(reader, writer)
 }

@@ -3,13 +3,16 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anabranch_model::Address;
-use anabranch_platform::{Listener, Socket};
+use anabranch_platform::{Damper, Listener, Socket};
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::futures::OwnedNotified;
 
 use crate::World;
 use crate::network::{EndId, Port};
@@ -110,17 +113,26 @@ impl Drop for Listening {
 }
 
 fn socket(world: &World, end: EndId) -> Socket {
-    let reader = Box::new(Reader { world: world.clone(), end });
-    Socket { reader, writer: Box::new(Writer { world: world.clone(), end }) }
+    let next_look = NextLook::default();
+    let reader = Reader { world: world.clone(), end, next_look: next_look.clone() };
+    let damper =
+        Damper::new(move |lull| *next_look.lock() = lull.and_then(|it| it.next_look()).map(Box::pin));
+    Socket { damper, ..Socket::new(reader, Writer { world: world.clone(), end }) }
 }
+
+type NextLook = Arc<Mutex<Option<Pin<Box<OwnedNotified>>>>>;
 
 struct Reader {
     world: World,
     end: EndId,
+    next_look: NextLook,
 }
 
 impl AsyncRead for Reader {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        if let Some(next_look) = &mut *self.next_look.lock() {
+            ready!(next_look.as_mut().poll(cx));
+        }
         self.world.state().read(self.end, cx.waker(), out)
     }
 }

@@ -77,10 +77,10 @@ impl Platform for Metered {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        let Socket { reader, writer } = self.0.connect(address).await?;
+        let Socket { reader, writer, .. } = self.0.connect(address).await?;
         self.1.sockets.fetch_add(1, Relaxed);
         self.1.connections.fetch_add(1, Relaxed);
-        Ok(Socket { reader: Box::new(Incoming(reader, self.1.clone())), writer })
+        Ok(Socket::new(Incoming(reader, self.1.clone()), writer))
     }
 
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {

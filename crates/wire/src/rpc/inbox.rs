@@ -9,7 +9,6 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::crowd::Seat;
 use super::frame::{Decoded, Frame};
-use super::lull::Lull;
 
 const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
@@ -43,8 +42,6 @@ pub(super) struct Inbox {
     seat: Option<Arc<Seat>>,
     /// All of the buffer's allocation, of which `buffer` may be only the tail.
     buffer_bytes: usize,
-    /// Holds up the next read, if that has to wait for a frame to begin.
-    pub lull: Option<Arc<Lull>>,
 }
 
 impl Inbox {
@@ -56,7 +53,6 @@ impl Inbox {
             buffer: BytesMut::new(),
             read_bytes: MIN_READ_BYTES,
             bytes_since_yield: 0,
-            lull: None,
         }
     }
 
@@ -98,12 +94,7 @@ impl Inbox {
         }
         let has_grown = self.buffer.capacity() - self.buffer.len() > spare_bytes;
         self.count(if has_grown { self.buffer.capacity() } else { self.buffer_bytes });
-        let lull = self.lull.take().filter(|_| self.buffer.is_empty() && self.read_bytes < MAX_READ_BYTES);
-        let read = self.reader.read_buf(&mut self.buffer);
-        let read = match lull {
-            Some(lull) => lull.muffle(read).await?,
-            None => read.await?,
-        };
+        let read = self.reader.read_buf(&mut self.buffer).await?;
         if read == 0 {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "closed by the other end"));
         }

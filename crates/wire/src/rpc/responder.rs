@@ -4,12 +4,13 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use anabranch_model::{Error, Result, codec};
+use anabranch_platform::Lull;
 use bytes::Bytes;
 
 use super::frame::{CallId, Frame, Header, Kind};
 use super::outbox::Head;
 use super::session::{Cost, Credit, Session};
-use super::{Call, Lull, Method, Peer};
+use super::{Call, Method, Peer};
 
 pub struct Inbound<C> {
     pub request: C,
@@ -49,9 +50,9 @@ impl<C: Call> Responder<C> {
         self.debt.session.hastened.notify_one();
     }
 
-    /// Whatever next arrives on this call's connection is not read until `lull` ends.
+    /// Whatever next arrives on this call's connection may wait in `lull`.
     pub fn lull(&self, lull: Arc<Lull>) {
-        *self.debt.session.lull.lock() = Some(lull);
+        self.debt.session.damper.set(Some(lull));
     }
 
     /// Waits until a stream may be sent another reply. Gives `false` if its caller has left.

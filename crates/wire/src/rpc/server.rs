@@ -122,7 +122,7 @@ impl Server {
             },
         };
         let hello = Hello { heartbeat: Duration::ZERO, cluster: self.cluster };
-        let session = Arc::new(Session::new(&hello.encode(), seat));
+        let session = Arc::new(Session::new(&hello.encode(), seat, socket.damper.clone()));
         let (server, attended) = (self.clone(), session.clone());
         let mut attend =
             Box::pin(async move { server.attend(socket, &attended, guest.as_ref(), running).await });
@@ -228,8 +228,8 @@ impl Server {
         let mut last_id = 0;
         loop {
             session.room_for_request().await;
-            inbox.lull = session.lull.lock().take();
             let frame = inbox.next(|| session.note_heard()).await?;
+            session.damper.set(None);
             let Header { kind, method, id, credit_bytes } = frame.header;
             match kind {
                 Kind::Request if id <= last_id => {

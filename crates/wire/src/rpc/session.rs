@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_platform::Env;
+use anabranch_platform::{Damper, Env};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 
 use super::crowd::Seat;
 use super::frame::{CallId, Frame};
-use super::lull::Lull;
 use super::outbox::Outbox;
 
 /// With this much unanswered, or unsent, a connection's further requests stay in the socket.
@@ -46,8 +45,7 @@ pub(super) struct Session {
     pub outbox: Outbox,
     pub seat: Option<Arc<Seat>>,
     pub hastened: Notify,
-    /// What the next read waits for, if the last call's handler has said so.
-    pub lull: Mutex<Option<Arc<Lull>>>,
+    pub damper: Damper,
     debts: Mutex<Debts>,
     answered: Notify,
     heard: Notify,
@@ -61,12 +59,12 @@ struct Debts {
 }
 
 impl Session {
-    pub fn new(hello: &[u8], seat: Option<Arc<Seat>>) -> Self {
+    pub fn new(hello: &[u8], seat: Option<Arc<Seat>>, damper: Damper) -> Self {
         Self {
             outbox: Outbox::starting_with(hello, seat.clone()),
             seat,
             hastened: Notify::new(),
-            lull: Mutex::default(),
+            damper,
             debts: Mutex::default(),
             answered: Notify::new(),
             heard: Notify::new(),

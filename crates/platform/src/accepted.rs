@@ -1,0 +1,164 @@
+//! A real socket that a server has accepted. It is watched either by the runtime or by a [`Lull`].
+//!
+//! It goes to the lull when a read has to wait and its [`Damper`] says so. It comes back when any other read has
+//! to wait, or a write, so nothing but the reads that were asked for is ever delayed.
+
+use std::io::{self, ErrorKind::WouldBlock, IoSlice, Write};
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::lull::Berth;
+use crate::{Damper, Lull, Socket};
+
+const LULLED_READ_BYTES: usize = 32 << 10;
+
+pub(crate) fn socket(stream: TcpStream) -> Socket {
+    let shared =
+        Shared { watch: Watch::Runtime(stream), lull: None, has_more: false, is_write_waiting: false };
+    let half = Half(Arc::new(Mutex::new(shared)));
+    let socket = Socket::new(half.clone(), half.clone());
+    Socket { damper: Damper::new(move |lull| half.0.lock().lull = lull), ..socket }
+}
+
+#[derive(Clone)]
+struct Half(Arc<Mutex<Shared>>);
+
+struct Shared {
+    watch: Watch,
+    lull: Option<Arc<Lull>>,
+    /// The last read in the lull took all that it had room for.
+    has_more: bool,
+    is_write_waiting: bool,
+}
+
+enum Watch {
+    Runtime(TcpStream),
+    Lull(std::net::TcpStream, Berth),
+    /// Passing from one to the other failed.
+    Closed,
+}
+
+impl Shared {
+    fn poll_read(&mut self, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        if let Watch::Lull(stream, berth) = &self.watch {
+            while self.lull.is_none() || std::mem::take(&mut self.has_more) || berth.take_news(cx.waker()) {
+                let mut room = [MaybeUninit::uninit(); LULLED_READ_BYTES];
+                match rustix::io::read(stream, &mut room[..buf.remaining().min(LULLED_READ_BYTES)]) {
+                    Ok((bytes, unused)) => {
+                        buf.put_slice(bytes);
+                        self.has_more = unused.is_empty();
+                        return Poll::Ready(Ok(()));
+                    }
+                    Err(error) if error.kind() != WouldBlock => return Poll::Ready(Err(error.into())),
+                    Err(_) if self.wants_lull() => {}
+                    Err(_) => return Pin::new(self.in_runtime()?).poll_read(cx, buf),
+                }
+            }
+            return Poll::Pending;
+        }
+        let read = Pin::new(self.in_runtime()?).poll_read(cx, buf);
+        if read.is_pending() && self.wants_lull() && !self.is_write_waiting {
+            self.go_to_lull()?;
+            return self.poll_read(cx, buf);
+        }
+        read
+    }
+
+    fn poll_write(&mut self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+        if let Watch::Lull(stream, _) = &mut self.watch {
+            let written = if let [only] = parts { stream.write(only) } else { stream.write_vectored(parts) };
+            if !written.as_ref().is_err_and(|error| error.kind() == WouldBlock) {
+                return Poll::Ready(written);
+            }
+        }
+        let stream = Pin::new(self.in_runtime()?);
+        let written = if let [only] = parts {
+            stream.poll_write(cx, only)
+        } else {
+            stream.poll_write_vectored(cx, parts)
+        };
+        self.is_write_waiting = written.is_pending();
+        written
+    }
+
+    fn wants_lull(&self) -> bool {
+        self.lull.as_ref().is_some_and(|lull| lull.is_on())
+    }
+
+    fn go_to_lull(&mut self) -> io::Result<()> {
+        if let (Watch::Runtime(stream), Some(lull)) = (self.take(), &self.lull) {
+            let stream = stream.into_std()?;
+            let berth = lull.admit(&stream)?;
+            self.watch = Watch::Lull(stream, berth);
+        }
+        Ok(())
+    }
+
+    fn in_runtime(&mut self) -> io::Result<&mut TcpStream> {
+        if matches!(self.watch, Watch::Lull(..))
+            && let Watch::Lull(stream, berth) = self.take()
+        {
+            berth.leave(&stream);
+            self.watch = Watch::Runtime(TcpStream::from_std(stream)?);
+        }
+        match &mut self.watch {
+            Watch::Runtime(stream) => Ok(stream),
+            Watch::Lull(..) | Watch::Closed => Err(io::ErrorKind::NotConnected.into()),
+        }
+    }
+
+    fn take(&mut self) -> Watch {
+        std::mem::replace(&mut self.watch, Watch::Closed)
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        if let Watch::Lull(stream, berth) = self.take() {
+            berth.leave(&stream);
+        }
+    }
+}
+
+impl AsyncRead for Half {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let mut shared = self.0.lock();
+        let read = shared.poll_read(cx, buf);
+        if read.is_ready() {
+            shared.lull = None;
+        }
+        read
+    }
+}
+
+impl AsyncWrite for Half {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.0.lock().poll_write(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        parts: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.0.lock().poll_write(cx, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(self.0.lock().in_runtime()?).poll_shutdown(cx)
+    }
+}

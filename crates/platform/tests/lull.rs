@@ -1,0 +1,99 @@
+//! Real sockets in and out of a lull.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_platform::{Env, Lull, Socket};
+use futures::FutureExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+/// Far more than the kernel holds for a socket.
+const FLOOD_BYTES: usize = 32 << 20;
+
+struct Pair {
+    env: Env,
+    lull: Arc<Lull>,
+    client: Socket,
+    server: Socket,
+}
+
+impl Pair {
+    /// The server's end is in the lull, and a byte has been sent to it.
+    async fn lulled() -> Self {
+        let (env, lull) = (Env::real(), Arc::new(Lull::default()));
+        let mut listener = env.listen(&"127.0.0.1:0".parse().unwrap()).await.unwrap();
+        let mut client = env.connect(&listener.address()).await.unwrap();
+        let mut server = listener.accept().await.unwrap();
+        lull.begin();
+        server.damper.set(Some(lull.clone()));
+        assert!(server.reader.read_u8().now_or_never().is_none());
+        client.writer.write_u8(1).await.unwrap();
+        Self { env, lull, client, server }
+    }
+}
+
+async fn keep_looking<T>(env: &Env, lull: &Lull, work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    loop {
+        match env.timeout(Duration::from_millis(1), &mut work).await {
+            Some(output) => return output,
+            None => lull.look(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn what_arrives_is_read_only_once_the_lull_is_looked_at() {
+    let Pair { env, lull, mut server, client: _client } = Pair::lulled().await;
+    let mut read = env.spawn(async move { server.reader.read_u8().await.unwrap() });
+    assert_eq!(env.timeout(Duration::from_millis(50), &mut read).await, None);
+    assert_eq!(keep_looking(&env, &lull, read).await, 1);
+}
+
+#[tokio::test]
+async fn a_waiting_read_goes_on_by_itself_when_the_lull_ends() {
+    let Pair { env, lull, mut server, mut client } = Pair::lulled().await;
+    let read = env.spawn(async move {
+        let first = server.reader.read_u8().await.unwrap();
+        server.damper.set(Some(Arc::default()));
+        (first, server.reader.read_u8().await.unwrap())
+    });
+    tokio::task::yield_now().await;
+    lull.end();
+    tokio::task::yield_now().await;
+    client.writer.write_u8(2).await.unwrap();
+    assert_eq!(read.await, (1, 2));
+}
+
+#[tokio::test]
+async fn only_the_read_that_was_asked_for_waits() {
+    let Pair { env, lull, mut server, mut client } = Pair::lulled().await;
+    keep_looking(&env, &lull, server.reader.read_u8()).await.unwrap();
+    let (sent, mut read) = (vec![7; FLOOD_BYTES], vec![0; FLOOD_BYTES]);
+    tokio::try_join!(server.reader.read_exact(&mut read), client.writer.write_all(&sent)).unwrap();
+    assert!(read == sent);
+}
+
+#[tokio::test]
+async fn a_write_that_must_wait_is_woken_and_so_is_the_read_beside_it() {
+    let Pair { env, server: Socket { mut reader, mut writer, .. }, mut client, lull: _lull } =
+        Pair::lulled().await;
+    let first = env.spawn(async move { reader.read_u8().await.unwrap() });
+    tokio::task::yield_now().await;
+    let write = env.spawn(async move { writer.write_all(&vec![7; FLOOD_BYTES]).await.unwrap() });
+    assert_eq!(first.await, 1);
+    client.reader.read_exact(&mut vec![0; FLOOD_BYTES]).await.unwrap();
+    write.await;
+}
+
+#[tokio::test]
+async fn a_close_is_seen_in_a_lull_and_a_dropped_socket_leaves_it() {
+    let Pair { env, lull, mut server, client } = Pair::lulled().await;
+    drop(client);
+    keep_looking(&env, &lull, server.reader.read_u8()).await.unwrap();
+    server.damper.set(Some(lull.clone()));
+    assert_eq!(keep_looking(&env, &lull, server.reader.read(&mut [0])).await.unwrap(), 0);
+    drop(server);
+    assert_eq!(Arc::strong_count(&lull), 1);
+}
