@@ -32,6 +32,20 @@ To find more of the family, the seeds were drawn for a while with the largest ev
 and the log was not at fault. A stage with a backlog read all of it into one transaction, which a throttled log could not take before it timed out, again and again.
 A worker now takes less after two failures in a row. It does not after one, or when a member was replaced, so that an ordinary failover does not slow its catching up.
 
+## Copies that a roll leaves behind
+
+Of 8,000 more such seeds, one ended with no backlog and no room. It looked like the stated limit on snapshots. Listing what pinned each journal file showed the
+controller's snapshot twice, under two ledgers: the same cause as the first seed's. Owners now tell servers where each ledger begins, and the dead copies are freed.
+
+## What is left
+
+Then every seed was given the smallest budget, a storm of 40 or 60 s, and two or three busy clients. Two in 1,400 made too little progress, each at a limit that the guarantees state:
+
+- Storage was mostly down or slow through 256 takeovers. Each stores a few bytes in a block of its own, and the reserve was about 250 blocks.
+- Snapshots had grown to 132 KB of a 512 KB budget, and a stage was still creeping on when its time ran out.
+
+Ordinary seeds draw all that together a few hundred times less often, so a run of 100,000 can meet one. Neither has been mended.
+
 ## A cache smaller than one read
 
 Seeds 43939 and 81676 looked like unfair throttling. The throttle was right: tiering was draining about one entry a second. Each entry that the cache
