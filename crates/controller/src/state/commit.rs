@@ -185,7 +185,7 @@ impl State {
     }
 }
 
-fn shadows_in(txn: TxnId, receipt: &Receipt) -> impl Iterator<Item = (ShadowId, Offset)> {
+pub fn shadows_in(txn: TxnId, receipt: &Receipt) -> impl Iterator<Item = (ShadowId, Offset)> {
     let participant = receipt.participant;
     receipt.shadows.iter().map(move |&(origin, length)| (ShadowId { txn, origin, participant }, length))
 }
