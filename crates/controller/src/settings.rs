@@ -36,8 +36,6 @@ pub struct Settings {
     pub host_calls_per_s: u32,
     /// Past this rate, records wait to be logged in larger batches.
     pub log_writes_per_s: u32,
-    /// Late commits go into duplicate epochs instead of being carried, and are gathered for this long first.
-    pub duplicate_epochs: Option<Duration>,
     pub limits: Limits,
     pub log: LogSettings,
 }
@@ -83,7 +81,6 @@ impl Default for Settings {
             map_wait: Duration::from_secs(2),
             host_calls_per_s: 4000,
             log_writes_per_s: 500,
-            duplicate_epochs: None,
             limits: Limits::default(),
             log: LogSettings::default(),
         }

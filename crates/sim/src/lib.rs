@@ -20,4 +20,4 @@ pub use faults::Storm;
 pub use process::Process;
 pub use runner::{Run, Scenario, Summary};
 
-pub const SCENARIOS: &[Scenario] = &[ledger::SCENARIO, pipeline::SCENARIO, pipeline::WITH_DUPLICATE_EPOCHS];
+pub const SCENARIOS: &[Scenario] = &[ledger::SCENARIO, pipeline::SCENARIO];

@@ -25,11 +25,6 @@ fn the_whole_store_keeps_its_promises_and_every_uncommon_path_is_reached() {
 }
 
 #[test]
-fn duplicate_epochs_keep_the_same_promises() {
-    assert!(simulate("duplicate-epochs", 300, None).contains("300 seeds passed"));
-}
-
-#[test]
 fn one_seed_twice_gives_the_same_trace_and_another_seed_does_not() {
     for scenario in SCENARIOS {
         let [first, again, other] = [1, 1, 2].map(|seed| scenario.run_seed(seed).unwrap());

@@ -150,13 +150,6 @@ impl<'a> Director<'a> {
             .borrow_mut()
             .mishaps
             .extend(cut.is_none().then(|| "the store gave no cut after the drain".into()));
-        if let Ok(Ok(all)) =
-            timeout(LAST_CUT_WITHIN, try_join_all(self.streams.iter().map(Stream::describe))).await
-        {
-            let epochs: usize = all.iter().map(|stream| stream.epochs.len()).sum();
-            let segments: usize = all.iter().map(|stream| stream.segments.len()).sum();
-            eprintln!("made        {epochs} epochs and {segments} segments");
-        }
         self.company.cue(Cue::Inspect(cut)).await;
         self.company.until(|progress| progress.reading == 0).await;
         self.company.cue(Cue::Done).await;

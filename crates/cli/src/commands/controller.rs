@@ -26,10 +26,6 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     retire_time: Option<Duration>,
 
-    /// Commit across a scale in duplicate epochs, gathering late commits for this long. By default, they are carried
-    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
-    duplicate_epochs: Option<Duration>,
-
     #[command(flatten)]
     logs: LogArgs,
 
@@ -46,7 +42,6 @@ pub fn run(settings: &Settings) -> Result<()> {
         patience: settings.patience.unwrap_or(defaults.patience),
         outcome_memory: settings.outcome_memory.unwrap_or(defaults.outcome_memory),
         retire_time: settings.retire_time.unwrap_or(defaults.retire_time),
-        duplicate_epochs: settings.duplicate_epochs,
         log: settings.logs.settings(),
         ..defaults
     };

@@ -120,7 +120,7 @@ impl Leader {
             });
             if let Some(ranges) =
                 autoscaler.step(&sample.collect::<Vec<_>>(), goal, self.around.settings.sample_interval)
-                && self.may_scale(stream)
+                && stream.may_scale()
             {
                 tracing::info!(stream = %stream.name, segments = ranges.len(), "scaling with the load");
                 let successors = stream.lacking(ranges);
@@ -140,8 +140,8 @@ impl Leader {
         if in_use == state.placement.spread_over || !is_due {
             return;
         }
-        let busy = self.streams_where(|stream| !self.may_scale(stream));
-        for id in self.streams_where(|stream| self.may_scale(stream)) {
+        let busy = self.streams_where(|stream| !stream.may_scale());
+        for id in self.streams_where(Stream::may_scale) {
             let stream = self.journal.state().streams.get(id).expect("it was just listed");
             let successors = self.hosts.spread.even_out(stream, &in_use, &self.hosts.meter);
             if !successors.is_empty() {

@@ -12,8 +12,7 @@ use anabranch_wire::calls::orders::{Carry, FalseReceipt, Piece, Verify};
 use anabranch_wire::rpc::Responder;
 
 use super::Leader;
-use super::duplicates::Late;
-use crate::state::{Carried, Change, Record, Step, shadows_in};
+use crate::state::{Carried, Change, Record, Step};
 
 #[derive(Default)]
 pub struct Commits {
@@ -22,7 +21,6 @@ pub struct Commits {
     /// Commits that a scale has sent back to carry again. The stream's next scale waits for them, and they wait only
     /// for scales that have begun, so neither starves and there is no cycle.
     overtaken: BTreeSet<(StreamId, TxnId)>,
-    pub(super) late: Late,
     /// Each with the time at which it asked.
     callers: BTreeMap<TxnId, Vec<(Responder<Commit>, Instant)>>,
     /// Those who asked for the outcome of a transaction that was being merged.
@@ -77,14 +75,6 @@ impl Leader {
             self.couriers.verify(container, shadow, length);
             preparation.outstanding += 1;
         }
-        if self.around.settings.duplicate_epochs.is_some() {
-            for (shadow, length) in shadows_in(txn, &transaction.receipts[&participant]) {
-                if let Some(life) = state.streams.segment(shadow.origin).filter(|life| life.seal.is_some()) {
-                    self.couriers.verify(life.segment.container, shadow, length);
-                    preparation.outstanding += 1;
-                }
-            }
-        }
     }
 
     pub(super) fn note_verified(&mut self, request: &Verify, false_receipts: &[TxnId]) {
@@ -133,28 +123,14 @@ impl Leader {
     }
 
     pub(super) fn take_step(&mut self, txn: TxnId) {
-        let (state, Commits { preparations, overtaken, awaiting_publication, late, .. }) =
+        let (state, Commits { preparations, overtaken, awaiting_publication, .. }) =
             (self.journal.state(), &mut self.commits);
         let is_complete = state.transactions.get(txn).is_ok_and(|transaction| transaction.is_complete());
         let Some(preparation) = preparations.get_mut(&txn).filter(|it| is_complete && it.outstanding == 0)
         else {
             return;
         };
-        let mut step = state.next_step(txn, &preparation.carried, &self.around.settings.limits);
-        if let (Step::Carry(carries), Some(_)) = (&step, self.around.settings.duplicate_epochs) {
-            let Some(record) = state.commit_to_duplicates(txn, carries) else {
-                let targets = carries.iter().filter_map(|carry| state.streams.segment(carry.targets[0].id));
-                preparation.carried_in.extend(targets.map(|life| life.stream));
-                overtaken.extend(preparation.carried_in.iter().map(|&stream| (stream, txn)));
-                match state.scaling(carries) {
-                    Some(stream) => drop(awaiting_publication.entry(stream).or_default().insert(txn)),
-                    None => drop(late.insert(txn, self.now)),
-                }
-                return;
-            };
-            self.around.env.count("commit_went_into_duplicates");
-            step = Step::Decide(record);
-        }
+        let step = state.next_step(txn, &preparation.carried, &self.around.settings.limits);
         if !matches!(step, Step::Decide(_)) && !preparation.carried_in.is_empty() {
             self.around.env.count("carry_overtaken");
             overtaken.extend(preparation.carried_in.iter().map(|&stream| (stream, txn)));
@@ -182,8 +158,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn drop_preparation(&mut self, txn: TxnId) {
-        self.commits.late.remove(&txn);
+    fn drop_preparation(&mut self, txn: TxnId) {
         for stream in self.commits.preparations.remove(&txn).into_iter().flat_map(|it| it.carried_in) {
             if self.commits.overtaken.remove(&(stream, txn)) {
                 self.changes.push_back((Change::Stream(stream), false));

@@ -8,7 +8,6 @@ mod access;
 mod chores;
 mod commits;
 mod couriers;
-mod duplicates;
 mod groups;
 mod hosts;
 mod journal;
@@ -210,14 +209,13 @@ impl Leader {
     /// Gives the time of the next turn, should nothing arrive before it.
     fn end_turn(&mut self) -> Instant {
         let next_tick = self.do_chores();
-        let next_batch = self.around.settings.duplicate_epochs.and_then(|gather| self.commit_late(gather));
         let next_flush = self.journal.flush(self.now);
         self.couriers.follow(&self.journal);
         let next_dispatch = self.couriers.dispatch(self.journal.state(), self.now);
         if self.journal.release(TURN_SIZE) || !self.woken.is_empty() {
             return self.now;
         }
-        next_flush.into_iter().chain(next_dispatch).chain(next_batch).fold(next_tick, Instant::min)
+        next_flush.into_iter().chain(next_dispatch).fold(next_tick, Instant::min)
     }
 
     fn handle_event(&mut self, event: Event) {

@@ -49,8 +49,7 @@ impl Leader {
             self.scales.insert(id, preparation);
         }
         let Preparation { deadline, carrying } = &self.scales[&id];
-        let is_held = self.around.settings.duplicate_epochs.is_none() && self.commits.holds_back_scale(id);
-        if (carrying.is_empty() || self.now >= *deadline) && !is_held {
+        if (carrying.is_empty() || self.now >= *deadline) && !self.commits.holds_back_scale(id) {
             if !carrying.is_empty() {
                 self.around.env.count("scale_lost_patience");
             }
@@ -65,7 +64,6 @@ impl Leader {
         let streams = &self.journal.state().streams;
         let history = streams.history(streams.get(map.stream).expect("it has a plan"));
         let replaced = history.map(|life| life.segment).filter(|&it| map.overlapping(it.range) != [it]);
-        let replaced = replaced.filter(|_| self.around.settings.duplicate_epochs.is_none());
         let containers: BTreeSet<_> = replaced.map(|segment| segment.container).collect();
         let call =
             |container| (container, self.couriers.carry_ahead(CarryAhead { container, map: map.clone() }));

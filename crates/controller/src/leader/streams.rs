@@ -111,7 +111,7 @@ impl Leader {
             Err(error) => return self.journal.answer(call.responder, Err(error)),
         };
         let is_repeat = stream.made_epoch(*attempt);
-        if !(self.may_scale(stream) || (is_repeat && stream.is_published())) {
+        if !(stream.may_scale() || (is_repeat && stream.is_published())) {
             return self.waits.hold(*id, ControlCall::Scale(call));
         }
         let map = stream.latest.clone();

@@ -185,7 +185,7 @@ impl State {
     }
 }
 
-pub fn shadows_in(txn: TxnId, receipt: &Receipt) -> impl Iterator<Item = (ShadowId, Offset)> {
+fn shadows_in(txn: TxnId, receipt: &Receipt) -> impl Iterator<Item = (ShadowId, Offset)> {
     let participant = receipt.participant;
     receipt.shadows.iter().map(move |&(origin, length)| (ShadowId { txn, origin, participant }, length))
 }

@@ -6,7 +6,6 @@
 mod clock;
 mod commit;
 mod cuts;
-mod duplicates;
 mod groups;
 mod owners;
 mod placement;
@@ -31,7 +30,7 @@ use anabranch_wire::calls::orders::{Order, Piece};
 use serde::{Deserialize, Serialize};
 
 pub use clock::{Clock, Uptime};
-pub use commit::{Carried, Step, shadows_in};
+pub use commit::{Carried, Step};
 pub use cuts::CutId;
 pub use owners::Owned;
 pub use placement::{Placement, PlacementChange, Seat};
@@ -88,9 +87,6 @@ pub enum Record {
     DeleteGroup(GroupName),
 
     Claim(Owned, ClientName),
-
-    /// Commits all of these, in duplicate epochs.
-    CommitLate(Vec<TxnId>),
 }
 
 /// What a record did that someone may be waiting for.
@@ -147,7 +143,6 @@ impl State {
             Record::HandIn(txn, receipt) => self.hand_in(txn, receipt),
             Record::Close(txn) => self.close(txn),
             Record::Commit { txn, carried } => self.commit(txn, carried),
-            Record::CommitLate(txns) => self.commit_late(&txns),
             Record::Abort(txn, reason) => self.abort(txn, reason),
             Record::Sweep { forget_before } => self.sweep(forget_before),
 

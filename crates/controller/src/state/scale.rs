@@ -92,15 +92,6 @@ impl State {
         stream.plan = Some(plan);
     }
 
-    /// Both records of a scale at once, perhaps on top of an epoch that is not published yet.
-    pub(super) fn add_epoch(&mut self, id: StreamId, sites: &[Site]) {
-        let plan = Plan { attempt: None, successors: self.create_segments(id, sites), uncreated: 0 };
-        let stream = self.streams.stream_mut(id);
-        stream.steps_left += sites.len();
-        stream.plan = Some(plan);
-        self.scale(id);
-    }
-
     pub(super) fn scale(&mut self, id: StreamId) {
         let stream = self.streams.stream_mut(id);
         let new = Arc::new(stream.coming().expect("a scale has been planned"));
@@ -108,7 +99,7 @@ impl State {
         let old = std::mem::replace(&mut stream.latest, new.clone());
         assert_eq!(coalesce(&stream.ranges()), [KeyRange::ALL], "an epoch covers every key once");
         let replaced: Vec<_> = old.segments.iter().filter(|&&it| new.overlapping(it.range) != [it]).collect();
-        stream.steps_left += replaced.len();
+        stream.steps_left = replaced.len();
         stream.epochs.push((self.clock.wall, attempt));
         stream.segments.extend(successors.iter().map(|segment| segment.id));
         self.streams.enrol(id, new.epoch, &successors);
@@ -136,7 +127,6 @@ impl State {
         *steps_left -= 1;
         if *steps_left == 0 {
             stream.published = Some(stream.latest.clone());
-            std::mem::take(&mut stream.late_commits).into_iter().for_each(|txn| self.note_merged(txn));
             self.changes.push(Change::Stream(id));
         }
     }

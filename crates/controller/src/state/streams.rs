@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anabranch_model::{
     Autoscale, Epoch, Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId, StreamMap, StreamName,
-    StreamSettings, Timestamp, TxnId,
+    StreamSettings, Timestamp,
 };
 use anabranch_wire::calls::control::{Attempt, CreateStream};
 use anabranch_wire::calls::orders::Order;
@@ -36,8 +36,6 @@ pub struct Stream {
     /// How many creations and seals of the latest epoch are not yet obeyed.
     pub(super) steps_left: usize,
     pub plan: Option<Plan>,
-    /// Those that are answered once the latest epoch is published.
-    pub(super) late_commits: Vec<TxnId>,
     /// When each epoch began, and who asked for it.
     pub epochs: Vec<(Timestamp, Option<Attempt>)>,
     /// Past and present, in order.
@@ -51,8 +49,6 @@ pub struct Stream {
 pub struct SegmentLife {
     pub stream: StreamId,
     pub segment: Segment,
-    /// Itself, unless it is a duplicate.
-    pub original: SegmentId,
     pub created: Epoch,
     /// Where it has been truncated.
     pub start: Offset,
@@ -148,14 +144,7 @@ impl Streams {
 
     /// Until then no receipt, position or cut can name them.
     pub(super) fn enrol(&mut self, stream: StreamId, created: Epoch, segments: &[Segment]) {
-        let life = |segment: Segment| SegmentLife {
-            stream,
-            segment,
-            original: segment.id,
-            created,
-            start: Offset(0),
-            seal: None,
-        };
+        let life = |segment| SegmentLife { stream, segment, created, start: Offset(0), seal: None };
         self.segments.extend(segments.iter().map(|&segment| (segment.id, life(segment))));
     }
 
@@ -183,7 +172,6 @@ impl State {
             settings: request.settings,
             published: None,
             steps_left: segments.len(),
-            late_commits: Vec::new(),
             plan: None,
             epochs: vec![(self.clock.wall, Some(request.attempt))],
             segments: segments.iter().map(|segment| segment.id).collect(),
@@ -215,7 +203,6 @@ impl State {
         for container in segments.map(|segment| segment.container).collect::<BTreeSet<_>>() {
             self.queues.push(container, Order::Delete { stream: id });
         }
-        stream.late_commits.into_iter().for_each(|txn| self.note_merged(txn));
         self.groups.reading(id).iter().for_each(|group| self.delete_group(group));
         self.changes.push(Change::Stream(id));
     }

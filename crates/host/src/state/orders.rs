@@ -52,14 +52,12 @@ impl State {
         self.lengths.push_back((self.obeyed, segment, self.segments.get(&segment).expect(ORDERED).length));
     }
 
-    /// A duplicate of a segment takes the shadow itself.
     fn merge(&mut self, piece: &Piece, commit: CommitNumber) {
         if piece.length.0 > 0 {
-            let keys = |segment| self.segments.get(&segment).map(|segment| segment.range);
-            let origin = piece.shadow.origin;
-            let beside = if keys(origin) == keys(piece.segment) { origin } else { piece.segment };
-            let shadow =
-                self.shadows.remove(&(piece.shadow, beside)).expect("a verified piece stays until merged");
+            let shadow = self
+                .shadows
+                .remove(&(piece.shadow, piece.segment))
+                .expect("a verified piece stays until merged");
             self.runs.cut_to(shadow.run, piece.length.0);
             self.segments.get_mut(&piece.segment).expect(ORDERED).merge(shadow.run, commit, &mut self.runs);
         }

@@ -34,16 +34,9 @@ use crate::{Auditor, Chance, Process, Scenario, Shape, Storm};
 
 pub const SCENARIO: Scenario = Scenario {
     name: "pipeline",
-    run: |world| run(world, Tuning::draw).boxed_local(),
+    run: |world| run(world).boxed_local(),
     must_reach: paths::UNCOMMON,
     must_reach_in_a_soak: paths::RARE,
-};
-
-pub const WITH_DUPLICATE_EPOCHS: Scenario = Scenario {
-    name: "duplicate-epochs",
-    run: |world| run(world, Tuning::draw_with_duplicate_epochs).boxed_local(),
-    must_reach: &["commit_resumed", "commit_went_into_duplicates", "epochs_duplicated"],
-    must_reach_in_a_soak: &[],
 };
 
 struct Trial {
@@ -55,9 +48,9 @@ struct Trial {
     performers: Vec<Arc<Process>>,
 }
 
-async fn run(world: World, draw: fn(&mut Rng) -> Tuning) {
+async fn run(world: World) {
     let mut rng = world.rng();
-    let trial = Trial::start(&world, draw(&mut rng), &mut rng).await;
+    let trial = Trial::start(&world, &mut rng).await;
     let (deployment, mut storm) = (&trial.deployment, Storm::draw(&mut rng));
     storm.length *= if rng.one_in(20) { 4 } else { 1 };
     tracing::info!(?storm);
@@ -105,8 +98,8 @@ async fn add_host(deployment: &Deployment, within: Duration, mut rng: Rng) {
 }
 
 impl Trial {
-    async fn start(world: &World, tuning: Tuning, rng: &mut Rng) -> Self {
-        let deployment = Deployment::start(world, tuning).await;
+    async fn start(world: &World, rng: &mut Rng) -> Self {
+        let deployment = Deployment::start(world, Tuning::draw(rng)).await;
         let workload = Workload::draw(&deployment.tuning.shape, rng);
         tracing::info!(?workload);
         let (client, mut streams) = (deployment.client().await, Vec::new());

@@ -39,12 +39,6 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    pub fn draw_with_duplicate_epochs(rng: &mut Rng) -> Self {
-        let mut tuning = Self::draw(rng);
-        tuning.controller.duplicate_epochs = Some(millis(rng, &[0, 20, 500]));
-        tuning
-    }
-
     pub fn draw(rng: &mut Rng) -> Self {
         let shape = Shape::draw(rng);
         let log = crate::ledger::draw_settings(&shape, rng);
