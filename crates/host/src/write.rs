@@ -79,7 +79,7 @@ impl Host {
             Ok(()) => {
                 let (env, arrived) = (self.env.clone(), self.env.now());
                 if is_a_trickle(&request, &body) {
-                    responder.lull(self.surroundings.rounds.lull.clone());
+                    responder.lull(&self.surroundings.rounds.lull);
                 }
                 let appends =
                     request.appends.into_iter().map(|append| (append, body.split_to(append.bytes as usize)));

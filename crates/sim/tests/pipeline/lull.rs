@@ -14,7 +14,7 @@ fn the_write_after_a_burst_waits_only_for_the_beat_whenever_it_comes_and_however
         let mut writers: Vec<_> = (0..20).map(|_| rig.stream.writer()).collect();
         let mut written = 0;
         for pause_ms in 0..40 {
-            for _ in 0..4 {
+            for _ in 0..60 {
                 let mut acks = Vec::new();
                 for (writer, key) in writers.iter_mut().zip(0..) {
                     acks.push(rig.send(writer, key..key + 1, 0).await);

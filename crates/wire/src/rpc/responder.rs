@@ -50,9 +50,9 @@ impl<C: Call> Responder<C> {
         self.debt.session.hastened.notify_one();
     }
 
-    /// Whatever next arrives on this call's connection may wait in `lull`.
-    pub fn lull(&self, lull: Arc<Lull>) {
-        self.debt.session.damper.set(Some(lull));
+    /// Says that this call could have waited in `lull`. After many such in a row, its connection's next does.
+    pub fn lull(&self, lull: &Arc<Lull>) {
+        self.debt.session.ask_for_lull(lull);
     }
 
     /// Waits until a stream may be sent another reply. Gives `false` if its caller has left.

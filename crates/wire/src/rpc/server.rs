@@ -229,7 +229,7 @@ impl Server {
         loop {
             session.room_for_request().await;
             let frame = inbox.next(|| session.note_heard()).await?;
-            session.damper.set(None);
+            session.note_frame();
             let Header { kind, method, id, credit_bytes } = frame.header;
             match kind {
                 Kind::Request if id <= last_id => {

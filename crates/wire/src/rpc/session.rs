@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_platform::{Damper, Env};
+use anabranch_platform::{Damper, Env, Lull};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
@@ -23,6 +23,9 @@ const CALL_OVERHEAD_BYTES: usize = 512;
 const STREAM_OVERHEAD_BYTES: usize = 4 << 10;
 /// How many times larger a head can become once it is decoded and answered.
 const HEAD_GROWTH: usize = 32;
+
+/// A connection that also carries other kinds of call is never lulled, since those would wait for nothing.
+const LULL_AFTER_CALLS: u32 = 48;
 
 #[derive(Clone, Copy)]
 pub(super) struct Cost {
@@ -45,11 +48,19 @@ pub(super) struct Session {
     pub outbox: Outbox,
     pub seat: Option<Arc<Seat>>,
     pub hastened: Notify,
-    pub damper: Damper,
+    damper: Damper,
+    /// The latest calls that have all asked for a lull.
+    lulls: Mutex<Streak>,
     debts: Mutex<Debts>,
     answered: Notify,
     heard: Notify,
     wrote: AtomicBool,
+}
+
+#[derive(Default)]
+struct Streak {
+    frames: u32,
+    goes_on: bool,
 }
 
 #[derive(Default)]
@@ -65,6 +76,7 @@ impl Session {
             seat,
             hastened: Notify::new(),
             damper,
+            lulls: Mutex::default(),
             debts: Mutex::default(),
             answered: Notify::new(),
             heard: Notify::new(),
@@ -119,6 +131,20 @@ impl Session {
         self.outbox.drained_to(2 * MAX_UNSENT_BYTES).await;
         while self.debts.lock().unanswered_bytes > MAX_UNANSWERED_BYTES {
             self.answered.notified().await;
+        }
+    }
+
+    pub fn note_frame(&self) {
+        let streak = &mut *self.lulls.lock();
+        streak.frames = if std::mem::take(&mut streak.goes_on) { streak.frames.saturating_add(1) } else { 0 };
+        self.damper.set(None);
+    }
+
+    pub fn ask_for_lull(&self, lull: &Arc<Lull>) {
+        let streak = &mut *self.lulls.lock();
+        streak.goes_on = true;
+        if streak.frames >= LULL_AFTER_CALLS {
+            self.damper.set(Some(lull.clone()));
         }
     }
 
