@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 /// So little is gathered in this time that it can wait for the flush.
 const LAST_STRETCH: Duration = Duration::from_millis(300);
+const FIRST_SCOUT_AFTER: Duration = Duration::from_millis(250);
 /// Leisure ends this long before the flush, which leaves time for the log.
 const LEISURE_ENDS_BEFORE: Duration = Duration::from_millis(100);
 /// Appends at leisure delay no one, but are long in flight.
@@ -33,6 +34,12 @@ impl Pacing {
     pub fn is_last_gathering(self, now: Instant) -> bool {
         let is_near = |time| self.flush_at.is_some_and(|at| at <= time + LAST_STRETCH);
         !is_near(now) && is_near(self.gather_until(now))
+    }
+
+    /// A stream scales itself at a crowd's commit, so the map that their next transactions begin with may be old.
+    pub fn first_scout_at(self, now: Instant) -> Option<Instant> {
+        Some(now + FIRST_SCOUT_AFTER)
+            .filter(|&at| self.is_in_crowd && self.flush_at > Some(at + LAST_STRETCH))
     }
 
     pub fn leisure(self, now: Instant) -> Duration {

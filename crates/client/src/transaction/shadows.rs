@@ -55,6 +55,7 @@ pub struct Shadows {
     /// Nothing is sent at leisure until all that is queued has been acknowledged.
     is_hurried: bool,
     hurry_at: Option<Instant>,
+    scout_at: Option<Instant>,
     halt: Option<Halt>,
 }
 
@@ -88,6 +89,7 @@ impl Shadows {
             moved_at: None,
             is_hurried: false,
             hurry_at: None,
+            scout_at: None,
             halt: None,
         }
     }
@@ -112,6 +114,9 @@ impl Shadows {
     pub fn push(&mut self, now: Instant, event: &Event) {
         if self.halt.is_some() {
             return;
+        }
+        if self.lanes.is_empty() {
+            self.scout_at = self.pacing.first_scout_at(now);
         }
         let (segment, bytes) = (*self.map.segment_for(event.key_hash()), event.encoded());
         let lane = self.lanes.entry(segment.id).or_insert_with(|| Lane::new(segment.container));
@@ -173,7 +178,7 @@ impl Shadows {
 
     /// One append finds out whether the stream has scaled, while the rest can still go straight to the successors.
     fn send_scout(&mut self, now: Instant) {
-        if let Some((&segment, lane)) = self.lanes.iter_mut().max_by_key(|(_, lane)| lane.gathered.len()) {
+        if let Some((&segment, lane)) = self.lanes.iter_mut().find(|(_, lane)| !lane.gathered.is_empty()) {
             self.gathered_bytes -= lane.queue(segment, &mut self.queued);
             self.fill_window(now);
         }
@@ -225,7 +230,13 @@ impl Shadows {
 
 impl Appender for Shadows {
     fn due(&self) -> Option<Instant> {
-        self.gates.due().into_iter().chain(self.gathering_until).chain(self.hurry_at).min()
+        self.gates
+            .due()
+            .into_iter()
+            .chain(self.gathering_until)
+            .chain(self.hurry_at)
+            .chain(self.scout_at)
+            .min()
     }
 
     fn take(&mut self, now: Instant) -> Vec<Parcel> {
@@ -239,6 +250,9 @@ impl Appender for Shadows {
             } else {
                 self.stop_gathering(now);
             }
+        }
+        if self.scout_at.take_if(|at| *at <= now).is_some() {
+            self.send_scout(now);
         }
         if self.hurry_at.is_some_and(|at| at <= now) {
             self.hurry(now);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Autoscale, StreamId};
+use anabranch_model::{Autoscale, KeyRange, StreamId, TxnId};
 
 use super::Leader;
 use crate::policy::{Autoscaler, Sample, Spread};
@@ -15,6 +15,8 @@ pub struct Chores {
     sampled: Uptime,
     retained: Uptime,
     autoscalers: BTreeMap<StreamId, Autoscaler>,
+    /// The ranges that streams are to have after their next commits.
+    put_off: BTreeMap<StreamId, Vec<KeyRange>>,
 }
 
 impl Chores {
@@ -26,6 +28,7 @@ impl Chores {
             sampled: uptime,
             retained: uptime,
             autoscalers: BTreeMap::new(),
+            put_off: BTreeMap::new(),
         }
     }
 }
@@ -120,15 +123,36 @@ impl Leader {
             });
             if let Some(ranges) =
                 autoscaler.step(&sample.collect::<Vec<_>>(), goal, self.around.settings.sample_interval)
-                && stream.may_scale()
             {
-                tracing::info!(stream = %stream.name, segments = ranges.len(), "scaling with the load");
-                let successors = stream.lacking(ranges);
-                if self.begin_scale(id, None, &successors).is_ok() {
-                    self.around.env.count("stream_autoscaled");
-                }
+                self.chores.put_off.insert(id, ranges);
+            }
+            if !autoscaler.awaits_commit() {
+                self.scale_with_load(id);
             }
             self.chores.autoscalers.insert(id, autoscaler);
+        }
+        self.chores.put_off.retain(|id, _| self.chores.autoscalers.contains_key(id));
+    }
+
+    /// The streams whose scales wait for a commit, of those that an undecided transaction has written to.
+    pub(super) fn scales_awaiting(&self, txn: TxnId) -> Vec<StreamId> {
+        let State { transactions, streams, .. } = self.state();
+        let is_written = |id: &StreamId| {
+            let receipts = transactions.get(txn).into_iter().flat_map(|it| it.receipts.values());
+            let mut lives = receipts.flat_map(|it| &it.shadows).filter_map(|it| streams.segment(it.0));
+            lives.any(|life| life.stream == *id)
+        };
+        self.chores.put_off.keys().copied().filter(is_written).collect()
+    }
+
+    pub(super) fn scale_with_load(&mut self, id: StreamId) {
+        let Some(ranges) = self.chores.put_off.remove(&id) else { return };
+        let Some(stream) = self.state().streams.get(id).ok().filter(|it| it.may_scale()) else { return };
+        tracing::info!(stream = %stream.name, segments = ranges.len(), "scaling with the load");
+        let successors = stream.lacking(ranges);
+        if !successors.is_empty() && self.begin_scale(id, None, &successors).is_ok() {
+            self.around.env.count("stream_autoscaled");
+            self.chores.autoscalers.entry(id).and_modify(Autoscaler::note_scale);
         }
     }
 

@@ -152,8 +152,10 @@ impl Leader {
                 if let Record::Abort(_, AbortReason::PositionConflict) = record {
                     self.around.env.count("position_conflict");
                 }
+                let scales = self.scales_awaiting(txn);
                 self.propose(record);
                 self.drop_preparation(txn);
+                scales.into_iter().for_each(|stream| self.scale_with_load(stream));
             }
         }
     }

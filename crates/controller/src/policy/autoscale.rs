@@ -4,7 +4,7 @@
 //! moment. A burst that comes early doubles a window for a moment, so splits go by load that has lasted a few
 //! samples, or by half the latest window. Merges go by the busiest recent window, at a threshold far below.
 //! Whatever the keys do, a stream is held to a few times the segments that its busiest recent window needed.
-//! A stream that gets its events in rare commits is scaled just after one, when there is least to carry.
+//! A stream that gets its events in rare commits is scaled at the next one, when there is nothing to carry.
 //! History is kept by key range, and so outlives the segments that it was measured in.
 
 use std::collections::VecDeque;
@@ -28,7 +28,7 @@ const HOT_KEY_SHARE: f64 = 2.0 / 3.0;
 const MERGE_WORTH_ONE_IN: usize = 8;
 /// For each target of load. A stream with more segments than this comes down to half as many.
 const MOST_SEGMENTS: f64 = 3.0;
-/// A sample in which one part in this many of what was open became readable is a good time to scale.
+/// A sample in which one part in this many of what was open became readable has had a commit.
 const COMMITTED_ONE_IN: u64 = 8;
 
 #[derive(Default)]
@@ -40,6 +40,8 @@ pub struct Autoscaler {
     /// What has gone into transactions since much was last committed, and in how many samples.
     open_bytes: u64,
     open_samples: usize,
+    /// For how many more samples its commits count as rare.
+    rare_for: usize,
 }
 
 /// A segment in one interval.
@@ -74,6 +76,18 @@ impl Autoscaler {
             true => (0, 0),
             false => (open_bytes - readable, self.open_samples + 1),
         };
+        let is_rare = self.open_samples >= JITTER_SAMPLES;
+        self.rare_for = if is_rare { self.window_samples } else { self.rare_for.saturating_sub(1) };
+    }
+
+    /// Segments that are sealed at a commit never report how much it made readable.
+    pub fn note_scale(&mut self) {
+        (self.open_bytes, self.open_samples) = (0, 0);
+    }
+
+    /// Whether a scale should wait for the stream's next commit. It does so for the time to react at most.
+    pub fn awaits_commit(&self) -> bool {
+        self.rare_for > 0 && self.open_samples < self.window_samples * 3 / 2
     }
 
     /// Takes the next sample of every segment. Gives the ranges that the stream should have, if it should scale.
@@ -88,8 +102,7 @@ impl Autoscaler {
         self.samples.push_front(segments.to_vec());
         self.samples.truncate(2 * self.window_samples);
         self.samples_since_scale += 1;
-        let awaits_commit = (1..self.window_samples * 3 / 2).contains(&self.open_samples);
-        if self.samples_since_scale < SAMPLES_BETWEEN_SCALES.min(self.window_samples / 2) || awaits_commit {
+        if self.samples_since_scale < SAMPLES_BETWEEN_SCALES.min(self.window_samples / 2) {
             return None;
         }
         let candidates: Vec<_> = segments.iter().map(|segment| self.weigh(segment.range, goal)).collect();

@@ -159,14 +159,20 @@ fn idle_stream_comes_down_to_even_ranges_and_a_lowered_maximum_is_obeyed() {
 }
 
 #[test]
-fn stream_is_scaled_just_after_a_commit_unless_none_comes_in_time() {
-    let first_scale = |commit_at| {
-        let busy = [Sample { range: KeyRange::ALL, events_per_s: 1e4, hottest_key_share: 0.0 }];
+fn scale_waits_for_a_commit_only_if_commits_are_rare_and_one_comes_in_time() {
+    let waits = |commit_every: u64| {
         let mut autoscaler = Autoscaler::default();
-        (1..60).find(|&second| {
-            autoscaler.note_bytes(1000, if second == commit_at { 1000 * second } else { 0 });
-            autoscaler.step(&busy, GOAL, SECOND).is_some()
-        })
+        let waits_at = |second: &u64| {
+            autoscaler
+                .note_bytes(1000, if second.is_multiple_of(commit_every) { 1000 * commit_every } else { 0 });
+            autoscaler.step(
+                &[Sample { range: KeyRange::ALL, events_per_s: 0.0, hottest_key_share: 0.0 }],
+                GOAL,
+                SECOND,
+            );
+            autoscaler.awaits_commit()
+        };
+        Vec::from_iter((1..30).filter(waits_at))
     };
-    assert_eq!([first_scale(10), first_scale(60)], [Some(10), Some(GOAL.react_s.into())]);
+    assert_eq!([waits(1), waits(10), waits(60)], [vec![], Vec::from_iter(2..30), Vec::from_iter(2..15)]);
 }
