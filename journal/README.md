@@ -23,6 +23,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
 - [one-record-scales](one-record-scales.md): why a scale is one record, and how commits and scales avoid starving each other.
 - [unsealed-shadows](unsealed-shadows.md): why a transaction may go on writing beside a sealed segment.
+- [carrying-or-duplicate-epochs](carrying-or-duplicate-epochs.md): two ways to commit across a scale, both built and measured.
 - [commit-model](commit-model.md): what a model of commit, scale, carry and cut found.
 - [sharing-keys](sharing-keys.md): sharing a stream's keys among a group's members.
 - [autoscaling](autoscaling.md): following the load without flapping.
@@ -43,6 +44,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [kafka-comparison](kafka-comparison.md): running Kafka fairly, and the search for its settings.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
+- [failover-miss](failover-miss.md): 27 slow seconds that did not come back, and what was ruled out.
 - [small-hosts](small-hosts.md): where a small host's memory went, and why it has no huge pages.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
 

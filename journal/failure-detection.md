@@ -29,6 +29,20 @@ The slowest transaction, in simulation with default settings, over three or four
 The last is the sum of two, because a new leader gives a host that it has never heard from the full patience. Less would condemn
 a host that is merely slow to accept its first connection.
 
+### Could a freeze cost less than a second?
+
+Of three real freezes of a host with its log server, the verdict took 0.93 to 1.10 s, the takeover 0.07 to 0.14 s, and clients 0.1 to 0.3 s more.
+So only less patience would help much. These are single runs of five hosts on a busy machine, with the controllers' `--patience` changed:
+
+| patience | stall when the leader freezes | when a host freezes, twice | takeovers without a fault |
+| --- | --- | --- | --- |
+| 800 ms | 0.98 s | 1.57 s, 1.43 s | none |
+| 400 ms | 0.59 s | 1.17 s, 1.25 s | none |
+| 200 ms | 0.28 s | 1.18 s, 1.07 s | none |
+
+A host's stall stays over a second, since clients and relaying hosts wait a second of their own. All would have to wait less, and be sent
+heartbeats more often. The defaults stay: a minute of five hosts says little about false verdicts, and [80 hosts](large-clusters.md) have had them at 800 ms.
+
 ## Timeouts
 
 Members and transactions have the same problem: after an outage of the store, all of them look expired. The wall clock would also

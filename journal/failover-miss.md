@@ -1,0 +1,17 @@
+# A miss that did not come back
+
+One run of `failover.toml`, at 174fe24, had an acknowledgement p99 of 37 to 121 ms in every second from 78 s, when a paused controller resumes,
+until the power cut at 105 s. **The cause was not found.**
+
+The next run on an idle machine was meant to catch it, with the disk, the journals, and each process's CPU and memory watched. It was of 7f1db8b,
+with nothing changed to cure it, and it passed: p99 14.3 ms, commit p99 39 ms, stall 1.08 s. Those seconds were 13 to 15 ms, but for the last.
+
+| suspect | what was seen |
+| --- | --- |
+| the deposed leader goes on doing something | After 11 pauses of the leader in one run, standbys used no CPU to speak of, and hosts and log servers no more than before |
+| containers pile up on a host, or ledgers on a server | In the logs of a run on a busy machine, all were home by 65 s, and nothing rolled from 60 s until the power cut |
+| a bug that has been fixed since | 174fe24 again, on a busy machine, used no more CPU after 78 s than before. Its latency was too noisy to judge |
+| new journal files | They do begin then. The new leader's log reaches another server, and kept 16 nearly empty files alive there, so it allocated about ten more within a few seconds of 78 s. But the p99 stayed at 14 ms meanwhile |
+| the machine | Not ruled out. Its physical host has other tenants, and memory that it has not backed yet is slow to touch. A power cut frees a lot that it has |
+
+The files were a waste anyway. A log is now asked to truncate once it keeps 32 times its snapshot's size in nearly empty files, and at three files if that is small.
