@@ -2,6 +2,7 @@
 #![expect(clippy::disallowed_methods, reason = "this is where real time and real tasks come from")]
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
 
 use anabranch_model::{Address, Timestamp};
@@ -78,7 +79,7 @@ impl Platform for Real {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        let (reader, writer) = tuned(TcpStream::connect(address.as_str()).await?)?.into_split();
+        let (reader, writer) = tuned(connect(address).await?)?.into_split();
         Ok(Socket::new(reader, writer))
     }
 
@@ -86,7 +87,7 @@ impl Platform for Real {
         let mut found: Vec<_> = lookup_host(address.as_str()).await?.collect();
         found.sort_by_key(|address| address.is_ipv6());
         let address = *found.first().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = socket_for(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         Ok(Box::new(socket.listen(LISTEN_BACKLOG)?))
@@ -111,12 +112,49 @@ fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
+async fn connect(address: &Address) -> io::Result<TcpStream> {
+    let mut failure = io::ErrorKind::AddrNotAvailable.into();
+    for address in lookup_host(address.as_str()).await? {
+        match async { socket_for(address)?.connect(address).await }.await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+/// Loopback has no congestion to control, and if the machine's default is BBR, the timers that pace its packets cost
+/// CPU for nothing. Reno is always there, and does not pace. On a real network the choice is the operator's.
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    #[cfg(target_os = "linux")]
+    if address.ip().is_loopback() {
+        SockRef::from(&socket).set_tcp_congestion(b"reno").ok();
+    }
+    Ok(socket)
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn neither_end_of_a_loopback_connection_is_paced() {
+        tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap().block_on(async {
+            let any_port = "127.0.0.1:0".parse().unwrap();
+            let socket = socket_for(any_port).unwrap();
+            socket.bind(any_port).unwrap();
+            let listener = socket.listen(1).unwrap();
+            let caller = connect(&listener.address()).await.unwrap();
+            for end in [caller, listener.accept().await.unwrap().0] {
+                assert!(SockRef::from(&end).tcp_congestion().unwrap().starts_with(b"reno"));
+            }
+        });
+    }
 
     #[test]
     fn a_task_that_is_spawned_ahead_passes_a_backlog() {
