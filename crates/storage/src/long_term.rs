@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{Checksum, Error, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 
@@ -18,6 +18,11 @@ pub trait LongTerm: Send + Sync + 'static {
     /// Stores `parts`, laid end to end. The object appears whole or not at all, and is durable when this
     /// returns. It may be put again, with the same bytes.
     async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()>;
+
+    /// As [`LongTerm::put`], given each part's checksum. That may save working them out again from cold memory.
+    async fn put_with_checksums(&self, name: &str, parts: Vec<Bytes>, _checksums: &[Checksum]) -> Result<()> {
+        self.put(name, parts).await
+    }
 
     /// A range past the object's end is cut short. A missing object is `Error::NotFound`.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;

@@ -7,7 +7,7 @@ use anabranch_model::{Checksum, Error, ErrorKind, Result};
 use anabranch_platform::Task;
 use anabranch_storage::LongTerm;
 use anabranch_storage::file_store::{self, Conditions, DiskShelf, Draft, FileStore, MemoryShelf, Shelf};
-use anabranch_wire::calls::file_store::{Piece, Put};
+use anabranch_wire::calls::file_store::{PIECE_BYTES, Piece, Put};
 use anabranch_wire::rpc::{MAX_HEAD_BYTES, Peer, PeerSettings};
 use anabranch_world::{Node, World};
 use bytes::Bytes;
@@ -196,6 +196,20 @@ fn bytes_that_were_damaged_on_the_way_are_not_stored() {
         ));
         assert!(matches!(put.try_next().await, Err(Error::Unavailable(_))));
         assert!(rig.instances[0].1.objects().is_empty());
+    });
+}
+
+#[test]
+fn a_part_that_no_longer_matches_its_checksum_is_not_stored() {
+    Rig::run(1, async |rig| {
+        // Only the first is a piece by itself.
+        let mut parts: Vec<Bytes> = [PIECE_BYTES, 10, PIECE_BYTES].map(|bytes| vec![7; bytes].into()).into();
+        let checksums: Vec<_> = parts.iter().map(|part| Checksum::of(part)).collect();
+        rig.store.put_with_checksums("intact", parts.clone(), &checksums).await.unwrap();
+        parts[0] = vec![8; PIECE_BYTES].into();
+        let damaged = rig.store.put_with_checksums("damaged", parts, &checksums).await;
+        assert!(matches!(damaged, Err(Error::Unavailable(_))));
+        assert_eq!(rig.store.list("").await.unwrap(), ["intact"]);
     });
 }
 

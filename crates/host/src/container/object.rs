@@ -7,7 +7,6 @@
 //! Every block but the last is [`BLOCK_BYTES`] long, so any can be fetched and checked alone. The checksum also covers
 //! the object's name and the block's place, so right bytes in the wrong place are damage too.
 
-use std::collections::VecDeque;
 use std::fmt;
 use std::ops::Range;
 
@@ -109,71 +108,52 @@ pub(super) fn blocks_of(at: u64, bytes: u64) -> impl Iterator<Item = (u64, Range
     })
 }
 
-/// An object that is being put together.
+/// An object's blocks, and the checksum of each as a whole.
+#[derive(Clone, Default)]
+pub(super) struct Object {
+    pub blocks: Vec<Bytes>,
+    pub checksums: Vec<Checksum>,
+}
+
+/// An object that is being put together. Each block is checksummed as soon as it is full, while the CPU still has it.
 pub(super) struct Draft {
     name: ObjectName,
-    sealed: Vec<Bytes>,
-    /// Those that follow. All but the last are full.
-    open: VecDeque<BytesMut>,
+    sealed: Object,
+    /// Never full.
+    open: BytesMut,
 }
 
 impl Draft {
     pub fn new(name: ObjectName) -> Self {
-        Self { name, sealed: Vec::new(), open: VecDeque::new() }
-    }
-
-    /// Adds at most a block of zeros, toward a length of `bytes`, and gives how many. Nothing else may have been added.
-    pub fn add_zeros_up_to(&mut self, bytes: u64) -> usize {
-        let added = bytes.saturating_sub(self.open.len() as u64 * CONTENT_BYTES).min(CONTENT_BYTES) as usize;
-        if added > 0 {
-            self.last_block().resize(added, 0);
-        }
-        added
-    }
-
-    /// Overwrites zeros. Nothing may have been sealed.
-    pub fn write_at(&mut self, at: u64, mut bytes: &[u8]) {
-        for (index, within) in blocks_of(at, bytes.len() as u64) {
-            let (part, rest) = bytes.split_at(within.len());
-            self.open[index as usize][within].copy_from_slice(part);
-            bytes = rest;
-        }
+        Self { name, sealed: Object::default(), open: BytesMut::new() }
     }
 
     pub fn add(&mut self, mut bytes: &[u8]) {
         while !bytes.is_empty() {
-            let block = self.last_block();
-            let (part, rest) = bytes.split_at(bytes.len().min(CONTENT_BYTES as usize - block.len()));
-            block.extend_from_slice(part);
+            self.open.reserve(BLOCK_BYTES as usize - self.open.len());
+            let (part, rest) = bytes.split_at(bytes.len().min(CONTENT_BYTES as usize - self.open.len()));
+            self.open.extend_from_slice(part);
+            if self.open.len() as u64 == CONTENT_BYTES {
+                let full = std::mem::take(&mut self.open);
+                self.seal(full);
+            }
             bytes = rest;
         }
     }
 
-    /// Seals the first open block if it is full, and gives how much that was.
-    pub fn seal_full_block(&mut self) -> usize {
-        let Some(block) = self.open.pop_front_if(|block| is_full(block)) else { return 0 };
-        self.sealed.push(self.name.seal(self.sealed.len() as u64, block));
-        CONTENT_BYTES as usize
-    }
-
-    pub fn finish(mut self) -> Vec<Bytes> {
-        // A small object may stay in the cache, where only its length counts.
-        for block in self.open {
-            let mut fitted = BytesMut::with_capacity(block.len() + TRAILER_BYTES);
-            fitted.extend_from_slice(&block);
-            self.sealed.push(self.name.seal(self.sealed.len() as u64, fitted));
+    pub fn finish(mut self) -> Object {
+        if !self.open.is_empty() {
+            // A small object may stay in the cache, where only its length counts.
+            let mut fitted = BytesMut::with_capacity(self.open.len() + TRAILER_BYTES);
+            fitted.extend_from_slice(&self.open);
+            self.seal(fitted);
         }
         self.sealed
     }
 
-    fn last_block(&mut self) -> &mut BytesMut {
-        if self.open.back().is_none_or(is_full) {
-            self.open.push_back(BytesMut::with_capacity(BLOCK_BYTES as usize));
-        }
-        self.open.back_mut().expect("one was just added")
+    fn seal(&mut self, contents: BytesMut) {
+        let block = self.name.seal(self.sealed.blocks.len() as u64, contents);
+        self.sealed.checksums.push(Checksum::of(&block));
+        self.sealed.blocks.push(block);
     }
-}
-
-fn is_full(block: &BytesMut) -> bool {
-    block.len() as u64 == CONTENT_BYTES
 }

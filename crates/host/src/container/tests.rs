@@ -18,14 +18,10 @@ const NAME: ObjectName = ObjectName {
     maker: OwnerEpoch(2),
 };
 
-/// Its first half is written in place, as the log's bytes are, and the rest is added.
 fn object_of(contents: &[u8]) -> Vec<Bytes> {
-    let (mut draft, (first, rest)) = (Draft::new(NAME), contents.split_at(contents.len() / 2));
-    while draft.add_zeros_up_to(first.len() as u64) > 0 {}
-    draft.write_at(0, first);
-    draft.add(rest);
-    while draft.seal_full_block() > 0 {}
-    draft.finish()
+    let mut draft = Draft::new(NAME);
+    contents.chunks(100_000).for_each(|part| draft.add(part));
+    draft.finish().blocks
 }
 
 #[test]

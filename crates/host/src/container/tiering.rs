@@ -18,7 +18,7 @@ use futures::stream::FuturesOrdered;
 use super::Container;
 use super::cache::BlockId;
 use super::core::Core;
-use super::object::{BLOCK_BYTES, Draft, ObjectName, contents};
+use super::object::{BLOCK_BYTES, Draft, Object, ObjectName, contents};
 use crate::state::{ObjectNumber, Plan, State, Tiered};
 
 /// A backlog is looked at this many times in `tier_after`, and at least this often, since it may be growing fast.
@@ -146,14 +146,17 @@ async fn upload(container: Arc<Container>, Cargo { mut plan, mut held }: Cargo) 
     // The log is read once through, however the object is ordered.
     plan.copies.sort_by_key(|copy| copy.within);
     let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
-    let mut blocks = Vec::new();
+    let mut object = Object::default();
     while container.inspect(|state| state.shelves().contains_key(&stream)) {
         let attempt = async {
-            if blocks.is_empty() {
-                blocks = assemble(&container, &plan, &held, name).await?;
+            if object.blocks.is_empty() {
+                object = assemble(&container, &plan, &held, name).await?;
                 held.clear();
             }
-            container.storage.put(&name.to_string(), blocks.clone()).await
+            container
+                .storage
+                .put_with_checksums(&name.to_string(), object.blocks.clone(), &object.checksums)
+                .await
         };
         match attempt.await {
             Ok(()) => break,
@@ -162,16 +165,11 @@ async fn upload(container: Arc<Container>, Cargo { mut plan, mut held }: Cargo) 
         container.env.count("upload_retried");
         backoff.wait(&container.env).await;
     }
-    (plan.record, blocks)
+    (plan.record, object.blocks)
 }
 
 /// Takes a turn for each block's worth of work.
-async fn assemble(
-    container: &Container,
-    plan: &Plan,
-    held: &[Bytes],
-    name: ObjectName,
-) -> Result<Vec<Bytes>> {
+async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], name: ObjectName) -> Result<Object> {
     let mut draft = Draft::new(name);
     let mut bytes_since_turn = 0;
     let mut worked_on = async |bytes: usize| {
@@ -180,21 +178,28 @@ async fn assemble(
             container.tiering_turns.wait(std::mem::take(&mut bytes_since_turn)).await;
         }
     };
-    while let bytes @ 1.. = draft.add_zeros_up_to(plan.event_bytes) {
-        worked_on(bytes).await;
-    }
+    let mut logged = Vec::with_capacity(plan.copies.len());
     for copies in plan.copies.chunk_by(|a, b| a.within == b.within) {
         let body = container.entry_body(copies[0].within).await?;
-        for copy in copies {
-            draft.write_at(copy.start, &body[copy.at as usize..][..copy.bytes as usize]);
-        }
-        worked_on(copies.iter().map(|copy| copy.bytes as usize).sum()).await;
+        let used_bytes: usize = copies.iter().map(|copy| copy.bytes as usize).sum();
+        // What is kept here outlives the cache, so an entry that is mostly other streams' is not.
+        let is_worth_keeping = used_bytes >= body.len() / 2;
+        logged.extend(copies.iter().map(|copy| {
+            let events = &body[copy.at as usize..][..copy.bytes as usize];
+            (
+                copy.start,
+                if is_worth_keeping { body.slice_ref(events) } else { Bytes::copy_from_slice(events) },
+            )
+        }));
+        worked_on(if is_worth_keeping { 0 } else { used_bytes }).await;
     }
-    for bytes in [&plan.pages[..]].into_iter().chain(held.iter().map(|events| &events[..])) {
+    logged.sort_unstable_by_key(|(start, _)| *start);
+    let mut parts: Vec<&[u8]> = logged.iter().map(|(_, events)| &events[..]).collect();
+    parts.push(&plan.pages);
+    parts.extend(held.iter().map(|events| &events[..]));
+    for bytes in parts {
         draft.add(bytes);
-        while let sealed_bytes @ 1.. = draft.seal_full_block() {
-            worked_on(sealed_bytes).await;
-        }
+        worked_on(bytes.len()).await;
     }
     Ok(draft.finish())
 }

@@ -1,6 +1,6 @@
 //! The whole store, as a host sees it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -94,7 +94,12 @@ impl Instance {
 #[async_trait]
 impl LongTerm for FileStore {
     async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
+        self.put_with_checksums(name, parts, &[]).await
+    }
+
+    async fn put_with_checksums(&self, name: &str, parts: Vec<Bytes>, checksums: &[Checksum]) -> Result<()> {
         let peer = &self.holder(name).puts;
+        let known = by_place(&parts, checksums);
         let put = Put { name: name.into(), bytes: parts.iter().map(|part| part.len() as u64).sum() };
         let (mut unsent, mut offset) = (VecDeque::from(parts), 0);
         let mut wishes = peer.subscribe(&put, u32::MAX);
@@ -102,7 +107,8 @@ impl LongTerm for FileStore {
             for start in (0..bytes).step_by(PIECE_BYTES) {
                 let piece_bytes = (bytes - start).min(PIECE_BYTES);
                 let body = take_front(&mut unsent, piece_bytes);
-                let checksum = Checksum::of_parts(body.iter().map(|part| &part[..]));
+                let work_out = || Checksum::of_parts(body.iter().map(|part| &part[..]));
+                let checksum = known.get(&(offset, piece_bytes)).copied().unwrap_or_else(work_out);
                 drop(peer.call_with(&Piece { upload, offset, checksum }, &body));
                 offset += piece_bytes as u64;
             }
@@ -134,6 +140,14 @@ impl LongTerm for FileStore {
     async fn delete(&self, name: &str) -> Result<()> {
         self.holder(name).ask(&Delete { name: name.into() }).await.map(drop)
     }
+}
+
+/// The parts' checksums, by offset and length.
+fn by_place(parts: &[Bytes], checksums: &[Checksum]) -> BTreeMap<(u64, usize), Checksum> {
+    let places = parts
+        .iter()
+        .scan(0, |offset, part| Some((std::mem::replace(offset, *offset + part.len() as u64), part.len())));
+    places.zip(checksums.iter().copied()).collect()
 }
 
 fn take_front(parts: &mut VecDeque<Bytes>, mut bytes: usize) -> Vec<Bytes> {
