@@ -45,6 +45,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
 - [failover-miss](failover-miss.md): 27 slow seconds that did not come back, and what was ruled out.
+- [large-bytes](large-bytes.md): sending without a copy, pacing on loopback, and filling objects in order.
 - [small-hosts](small-hosts.md): where a small host's memory went, and why it has no huge pages.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
 
