@@ -47,6 +47,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [failover-miss](failover-miss.md): 27 slow seconds that did not come back, and what was ruled out.
 - [large-bytes](large-bytes.md): sending without a copy, pacing on loopback, and filling objects in order.
 - [small-hosts](small-hosts.md): where a small host's memory went, and why it has no huge pages.
+- [separate-machines](separate-machines.md): what latency and relaying really cost over a network, and four cures that were not.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
 
 ## Checking it

@@ -43,6 +43,27 @@ So only less patience would help much. These are single runs of five hosts on a 
 A host's stall stays over a second, since clients and relaying hosts wait a second of their own. All would have to wait less, and be sent
 heartbeats more often. The defaults stay: a minute of five hosts says little about false verdicts, and [80 hosts](large-clusters.md) have had them at 800 ms.
 
+## A busy host must not look dead
+
+On a machine that was short of CPU, [hosts were declared down one after another](large-clusters.md), and each takeover made more work.
+A host has one thread, whose tasks take turns. With thousands of connections ready, a heartbeat waits for them all, and the last
+try, which needs a new connection, waits four times over.
+
+| option | trouble |
+| --- | --- |
+| More patience | every real freeze pays for it, out of 3 s |
+| Heartbeats from a second thread | it would vouch for a first that is stuck, and the simulator has no threads |
+| **Serve the controller's connection ahead of the backlog** | does nothing for a process that gets no CPU at all |
+| **More patience only while verdicts keep proving wrong** | a real failure at such a time stalls for longer |
+
+The last two were built. Tokio gives the future in `block_on` a turn after every 61 tasks, so the connection moves there. In a test,
+such a task passes 10,000 that were waiting. And from the third host in 30 s that was declared down and was back within 10 s, as the same process, each
+adds a second to the wait, up to 15. In the simulator, nine silences of 1.5 s then cost three verdicts.
+
+The evidence from real processes is thin. Six hosts with 2,000 workers and 12,000 terminals, on four cores, fell 20 to 70 s behind
+and had no takeover, with the first change or without it. Eighty hosts and Fenwick's cast on 11 cores, with the first change alone, starved etcd too,
+and some containers changed owner ten times in five minutes. That is why the second was made. That run was not repeated with it.
+
 ## Timeouts
 
 Members and transactions have the same problem: after an outage of the store, all of them look expired. The wall clock would also

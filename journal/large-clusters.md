@@ -36,4 +36,4 @@ connection. Each answer was then compared with the last, every host against ever
   with 20 hosts at that rate for each owner, it scored 4,770 and 4,449 against 3,649 and 5,073, which is noise. It was left out.
 - **Relaying in two steps,** over a grid of 9 by 9 hosts. On paper it makes as many calls as one step does, at 4 ms.
 - **Slowing takeovers when many hosts seem to fail.** It is the likely cure for the second and third runs, but it trades against the 3 s
-  limit on a stall, and should be tuned on machines that are not starved.
+  limit on a stall, and should be tuned on machines that are not starved. It was [built later](failure-detection.md#a-busy-host-must-not-look-dead).
