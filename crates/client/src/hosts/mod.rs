@@ -23,6 +23,9 @@ use crate::append::StoreClock;
 pub use retry::{Trouble, retry};
 use routing::{Owner, Routing};
 
+/// Nothing else would tell a terminal of a new host.
+const RELAYED_CALLS_PER_LOOK: u64 = 128;
+
 pub struct Hosts {
     pub env: Env,
     pub settings: Settings,
@@ -161,6 +164,12 @@ impl Hosts {
             Some(Owner::Unknown) if self.may_ask(&mut state, Wait::Suspicious) => {
                 self.ask_for_routes(peer.clone());
             }
+            None if container.is_some()
+                && self.env.random().is_multiple_of(RELAYED_CALLS_PER_LOOK)
+                && self.may_ask(&mut state, Wait::Expected) =>
+            {
+                self.ask_for_routes(peer.clone());
+            }
             _ => {}
         }
         Ok(Route { peer, direct, container })
@@ -274,6 +283,12 @@ impl Hosts {
         let now = self.env.now();
         let mut state = self.state.lock();
         state.clock = StoreClock::new(routes.stamp, now);
+        if let Some(former) = state.routing.consider_moving(routes, self.env.random()) {
+            self.env.count("client_moved_to_new_host");
+            if state.peers.len() == 1 {
+                state.peers.remove(&former);
+            }
+        }
         for host in state.routing.learn(routes) {
             state.routing.note_failure(&host, now);
             if let Some(peer) = state.peers.remove(&host) {

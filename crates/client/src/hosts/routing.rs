@@ -2,7 +2,7 @@
 //!
 //! Everything goes to the *home* host, which relays it, until a container's traffic is heavy enough to be worth a
 //! socket to its owner. A host that has failed gets no more requests until it has answered again, so nothing waits
-//! for the same frozen host twice.
+//! for the same frozen host twice. Hosts that join become the homes of their share of clients.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -108,6 +108,13 @@ impl Routing {
             traffic.bytes += bytes.max(CALL_WORTH_BYTES);
         }
         traffic.bytes >= HEAVY_BYTES
+    }
+
+    /// Draws a host from `routes`, before they are learnt. If it is new it becomes the home, and the old one is given.
+    pub fn consider_moving(&mut self, routes: &Routes, dice: u64) -> Option<Address> {
+        let (drawn, _) = routes.hosts.get(dice as usize % routes.hosts.len().max(1))?;
+        let is_new = routes.version > self.version && !self.hosts.is_empty() && !self.hosts.contains(drawn);
+        (is_new && !self.has_failed(drawn)).then(|| self.home.replace(drawn.clone()))?
     }
 
     /// Gives the hosts that have gone down. Routes without hosts come from a cluster that is starting.

@@ -145,6 +145,34 @@ fn terminals_open_no_connection_when_a_host_other_than_their_home_crashes() {
 }
 
 #[test]
+fn a_fourth_host_becomes_the_home_of_about_a_quarter_of_the_terminals() {
+    run(1, async |cluster| {
+        let (stream, world) = (cluster.stream("events", 1).await, &cluster.world);
+        let mut terminals = Vec::new();
+        for _ in 0..40 {
+            let (meter, env) = Meter::on(world.node("terminal").env());
+            let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+            terminals.push((meter, stream.writer()));
+        }
+        cluster.start_host(3);
+        let writes = terminals.iter_mut().map(async |(_, writer)| {
+            for number in 0..500 {
+                writer.write(key(number), payload(number)).await.unwrap().await.unwrap();
+                world.sleep(SECOND / 10).await;
+            }
+        });
+        join_all(writes).await;
+        assert_eq!(read(&stream).await.len(), 40 * 500);
+        assert!(terminals.iter().all(|(meter, _)| meter.sockets() == 1));
+
+        world.node("host-3").crash();
+        world.sleep(SECOND).await;
+        let moved = terminals.iter().filter(|(meter, _)| meter.sockets() == 0).count();
+        assert!((4..=16).contains(&moved), "{moved}");
+    });
+}
+
+#[test]
 fn a_client_that_is_told_to_disconnect_stays_away_and_then_resumes() {
     run(3, async |cluster| {
         cluster.stream("events", 6).await;
