@@ -20,6 +20,9 @@ pub trait Platform: Send + Sync + 'static {
     fn now(&self) -> Instant;
     fn wall_clock(&self) -> Timestamp;
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+    fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.sleep_until(deadline)
+    }
     fn spawn(&self, task: BoxFuture<'static, ()>);
     fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
@@ -68,6 +71,11 @@ impl Env {
 
     pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.platform.sleep_until(deadline)
+    }
+
+    /// For nodes that must act together. It shares no wake-up with other timers, and may cost one even if dropped.
+    pub fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.platform.sleep_exactly_until(deadline)
     }
 
     /// Gives `work` up, with `None`, if it takes longer than `limit`.

@@ -8,6 +8,7 @@
 //! hasher, and of tokio only `sync`, `select!`, `yield_now` and the I/O traits are used directly.
 
 mod accepted;
+mod alarm;
 mod backoff;
 mod buffer;
 mod disk;

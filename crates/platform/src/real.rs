@@ -15,6 +15,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 
+use crate::alarm::Alarms;
 use crate::{Env, Listener, Platform, Socket, accepted};
 
 /// Room for every terminal of a failed host to arrive at once.
@@ -36,7 +37,7 @@ impl Env {
         getrandom::fill(&mut seed).expect("the operating system gives random bytes");
         let rng = Mutex::new(fastrand::Rng::with_seed(u64::from_le_bytes(seed)));
         let (express, tasks) = mpsc::unbounded();
-        let env = Self::new(Real { runtime: Handle::current(), express, rng });
+        let env = Self::new(Real { runtime: Handle::current(), express, rng, alarms: Alarms::default() });
         (env, tasks.for_each_concurrent(None, |task| task))
     }
 }
@@ -45,6 +46,7 @@ struct Real {
     runtime: Handle,
     express: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
     rng: Mutex<fastrand::Rng>,
+    alarms: Alarms,
 }
 
 #[async_trait]
@@ -60,6 +62,16 @@ impl Platform for Real {
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let _entered = self.runtime.enter();
         tokio::time::sleep_until(deadline.into()).boxed()
+    }
+
+    fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        // A process that is out of file descriptors must still keep time.
+        let exactly = self.alarms.clone().sleep_until(deadline);
+        Box::pin(async move {
+            if exactly.await.is_err() {
+                tokio::time::sleep_until(deadline.into()).await;
+            }
+        })
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

@@ -266,7 +266,7 @@ impl Core {
         stored_bytes
     }
 
-    /// Does all that time and the log's progress allow, and says when to come back if nothing else happens.
+    /// Does all that time and the log's progress allow, and says when the throttle will next let a waiting call in.
     pub fn step(&mut self, now: Instant, progress: &Progress, cache: &Mutex<Cache>) -> Option<Instant> {
         cache.lock().add_entries(self.machine.take_bodies());
         self.release(progress.acknowledged);
@@ -286,8 +286,7 @@ impl Core {
         self.compact(progress.acknowledged);
         cache.lock().drop_entries_before(self.oldest_body);
 
-        let refill_at = (!self.admission.is_empty()).then(|| self.throttle.allows_at()).flatten();
-        self.write_at().into_iter().chain(refill_at).min()
+        (!self.admission.is_empty()).then(|| self.throttle.allows_at()).flatten()
     }
 
     /// When the open batch should go to the log, if there is one.

@@ -36,6 +36,7 @@ use anabranch_platform::Env;
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::events::Mark;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
+use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -130,7 +131,8 @@ impl Container {
             let now = progress.borrow_and_update().clone();
             let wake_at = self.core.lock().step(self.env.now(), &now, &self.cache);
             now.stopped.map_or(Ok(()), Err)?;
-            if self.core.lock().write_at().is_some_and(|at| at <= self.env.now()) {
+            let write_at = self.core.lock().write_at();
+            if write_at.is_some_and(|at| at <= self.env.now()) {
                 self.rounds.let_in().await;
                 self.rounds.note_write(self.core.lock().write());
                 continue;
@@ -139,7 +141,8 @@ impl Container {
                 biased;
                 _ = progress.changed() => {}
                 () = self.work.notified() => {}
-                Some(()) = futures::future::OptionFuture::from(wake_at.map(|at| self.env.sleep_until(at))) => {}
+                Some(()) = OptionFuture::from(write_at.map(|at| self.env.sleep_exactly_until(at))) => {}
+                Some(()) = OptionFuture::from(wake_at.map(|at| self.env.sleep_until(at))) => {}
             }
         }
     }
