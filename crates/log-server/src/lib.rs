@@ -10,6 +10,7 @@
 
 mod boot;
 mod budget;
+mod company;
 mod folder;
 mod index;
 mod journal;

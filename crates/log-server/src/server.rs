@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::boot::{Booted, boot};
+use crate::company::Company;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted, name_taken};
 use crate::queue::{Queue, Writer};
@@ -69,7 +70,12 @@ impl LogServer {
         let shared = Arc::new(Shared {
             env: env.clone(),
             folder,
-            state: Mutex::new(State { store, queue: Queue::default(), surveyed: BTreeSet::new() }),
+            state: Mutex::new(State {
+                store,
+                company: Company::default(),
+                queue: Queue::default(),
+                surveyed: BTreeSet::new(),
+            }),
             job_queued: Notify::new(),
             file_wanted: Notify::new(),
             write_limit: watch::Sender::new(None),
@@ -125,6 +131,7 @@ pub(crate) struct Shared {
 
 pub(crate) struct State {
     pub store: Store,
+    pub company: Company,
     queue: Queue,
     /// Since the registry was last consulted.
     surveyed: BTreeSet<LogId>,
@@ -147,6 +154,7 @@ impl Shared {
     fn handle(self: &Arc<Self>, call: LogServerCall) {
         match call {
             LogServerCall::Append(Inbound { request, body, responder }) => {
+                self.state.lock().company.note_arrival(request.log, request.entry.body_bytes, self.env.now());
                 self.write(Write::append(&request, body), Writer::Append(responder));
             }
             LogServerCall::WriteBack(Inbound { request, body, responder }) => {

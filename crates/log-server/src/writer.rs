@@ -17,10 +17,11 @@ const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<Infallible> {
     let mut limit = RateLimit::new(&shared.env, shared.write_limit.subscribe());
     loop {
-        let Some(job) = shared.state.lock().store.journal.next_job() else {
+        while !shared.state.lock().store.journal.has_jobs() {
             shared.job_queued.notified().await;
-            continue;
-        };
+        }
+        wait_for_company(shared).await;
+        let job = shared.state.lock().store.journal.next_job().expect("only this task takes jobs");
         match job {
             Job::Batch { slot, offset, mut batch } => {
                 limit.earn(&shared.env, batch.buffer.len()).await;
@@ -39,6 +40,19 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
             }
         }
     }
+}
+
+async fn wait_for_company(shared: &Shared) {
+    let patience = || shared.state.lock().company.patience(shared.env.now());
+    if let Some(limit) = patience() {
+        let all_come = async {
+            while patience().is_some() {
+                shared.job_queued.notified().await;
+            }
+        };
+        shared.env.timeout(limit, all_come).await;
+    }
+    shared.state.lock().company.note_sync();
 }
 
 pub async fn allocate_files(shared: &Shared) -> io::Result<Infallible> {
