@@ -185,16 +185,22 @@ impl Window {
         lsn
     }
 
-    /// An entry to send. Until it is acknowledged it is as urgent as any behind it, since they wait for it.
+    /// An entry to send. While unacknowledged ones behind it wait for it, it is as urgent as any of them.
     pub fn entry(&self, lsn: Lsn) -> Option<(&Entry, Urgency)> {
         let kept = self.kept(lsn)?;
-        let urgency = match Some(lsn) {
-            _ if lsn < self.acknowledged => kept.urgency,
+        let urgency = match Some(lsn.max(self.acknowledged)) {
+            _ if lsn < self.acknowledged && self.can_go_on_without_those_that_lack(lsn) => kept.urgency,
             this if this <= self.last_relief => Urgency::Relief,
-            this if this <= self.last_control => Urgency::Control,
+            this if this <= self.last_control => Urgency::Control.max(kept.urgency),
             _ => kept.urgency,
         };
         Some((&kept.entry, urgency))
+    }
+
+    /// The quorum that acknowledged an entry may have lost a member since.
+    fn can_go_on_without_those_that_lack(&self, lsn: Lsn) -> bool {
+        let has_it = |follower: &&Follower| follower.health == Health::Well && follower.durable > lsn;
+        self.ledgers.iter().all(|ledger| ledger.followers.iter().filter(has_it).count() >= ledger.quorum)
     }
 
     /// `None` once the ledger has been closed.

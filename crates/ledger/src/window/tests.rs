@@ -72,6 +72,16 @@ fn an_unacknowledged_entry_is_as_urgent_as_any_behind_it() {
 }
 
 #[test]
+fn a_member_that_lags_may_use_the_reserve_once_relief_needs_it_for_a_quorum() {
+    let window = &mut window_of(1, u64::MAX);
+    store(window, OLD, "ab", 0);
+    window.follower(OLD, &name('b')).unwrap().set_health(Health::OutOfTouch);
+    assert_eq!(window.entry(Lsn(0)).unwrap().1, Urgency::Data);
+    window.append(Bytes::new(), Bytes::new(), Urgency::Relief);
+    assert_eq!(window.entry(Lsn(0)).unwrap().1, Urgency::Relief);
+}
+
+#[test]
 fn a_new_owner_of_a_full_log_has_no_room_for_data_that_would_sink_into_the_reserve() {
     let allowance = |rooms: [Room; 3]| Window::new(&ledger(OLD, Lsn(0), "abc"), rooms.into(), 0).allowance(0);
     assert!(allowance([ROOMY, ROOMY, ROOMY]).is_some());
