@@ -15,9 +15,9 @@ structural, and say nothing of a p99 near 20 ms.
 | the same in 300 MB | and tiering waited in line with them | 7,731 MB; never drained | 525 MB; drained |
 | `log-faults` | a log server that had been slow was left out for 16 s, so a pause of another stalled every log | stall of 1.29 s | 0.08 s |
 | `hot-keys` | autoscaling knew nothing of `react_s`, and split where a hot key had once been | 58 segments after the load had fallen to 5 segments' worth | 10, then 7 |
-| `stage-transaction` | a worker wrote a whole burst by the map of its last transaction | stream 3 went from 256 segments to 16 and back at the peak | see below |
-| `catch-up` | a tail reader with 16 KB to read waited behind all that were catching up | read p99 up to 175 ms | see below |
-| `bursts` | the benchmark's own terminals had threads for the mean rate only | 62% of events offered late | see below |
+| `stage-transaction` at a fifth of its load | a worker wrote a whole burst by the map of its last transaction | stream 3 went from 256 segments to 16 and back at the peak | no stream turned round before the load did |
+| `catch-up` | a tail reader with 16 KB to read waited behind all that were catching up | read p99 up to 175 ms | not measured apart |
+| `bursts` | the benchmark's own terminals had threads for the mean rate only | 62% of events offered late | not measured apart |
 | `writer-churn` in 200 MB | a host would not start with under 200 MB | refused | its least is 100 MB |
 
 ### A backlog that is in no cache
@@ -57,9 +57,13 @@ Loss of a quorum of log servers, of two owners, and of all three controllers. A 
 and abandonments of a third of all transactions, with a timeout of 3 s. Paused and crashed workers in every mode. No stages, one segment and
 one writer. Five stages through nine scales in 17 s. A log budget of 400 MB for 60 MB/s. An idle cluster of three hosts takes 0.04 cores.
 
+A script also drew 66 light workloads of 18 s from all the keys, each with up to five faults that could overlap. All drained, and verified
+every event. Three missed the bounds of autoscaling, each with a fault before `react_s` had passed.
+
 ## What is left
 
 - `--memory` is still not a hard limit. `cold-backlog` in 400 MB takes 457 MB, probably for the deliveries that hundreds of readers are filling.
 - In that workload, tail readers that lose the cache in the takeover fall 20 s behind.
 - A host that freezes, and the controller 0.9 s later, stall appends for 2.85 s. Each has its own second of patience.
+- A log budget of 60 MB is too small for events of 1 MiB at 14 MB/s: appends wait about a second for each truncation.
 - A container goes home 5 s after its host is back, which is usually after the grace window. That costs 50 to 350 ms on this machine.
