@@ -43,6 +43,9 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [floor](floor.md): the program with no logic that the score is measured against.
 - [kafka-comparison](kafka-comparison.md): running Kafka fairly, and the search for its settings.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
+- [bypassing-the-log](bypassing-the-log.md): why a long transaction's events go straight into objects.
+- [gather-time](gather-time.md): how long a batch is gathered, and where its appends wait.
+- [logs-per-host](logs-per-host.md): one log a host, or several.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.
 - [failover-miss](failover-miss.md): 27 slow seconds that did not come back, and what was ruled out.
 - [large-bytes](large-bytes.md): sending without a copy, pacing on loopback, and filling objects in order.
