@@ -48,13 +48,22 @@ impl NodeArgs {
     ///
     /// Nothing is flushed on the way out: a node must survive a crash anyway, so stopping is the same thing.
     pub fn run<T>(&self, role: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
+        self.run_paced(nap::when_busy, role)
+    }
+
+    /// For a role with few and large requests, which a nap would only wake once more.
+    pub fn run_without_naps<T>(&self, role: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
+        self.run_paced(|_| {}, role)
+    }
+
+    fn run_paced<T>(&self, pace: fn(&mut Builder), role: impl AsyncFnOnce(Env) -> Result<T>) -> Result<()> {
         if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
         let runtime = match self.threads.get() {
             1 => {
                 let mut runtime = Builder::new_current_thread();
-                nap::when_busy(&mut runtime);
+                pace(&mut runtime);
                 runtime
             }
             threads => {
