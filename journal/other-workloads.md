@@ -62,6 +62,10 @@ every event. Three missed the bounds of autoscaling, each with a fault before `r
 
 ## What is left
 
+- **None of the variants has been run on a quiet machine.** On the busy one, each missed a latency limit. `bursts` and `mixed-sizes`
+  missed by hundreds of milliseconds, while the benchmark itself was late with a fifth to three quarters of the events.
+- A stage that commits every 200 ms behind one that commits every 10 s took up to 1 s to commit. A worker that is behind may have 38 MB
+  to flush. Cutting that to about 5 MB near the tick gave 804 against 1,026 ms in one pair of runs, and 1,257 against 1,020 in another, so it was not kept.
 - `--memory` is still not a hard limit. `cold-backlog` in 400 MB takes 457 MB, probably for the deliveries that hundreds of readers are filling.
 - In that workload, tail readers that lose the cache in the takeover fall 20 s behind.
 - A host that freezes, and the controller 0.9 s later, stall appends for 2.85 s. Each has its own second of patience.
