@@ -63,9 +63,8 @@ impl State {
         receipt: &Receipt,
         limits: &Limits,
     ) -> Result<(), AbortReason> {
-        let ever_made = 1..=self.streams.last_segment().0;
         if !receipt.shadows.is_sorted_by(|a, b| a.0 < b.0)
-            || !receipt.shadows.iter().all(|(segment, _)| ever_made.contains(&segment.0))
+            || !receipt.shadows.iter().all(|&(segment, _)| self.streams.was_enrolled(segment))
         {
             return Err(AbortReason::FalseReceipt);
         }

@@ -114,6 +114,13 @@ impl Streams {
         self.last_segment
     }
 
+    /// Whether it is in some epoch, or its stream is gone. One that is only planned cannot be verified or guarded yet.
+    pub(super) fn was_enrolled(&self, id: SegmentId) -> bool {
+        let mut planned = self.streams.values().flat_map(|it| &it.plan).flat_map(|plan| &plan.successors);
+        self.segments.contains_key(&id)
+            || ((1..=self.last_segment.0).contains(&id.0) && planned.all(|segment| segment.id != id))
+    }
+
     /// Gives the ranges of the new stream's segments, or `None` for a repeat.
     pub fn admit_create(&self, request: &CreateStream, limits: &Limits) -> Result<Option<Vec<KeyRange>>> {
         if let Ok(existing) = self.named(&request.name) {

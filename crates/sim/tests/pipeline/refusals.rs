@@ -3,9 +3,10 @@
 use anabranch_client::{ScalePlan, Step, TxnStatus, WorkerOptions};
 use anabranch_model::{AbortReason, Error, KeyRange, Offset, Participant, Position, Result, TxnId};
 use anabranch_sim::pipeline::{Draft, Tuning};
-use anabranch_wire::calls::control::{Advance, Attempt, Commit, JoinGroup, Poll, Receipt};
+use anabranch_wire::calls::control::{Advance, Attempt, Commit, HandIn, JoinGroup, Poll, Receipt};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
+use futures::future::join;
 
 use crate::rig::{AGES, Rig, SECOND};
 
@@ -79,6 +80,26 @@ fn a_false_receipt_aborts_its_transaction_whether_or_not_the_segment_is_sealed()
         }
         assert_eq!(rig.audit().await as u32, 2 * KEYS);
     });
+}
+
+#[test]
+fn a_receipt_for_a_successor_that_is_only_planned_is_never_taken_on_trust() {
+    for moment in 0..40 {
+        with_rig(1, async |rig| {
+            let (host, txn) = (any_host(&rig), rig.begin_filled(AGES, KEYS).await.id());
+            let successor = rig.stream.map().await.unwrap().segments[0].id.next();
+            let shadows = vec![(successor, Offset(EVENT_BYTES))];
+            let receipt = Receipt { participant: Participant(0), shadows, advances: Vec::new() };
+            let hand_in = async {
+                rig.world.sleep(rig.deployment.cluster.conditions.latency * moment).await;
+                host.call(&HandIn { txn, receipt }).await
+            };
+            join(rig.stream.scale(ScalePlan::To(2)), hand_in).await.0.unwrap();
+            let answer = host.call(&Commit { txn, receipt: None }).await;
+            assert_eq!(answer, aborted(txn, AbortReason::FalseReceipt));
+            assert_eq!(rig.audit().await, 0);
+        });
+    }
 }
 
 #[test]

@@ -95,8 +95,8 @@ fn planned_scale_holds_up_no_commit_and_its_successors_take_none() {
     story.obey(CONTAINERS[1]);
     let successor = story.stream(stream).coming().unwrap().segments[0];
 
-    let (honest, early) = (closed(&mut story, &[(origin, 10)]), closed(&mut story, &[(successor, 10)]));
-    assert!(matches!(story.step(early, &[]), Step::Decide(Record::Abort(..))));
+    let (honest, early) = (closed(&mut story, &[(origin, 10)]), story.begin());
+    assert_eq!(story.commit(early, &[(successor, 10)], &[]), aborted(early, AbortReason::FalseReceipt));
     story.decide(honest);
     story.obey_all();
     assert_eq!(story.lengths, [(origin.id, Offset(10))].into());
