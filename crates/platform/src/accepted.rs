@@ -5,11 +5,13 @@
 
 use std::io::{self, ErrorKind::WouldBlock, IoSlice, Write};
 use std::mem::MaybeUninit;
+use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -21,13 +23,21 @@ const LULLED_READ_BYTES: usize = 32 << 10;
 pub(crate) fn socket(stream: TcpStream) -> Socket {
     let shared =
         Shared { watch: Watch::Runtime(stream), lull: None, has_more: false, is_write_waiting: false };
-    let half = Half(Arc::new(Mutex::new(shared)));
-    let socket = Socket::new(half.clone(), half.clone());
-    Socket { damper: Damper::new(move |lull| half.0.lock().lull = lull), ..socket }
+    let shared = Arc::new(Mutex::new(shared));
+    // An unanswered call keeps the damper, and must not keep the socket open.
+    let weak = Arc::downgrade(&shared);
+    let damper = Damper::new(move |lull| {
+        if let Some(shared) = weak.upgrade() {
+            shared.lock().lull = lull;
+        }
+    });
+    Socket { damper, ..Socket::new(Reader(shared.clone()), Writer(shared)) }
 }
 
-#[derive(Clone)]
-struct Half(Arc<Mutex<Shared>>);
+struct Reader(Arc<Mutex<Shared>>);
+
+/// Dropping it ends what the other side reads, as with any other socket.
+struct Writer(Arc<Mutex<Shared>>);
 
 struct Shared {
     watch: Watch,
@@ -87,6 +97,14 @@ impl Shared {
         written
     }
 
+    fn shut_down(&self) -> io::Result<()> {
+        match &self.watch {
+            Watch::Runtime(stream) => SockRef::from(stream).shutdown(Shutdown::Write),
+            Watch::Lull(stream, _) => stream.shutdown(Shutdown::Write),
+            Watch::Closed => Ok(()),
+        }
+    }
+
     fn wants_lull(&self) -> bool {
         self.lull.as_ref().is_some_and(|lull| lull.is_on())
     }
@@ -126,7 +144,13 @@ impl Drop for Shared {
     }
 }
 
-impl AsyncRead for Half {
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.0.lock().shut_down().ok();
+    }
+}
+
+impl AsyncRead for Reader {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let mut shared = self.0.lock();
         let read = shared.poll_read(cx, buf);
@@ -137,7 +161,7 @@ impl AsyncRead for Half {
     }
 }
 
-impl AsyncWrite for Half {
+impl AsyncWrite for Writer {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.0.lock().poll_write(cx, &[IoSlice::new(bytes)])
     }
@@ -158,7 +182,7 @@ impl AsyncWrite for Half {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(self.0.lock().in_runtime()?).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(self.0.lock().shut_down())
     }
 }

@@ -97,3 +97,22 @@ async fn a_close_is_seen_in_a_lull_and_a_dropped_socket_leaves_it() {
     drop(server);
     assert_eq!(Arc::strong_count(&lull), 1);
 }
+
+#[tokio::test]
+async fn a_damper_that_is_kept_does_not_keep_its_socket_open() {
+    let Pair { env, server: Socket { reader, writer, damper }, mut client, lull } = Pair::lulled().await;
+    drop((reader, writer));
+    assert_eq!(Arc::strong_count(&lull), 1);
+    let end = env.timeout(Duration::from_secs(60), client.reader.read_u8()).await;
+    assert!(end.expect("the socket is still open").is_err());
+    damper.set(None);
+}
+
+#[tokio::test]
+async fn dropping_the_writer_closes_only_that_direction() {
+    let Pair { env, server: Socket { mut reader, writer, .. }, mut client, lull } = Pair::lulled().await;
+    drop(writer);
+    let end = env.timeout(Duration::from_secs(60), client.reader.read(&mut [0])).await;
+    assert_eq!(end.expect("the socket is still open").unwrap(), 0);
+    assert_eq!(keep_looking(&env, &lull, reader.read_u8()).await.unwrap(), 1);
+}
