@@ -32,6 +32,7 @@ commit that wait for each other. The last cannot arise as designed, since no com
 
 ## Sizes
 
+These were counted while a scale was one step. It has since become two, a plan and the seals, and the usual searches still hold.
 A failover drops what was proposed but not durable, and all that the controller had gathered for its commits.
 
 | scales | transactions | also | states |

@@ -109,10 +109,10 @@ impl Commits {
                 );
             }
         }
-        // Copying starts at the seal or on a request, and a request may be late. So it may go to any later segment.
+        // Copying starts at the plan or on a request, and a request may be late. So it may go to any later segment.
         for (txn, it) in state.txns.iter().enumerate() {
             for shadow in it.shadowed().iter().map(|of| Shadow { txn, of }) {
-                let epochs = 1..=self.controller(state).epoch;
+                let epochs = 1..=self.controller(state).planned;
                 let targets: Set =
                     epochs.flat_map(|epoch| self.epochs.covering(shadow.of, epoch).iter()).collect();
                 let length = self.container(state, state.home(shadow.of)).mark(shadow.of, shadow);

@@ -9,6 +9,8 @@ use crate::{Set, require};
 pub(super) struct Controller {
     /// The latest, which may not be published yet.
     pub epoch: Epoch,
+    /// The latest whose segments have been ordered. It is `epoch`, or the next.
+    pub planned: Epoch,
     pub statuses: Vec<Status>,
     commits: u8,
     swept: Set,
@@ -131,7 +133,8 @@ impl Commits {
         let controller = state.controller.proposed();
         actions.extend(state.controller.lags().then_some(Action::SyncController));
         actions.extend((0..2).map(|container| Action::LogResult { container }));
-        actions.extend((controller.epoch < self.epochs.last()).then_some(Action::Scale));
+        let step = if controller.planned > controller.epoch { Action::Scale } else { Action::PlanScale };
+        actions.extend((controller.epoch < self.epochs.last()).then_some(step));
         actions.extend((self.cut && controller.cut.is_none()).then_some(Action::Cut));
         for (txn, attempt) in state.attempts.iter().enumerate() {
             let abortable = !controller.statuses[txn].has_ended() || !self.has(Rule::OneOutcome);
@@ -208,14 +211,21 @@ impl Commits {
         Some(())
     }
 
-    pub(super) fn scale(&self, state: &mut State) -> Option<()> {
-        let sent_back = state.attempts.iter().flatten().any(|attempt| attempt.times_sent_back > 0);
-        require(!sent_back || !self.has(Rule::ScalesWaitForSentBack))?;
+    pub(super) fn plan_scale(&self, state: &mut State) {
         let epoch = state.controller.proposed().epoch + 1;
         let (old, new) = (self.epochs.segments(epoch - 1), self.epochs.segments(epoch));
         for segment in new.iter().filter(|&segment| !old.contains(segment)) {
             state.queue(state.home(segment), Order::Create { segment, epoch });
         }
+        state.controller.propose().planned = epoch;
+    }
+
+    /// The real one also waits for the creations and for carrying ahead, but no promise depends on that.
+    pub(super) fn scale(&self, state: &mut State) -> Option<()> {
+        let sent_back = state.attempts.iter().flatten().any(|attempt| attempt.times_sent_back > 0);
+        require(!sent_back || !self.has(Rule::ScalesWaitForSentBack))?;
+        let epoch = state.controller.proposed().epoch + 1;
+        let (old, new) = (self.epochs.segments(epoch - 1), self.epochs.segments(epoch));
         for segment in old.iter().filter(|&segment| !new.contains(segment)) {
             state.queue(state.home(segment), Order::Seal { segment, epoch });
         }
