@@ -202,6 +202,15 @@ fn a_refusal_is_reported_as_one_only_for_events_that_cannot_have_been_stored() {
 }
 
 #[test]
+fn an_append_that_is_never_answered_beside_a_refusal_ends_as_unknown() {
+    let mut story = Story::new(&[4]);
+    let [refused, _unanswered] = story.send(&[(0, 1), (7, 2)]);
+    story.answer(&refused, Outcome::Failed(Error::NotFound("the stream".into())));
+    story.life.writers.give_up(story.now + LINGER, &Error::Unavailable("the deadline".into()));
+    assert_eq!(story.end().1, [Err(ErrorKind::Refused), Err(ErrorKind::Unknown)]);
+}
+
+#[test]
 fn a_failing_container_gets_only_probes_and_the_backlog_goes_when_one_is_answered() {
     let mut story = Story::new(&[]);
     let [first] = story.send(&[(0, 1), (0, 2)]);
@@ -231,6 +240,7 @@ fn writers_linger_together_only_in_a_torrent_and_leave_no_timer_when_done() {
             now += LINGER / per_linger;
             let (pending, _) = Pending::new(Sequence(0), Sequence(1), event(0, 1), now, None);
             writers.push(WriterId::Anonymous([id; 16]), &Default::default(), pending);
+            assert!(writers.due().is_some_and(|due| due <= now + LINGER), "a timer is set for the event");
             let parcels = writers.take(if id == 255 { now + LINGER } else { now });
             batches.extend((!parcels.is_empty()).then_some(parcels.len() as u32));
             parcels.iter().for_each(|parcel| writers.answer(now, parcel.ticket, store.append(parcel)));
