@@ -21,9 +21,10 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
 - [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
-- [one-record-scales](one-record-scales.md): why a scale is one record, and how commits and scales avoid starving each other.
+- [one-record-scales](one-record-scales.md): why a scale seals in one record, and how commits and scales avoid starving each other.
 - [unsealed-shadows](unsealed-shadows.md): why a transaction may go on writing beside a sealed segment.
 - [carrying-or-duplicate-epochs](carrying-or-duplicate-epochs.md): two ways to commit across a scale, both built and measured.
+- [carrying-ahead](carrying-ahead.md): keeping commits and terminals from waiting for a scale or a burst.
 - [commit-model](commit-model.md): what a model of commit, scale, carry and cut found.
 - [sharing-keys](sharing-keys.md): sharing a stream's keys among a group's members.
 - [autoscaling](autoscaling.md): following the load without flapping.
@@ -50,6 +51,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [one-sync-a-beat](one-sync-a-beat.md): a log server's fixed costs, why it has no io_uring, and etcd on one thread.
 - [failover-miss](failover-miss.md): 27 slow seconds that did not come back, and what was ruled out.
 - [large-bytes](large-bytes.md): sending without a copy, pacing on loopback, and filling objects in order.
+- [fresh-memory](fresh-memory.md): page faults and other stalls of a host's thread.
 - [small-hosts](small-hosts.md): where a small host's memory went, and why it has no huge pages.
 - [separate-machines](separate-machines.md): what latency and relaying really cost over a network, and four cures that were not.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.

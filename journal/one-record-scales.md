@@ -25,7 +25,8 @@ either. It was chosen because one wait then settles four things that would each 
   the controller does, and offer "the start of the successors" where "the end of the predecessor" is committed. A mismatch
   during a scale therefore waits, and is only then a conflict.
 
-The price is that carrying starts after the seals, not beside them. The models do not check this wait for deadlock. It cannot
+The price was that carrying started after the seals. That [proved too high](carrying-ahead.md), so the creations now have a record of
+their own before this one. It changes nothing that a commit or a client can see, so there is still no procedure to resume. The models do not check this wait for deadlock. It cannot
 be part of a cycle, because publication waits only for orders, and those wait for nothing in the controller.
 
 ## Starvation

@@ -26,7 +26,7 @@ lets evicted connections free their buffers before others take the room. So that
 
 ## What was chosen
 
-A host with under 500 MB takes the last row. Larger hosts and other roles keep the first, because there the waste is a small share
+A host with under 500 MB takes the last row. Larger hosts and other roles keep freed memory (now [for longer](fresh-memory.md)), because there the waste is a small share
 and CPU matters more. What it costs a small host in CPU has not been measured. We did not try giving memory back only near the limit:
 that needs polling, and a peak can come and go between two looks.
 
