@@ -66,3 +66,4 @@ What it was, what found it, and why earlier tests had not.
 - A log could stop for good when its servers were full and one of the quorum that had acknowledged its last entries was lost. The member that was now needed refused those entries, which were no longer urgent, and the record that would have freed room waited behind them. Found by simulated seed 139, when an unrelated change shifted its schedule; `a_member_that_lags_may_use_the_reserve_once_relief_needs_it_for_a_quorum`. It takes a loss just after the servers have filled unevenly.
 - A receipt could name a successor that was only planned. It was neither verified nor checked against its sender's rights, since the controller did not know the segment yet, and a commit after the scale ordered a merge of a shadow that did not exist. That crashed the container's host, and the order stayed queued for the next. Found by an independent review; `a_receipt_for_a_successor_that_is_only_planned_is_never_taken_on_trust`. The earlier test decided such a transaction at once, before the seals.
 - A connection that a server had ended stayed open until its last call was answered, since the session's damper owned the socket too. So an evicted or revoked client kept its descriptor, and heard silence in place of a close. Found by an independent review; `a_damper_that_is_kept_does_not_keep_its_socket_open`. The simulator's damper does not own its socket, and the real test dropped all of it at once.
+- A host touched 93 MB ahead as soon as anything had made it grow, even requests that it was shedding. Found by `huge_and_stalled_requests_are_shed_within_bounded_memory`, which had not been run before the change landed.

@@ -19,7 +19,7 @@ The first, second and fourth were found by reading the code, and their shares we
 | copy faster after the seal | all of it, at best sooner | it grows with the transaction, and terminals pay for the haste |
 | answer the commit first, and copy afterwards | nothing | "committed" would no longer mean readable |
 | keep successors on their predecessor's host, and copy nothing | nothing | a split would spread no load, and needs an extent for each event |
-| duplicate epochs | a few orders | built and measured: see the entry on them |
+| duplicate epochs | a few orders | built and measured: [carrying-or-duplicate-epochs](carrying-or-duplicate-epochs.md) |
 | **create the successors, copy, and only then seal** | what came in the last 100 ms | |
 
 So a scale is now [two records](one-record-scales.md). Between them commits go to the predecessors as if nothing were planned, and

@@ -17,7 +17,7 @@ A host whose cache grows by 20 MB a second takes ten such faults a second, on th
 
 ## What was done
 
-- **Another thread touches the next 93 MB** of a host's heap, once it has begun to grow. It allocates three blocks to learn where they
+- **Another thread touches the next 93 MB** of a host's heap, once it has answered 500 writes. It allocates three blocks to learn where they
   are, frees them at once, and has the kernel populate them. Holding them while it did so would send the serving thread to the cold
   memory beyond. Touching all of `--memory` at the start would be simpler, but would make every idle host take gigabytes.
 - **Free memory is given back every 5 minutes, in whole huge pages.** We had believed that the allocator gave back what had been free

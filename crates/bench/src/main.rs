@@ -37,9 +37,7 @@ const MISSED: i32 = 1;
 const COULD_NOT_RUN: i32 = 2;
 
 fn main() {
-    // A client that stops for fresh memory would add that to the store's latency.
     anabranch_cli::allocator::keep_freed_memory();
-    anabranch_cli::headroom::keep();
     let command = commands::Command::parse();
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -15,13 +15,12 @@ const BLOCK_BYTES: usize = 31 << 20;
 const BLOCKS: usize = 3;
 /// Nothing can be mapped while a step is being touched.
 const STEP_BYTES: usize = 2 << 20;
-/// A process that is smaller than this has had no load, and may never have any.
-const IDLE_BYTES: usize = 64 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-pub fn keep() {
-    let work = || {
-        while resident_bytes() < IDLE_BYTES {
+/// Begins once the process `has_load`, since many never do.
+pub fn keep(has_load: impl Fn() -> bool + Send + 'static) {
+    let work = move || {
+        while !has_load() {
             std::thread::sleep(LOOK_EVERY);
         }
         loop {
@@ -48,9 +47,4 @@ fn touch(block: Range<usize>) -> rustix::io::Result<()> {
         // SAFETY: this advice changes no byte, whoever has the memory by now, and fails where there is none.
         unsafe { madvise(std::ptr::without_provenance_mut(start), STEP_BYTES, Advice::LinuxPopulateWrite) }
     })
-}
-
-fn resident_bytes() -> usize {
-    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0) * rustix::param::page_size()
 }

@@ -14,6 +14,9 @@ use crate::{allocator, units};
 const MIN_MEMORY_BYTES: u64 = 100_000_000;
 /// A host with less has no room for what the allocator would hold to save CPU.
 const AMPLE_MEMORY_BYTES: u64 = 500_000_000;
+/// A host that has answered this many is in real use, and its cache will grow.
+#[cfg(target_os = "linux")]
+const WRITES_OF_A_LOAD: u64 = 500;
 
 #[derive(Args)]
 pub struct Settings {
@@ -73,11 +76,15 @@ pub fn run(settings: &Settings) -> Result<()> {
     if memory_bytes < AMPLE_MEMORY_BYTES {
         allocator::spare_memory();
     }
-    #[cfg(target_os = "linux")]
-    if memory_bytes >= 2 * AMPLE_MEMORY_BYTES {
-        crate::headroom::keep();
-    }
     settings.node.run(async |env| {
+        #[cfg(target_os = "linux")]
+        if memory_bytes >= 2 * AMPLE_MEMORY_BYTES {
+            let env = env.clone();
+            let writes = move || {
+                env.vitals().latencies(anabranch_platform::Timing::Acknowledgement).counts.iter().sum::<u64>()
+            };
+            crate::headroom::keep(move || writes() >= WRITES_OF_A_LOAD);
+        }
         let storage = settings.long_term.connect(&env)?;
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
