@@ -28,7 +28,8 @@ pub(crate) const SHADOWS_AT_ONCE: usize = 512;
 type Known = BTreeMap<SegmentId, (Offset, Offset)>;
 
 pub(crate) struct Carries {
-    known: Mutex<BTreeMap<ShadowId, Known>>,
+    /// By transaction, since ended ones are looked for after every batch of orders.
+    known: Mutex<BTreeMap<TxnId, BTreeMap<ShadowId, Known>>>,
     committing: Mutex<BTreeSet<TxnId>>,
     /// A permit for each byte that is being copied. An event that is larger than the window goes alone.
     window: Semaphore,
@@ -83,7 +84,7 @@ impl Carries {
 
     fn progress(&self, cargo: &Cargo) -> Vec<(Offset, Offset)> {
         let all = self.known.lock();
-        let known = all.get(&cargo.shadow);
+        let known = all.get(&cargo.shadow.txn).and_then(|shadows| shadows.get(&cargo.shadow));
         let heard = |target: &Segment| known.and_then(|known| known.get(&target.id)).copied();
         cargo.targets.iter().map(|target| heard(target).unwrap_or_default()).collect()
     }
@@ -133,7 +134,7 @@ impl Host {
     pub fn forget_carries(&self, container: &Container) {
         container.inspect(|state| {
             let open = state.open_transactions();
-            self.carries.known.lock().retain(|shadow, _| !open.has_ended(shadow.txn));
+            self.carries.known.lock().retain(|txn, _| !open.has_ended(*txn));
             self.carries.committing.lock().retain(|txn| !open.has_ended(*txn));
         });
     }
@@ -168,7 +169,7 @@ impl Host {
             heard => heard?,
         };
         let mut all = carries.known.lock();
-        let known = all.entry(shadow).or_default();
+        let known = all.entry(shadow.txn).or_default().entry(shadow).or_default();
         for (target, heard) in heard {
             let latest = known.entry(target).or_default();
             *latest = heard.max(*latest);

@@ -25,6 +25,8 @@ const FIRST_WINDOW_BYTES: u64 = 512 << 10;
 const MOST_DOUBLINGS: u64 = 3;
 /// Shadows are looked at this often. If what is new takes no longer than that to carry, it has caught up.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Looking through very many shadows may take one part in this many of the time.
+const LOOKING_ONE_IN: u32 = 30;
 /// Participants hear of a scale when they next send, which may be seconds after it.
 const QUIET_FOR: Duration = Duration::from_secs(15);
 
@@ -62,28 +64,36 @@ impl Host {
             let (container, next_look) = (self.container(request.container)?, self.env.now() + LOOK_EVERY);
             let appends = container
                 .inspect(|state| replaced(state, &request.map).map(|(_, it)| it.shadow_appends).sum::<u64>());
+            let mut rest_until = next_look;
             if followed != Some(appends) {
-                followed = self.carry_all(&container, &request.map, caught_up_at).await?.then_some(appends);
+                let began = self.env.now();
+                let cargoes = self.left_to_carry(&container, &request.map);
+                rest_until = rest_until.max(began + (self.env.now() - began) * LOOKING_ONE_IN);
+                followed = self.carry_all(&container, cargoes, caught_up_at).await?.then_some(appends);
                 worked_at = self.env.now();
             }
             if followed.is_some() && self.env.now() <= next_look {
                 caught_up_at = self.env.now();
                 caller.take().into_iter().for_each(|caller| caller.reply(&()));
             }
-            self.env.sleep_until(next_look).await;
+            self.env.sleep_until(rest_until).await;
         }
         Ok(())
+    }
+
+    fn left_to_carry<'a>(&self, container: &Container, map: &'a StreamMap) -> Vec<Cargo<'a>> {
+        let mut cargoes = container.inspect(|state| stranded(state, map));
+        cargoes.retain(|it| self.carries.rest_of(it).is_some() && !self.carries.is_committing(it.shadow.txn));
+        cargoes
     }
 
     /// Gives whether all went well.
     async fn carry_all(
         self: &Arc<Self>,
         container: &Arc<Container>,
-        map: &StreamMap,
+        cargoes: Vec<Cargo<'_>>,
         since: Instant,
     ) -> Result<bool> {
-        let mut cargoes = container.inspect(|state| stranded(state, map));
-        cargoes.retain(|it| self.carries.rest_of(it).is_some() && !self.carries.is_committing(it.shadow.txn));
         if !cargoes.is_empty() {
             self.env.count("shadows_carried_ahead");
             container.settle().await?;
