@@ -48,4 +48,21 @@ always slow it would starve the pipeline, while a deadline cannot add to its lat
 
 ## Results
 
-RESULTS
+Single runs on otherwise idle 32-core machines, of a build without link-time optimization. Times are milliseconds. The earlier figures
+are those that were recorded at 174fe24, and other changes came in between, so the gain is not this entry's alone.
+
+| as written | passes | ack p99 | commit p99 | stall, s | score |
+| --- | --- | --- | --- | --- | --- |
+| `stage-transaction`, before | no | 99.7 | 2,796 | 2.80 | 7,103 |
+| after | yes | 16.0 | 100 | 0.1 | 9,727 |
+| `commit-crash-scale`, before | no | 59.3 | 225 | 1.03 | 6,303 |
+| after | **no** | 20.0 | 121 | **3.58** | 5,691 |
+
+`make bench-commit` gave 11.0 ms at the median and 19.0 at p99, on three hosts.
+
+The stall in `commit-crash-scale` is a commit just after the scale from 256 segments to 16, which coincides with the controller's crash. There are
+then about 200,000 shadows of 5 KB, the seals had run out of patience, and the busiest host's thread was full. One cause was
+bookkeeping: every batch of orders looked through every carried shadow. With that fixed, and a limit on how often shadows are
+looked through, a small copy of that scale on a busy machine stalled for 0.4 s instead of 3.3 s. That is one run each, and the
+machine was busier in the first. The workload itself was not run again. A step for each shadow is still the cost there, and copying
+many in one step is the thing to try next.
