@@ -24,6 +24,10 @@ pub trait Appender: Send + 'static {
     fn take(&mut self, now: Instant) -> Vec<Parcel>;
     /// Each parcel taken is answered once, in any order.
     fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome);
+    /// Work that answers have left, to be done without the pump's lock, which callers on other threads are waiting for.
+    fn take_errand(&mut self) -> Option<Box<dyn FnOnce()>> {
+        None
+    }
     fn set_clock(&mut self, _container: ContainerId, _clock: StoreClock) {}
     /// Its epoch, if it has learnt that there is a later one.
     fn outdated(&self) -> Option<Epoch>;

@@ -12,7 +12,7 @@ use anabranch_wire::calls::events::{Outcome, Source, Write, Written};
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::{Appender, Atlas, Layout, Parcel, StoreClock, Ticket};
@@ -21,6 +21,8 @@ use crate::hosts::{Need, Wait};
 /// A backlog goes in several calls, so that the first is being stored while the next travels.
 const FULL_CALL_BYTES: usize = 1 << 20;
 const CHECKS_PER_DEADLINE: u32 = 8;
+/// Some tens of microseconds.
+const SPINS_BEFORE_SLEEP: usize = 1000;
 
 pub struct Pump<A> {
     pub atlas: Arc<Atlas>,
@@ -50,7 +52,7 @@ impl<A: Appender> Pump<A> {
 
     pub fn change<T>(self: &Arc<Self>, change: impl FnOnce(&mut A, Instant) -> T) -> T {
         let env = &self.atlas.hosts.env;
-        let mut state = self.state.lock();
+        let mut state = self.lock_eagerly();
         let plan = |appender: &A| (appender.due(), appender.outdated(), appender.is_idle());
         let before = plan(&state.appender);
         let result = change(&mut state.appender, env.now());
@@ -61,6 +63,17 @@ impl<A: Appender> Pump<A> {
             self.nudge.notify_one();
         }
         result
+    }
+
+    /// The task holds the lock for microseconds, and a thread that sleeps for it loses many times that.
+    fn lock_eagerly(&self) -> MutexGuard<'_, State<A>> {
+        for _ in 0..SPINS_BEFORE_SLEEP {
+            match self.state.try_lock() {
+                Some(state) => return state,
+                None => std::hint::spin_loop(),
+            }
+        }
+        self.state.lock()
     }
 
     pub async fn wait_for<T>(&self, condition: impl Fn(&A) -> Option<T>) -> T {
@@ -173,6 +186,11 @@ impl<A: Appender> Pump<A> {
         }
         for (ticket, outcome) in tickets.into_iter().zip(outcomes) {
             state.appender.answer(now, ticket, outcome);
+        }
+        let errand = state.appender.take_errand();
+        drop(state);
+        if let Some(errand) = errand {
+            errand();
         }
     }
 

@@ -16,7 +16,7 @@ pub struct Pending {
     pub event: Event,
     pub accepted_at: Instant,
     ack: oneshot::Sender<Result<()>>,
-    _room: Option<OwnedSemaphorePermit>,
+    room: Option<OwnedSemaphorePermit>,
     stamp: Timestamp,
     /// How many copies have been sent and not answered.
     unanswered: u32,
@@ -34,7 +34,7 @@ impl Pending {
     ) -> (Self, oneshot::Receiver<Result<()>>) {
         let (ack, acked) = oneshot::channel();
         let (stamp, unanswered, in_doubt) = (Timestamp::default(), 0, false);
-        (Self { sequence, after, event, accepted_at, ack, _room: room, stamp, unanswered, in_doubt }, acked)
+        (Self { sequence, after, event, accepted_at, ack, room, stamp, unanswered, in_doubt }, acked)
     }
 
     pub fn is_unanswered(&self) -> bool {
@@ -47,6 +47,19 @@ impl Pending {
 
     pub fn acknowledge(self) {
         _ = self.ack.send(Ok(()));
+    }
+
+    /// Their room is given back in one piece, so that a writer that waits for it is woken once.
+    pub fn acknowledge_all(saved: impl IntoIterator<Item = Self>) {
+        let rooms = saved.into_iter().filter_map(|mut pending| {
+            let room = pending.room.take();
+            pending.acknowledge();
+            room
+        });
+        drop(rooms.reduce(|mut all, room| {
+            all.merge(room);
+            all
+        }));
     }
 
     /// The error's kind is true of this event, whatever it was of the one that caused it.
@@ -140,9 +153,9 @@ impl Lane {
         self.events.front().is_some_and(|front| front.sequence == append.first)
     }
 
-    pub fn acknowledge_through(&mut self, mark: Sequence) {
+    pub fn take_through(&mut self, mark: Sequence, saved: &mut Vec<Pending>) {
         let stored = self.events.partition_point(|pending| pending.sequence <= mark);
-        self.events.drain(..stored).for_each(Pending::acknowledge);
+        saved.extend(self.events.drain(..stored));
         self.sent = self.sent.saturating_sub(stored);
     }
 

@@ -30,6 +30,8 @@ pub struct Writers {
     lingering_bytes: usize,
     /// Each event moves this on, from no earlier than the present. So it runs ahead only while they come fast.
     pace: Option<Instant>,
+    /// Stored, and soon to be acknowledged.
+    saved: Vec<Pending>,
 }
 
 /// What an outcome means for its lane.
@@ -54,6 +56,7 @@ impl Writers {
             linger,
             lingering_bytes: 0,
             pace: None,
+            saved: Vec::new(),
         }
     }
 
@@ -88,7 +91,7 @@ impl Writers {
     }
 
     fn carry_out(&mut self, now: Instant, writer: WriterId, segment: Segment, verdict: Verdict) {
-        let Self { queues, terrain, gates, .. } = self;
+        let Self { queues, terrain, gates, saved, .. } = self;
         let queue = queues.get_mut(&writer).expect("the verdict is on this writer");
         let lane = queue.lane(segment.id).expect("the verdict is on this lane");
         match verdict {
@@ -117,6 +120,8 @@ impl Writers {
         }
         queue.note_answer();
         if queue.is_empty() {
+            // This ends its flushes, and no flush may end before the acknowledgements that it covers.
+            Pending::acknowledge_all(saved.drain(..));
             queues.remove(&writer);
         }
     }
@@ -154,9 +159,18 @@ impl Appender for Writers {
         self.gates.answered(ticket, matches!(outcome, Outcome::Mark(_)), now);
         let queue = self.queues.get_mut(&append.writer);
         if let Some(lane) = queue.and_then(|queue| queue.lane(ticket.append.segment)) {
-            let (segment, verdict) = (lane.segment, judge(lane, &append, ticket.pass, outcome));
+            let (segment, verdict) =
+                (lane.segment, judge(lane, &append, ticket.pass, outcome, &mut self.saved));
             self.carry_out(now, append.writer, segment, verdict);
         }
+    }
+
+    fn take_errand(&mut self) -> Option<Box<dyn FnOnce()>> {
+        if self.saved.is_empty() {
+            return None;
+        }
+        let saved = std::mem::take(&mut self.saved);
+        Some(Box::new(|| Pending::acknowledge_all(saved)))
     }
 
     fn set_clock(&mut self, container: ContainerId, clock: StoreClock) {
@@ -190,8 +204,14 @@ impl Appender for Writers {
     }
 }
 
-/// Acknowledges what the outcome proves stored, and decides about the rest.
-fn judge(lane: &mut Lane, append: &Sequenced, pass: Option<Pass>, outcome: Outcome) -> Verdict {
+/// Moves what the outcome proves stored to `saved`, and decides about the rest.
+fn judge(
+    lane: &mut Lane,
+    append: &Sequenced,
+    pass: Option<Pass>,
+    outcome: Outcome,
+    saved: &mut Vec<Pending>,
+) -> Verdict {
     let unknown = matches!(&outcome, Outcome::Failed(error) if error.kind() == ErrorKind::Unknown);
     let in_doubt = lane.answered(append, unknown);
     if let Some(append_bytes) = smaller_append_bytes(&outcome) {
@@ -200,7 +220,7 @@ fn judge(lane: &mut Lane, append: &Sequenced, pass: Option<Pass>, outcome: Outco
     let (leads, current) = (lane.is_led_by(append), pass == Some(lane.pass));
     match outcome {
         Outcome::Mark(Mark { sequence, sealed }) => {
-            lane.acknowledge_through(sequence);
+            lane.take_through(sequence, saved);
             // A higher mark may have expired. The store rules that out only for this append's own stamps, so the
             // answer speaks for the whole lane only if this append leads it.
             if sealed && leads {

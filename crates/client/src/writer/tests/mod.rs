@@ -67,7 +67,8 @@ impl Life {
     }
 
     /// What became of each event. All must have been settled.
-    fn fates(self) -> Vec<(Event, Result<(), ErrorKind>)> {
+    fn fates(mut self) -> Vec<(Event, Result<(), ErrorKind>)> {
+        self.writers.take_errand().into_iter().for_each(|errand| errand());
         let fate =
             |mut acked: oneshot::Receiver<Result<()>>| acked.try_recv().unwrap().map_err(|it| it.kind());
         self.written.into_iter().map(|(event, acked)| (event, fate(acked))).collect()

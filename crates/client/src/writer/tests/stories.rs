@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use anabranch_model::{Error, ErrorKind, Sequence, WriterId};
 use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome, Sequenced, Source};
+use tokio::sync::oneshot::error::TryRecvError;
 
 use super::{LINGER, Life, Pending, Store, lost};
 use crate::append::{Appender, Parcel};
@@ -260,4 +261,21 @@ fn a_large_batch_goes_at_once_as_a_chain_of_appends() {
         Vec::from_iter(life.writers.take(now).iter().map(sequenced).map(link)),
         [(0, 1, 2), (2, 3, 3)]
     );
+}
+
+#[test]
+fn acknowledgements_are_left_as_an_errand_but_come_before_the_end_of_a_flush() {
+    let mut story = Story::new(&[]);
+    let [first, second, third] = [1, 2, 3].map(|number| story.send::<1>(&[(0, number)]));
+    let mut flushed = story.life.writers.flush(story.life.id, story.now).unwrap();
+    let acknowledged = |story: &Story| story.life.written.iter().filter(|(_, ack)| !ack.is_empty()).count();
+    story.deliver(&first[0]);
+    assert_eq!(acknowledged(&story), 0);
+    story.life.writers.take_errand().unwrap()();
+    assert_eq!(acknowledged(&story), 1);
+
+    story.deliver(&second[0]);
+    assert_eq!(flushed.try_recv(), Err(TryRecvError::Empty));
+    story.deliver(&third[0]);
+    assert_eq!((acknowledged(&story), flushed.try_recv()), (3, Err(TryRecvError::Closed)));
 }
