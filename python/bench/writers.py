@@ -2,6 +2,7 @@
 
 Each store has three servers on this machine, and keeps three copies. Contenders take turns. A run is a new
 process and a new stream, is timed from its first write until its last is acknowledged, and is then counted.
+The disk is synced before each run, so that none has to write what the last one left in the page cache.
 Exits with 1 unless this package's median is at least the best of Kafka's.
 """
 
@@ -115,6 +116,7 @@ def compete(
     runs: dict[str, list[Run]] = {name: [] for name in contenders}
     for number in rounds:
         for name, contender in contenders.items():
+            os.sync()
             with multiprocessing.get_context("spawn").Pool(1) as process:
                 run = process.apply(contender, (f"bench-{uuid.uuid4().hex}", events))
             print(f"{f'round {number}' if number > 0 else 'warm-up':<9} {name:<32} {run.events_per_s:>9,.0f}")
