@@ -58,3 +58,28 @@ acks=all, idempotence, 1 MB batches, and no reports of successful deliveries. An
 The lead over Kafka with fsync is clear. The 1.09 over its best without fsync is within the noise: the same ratio was 0.81
 before these changes and 0.85 after the first, and in that run Kafka once reached 497,000.
 A later run of three rounds gave 1.12.
+
+## What binds on a quiet machine
+
+There the target was missed: 330,000 a second, against 433,000 to 505,000 for Kafka without fsync. The figures below are from
+the shared machine in its calmer minutes, without Kafka, and built without LTO. Runs were alternated, and are still noisy.
+
+The first guess, the write buffer, was wrong. 128 MiB did little more than 32 with the data in memory, and 64 did no better on the disk.
+No server's thread was over 55% busy. What binds is the writing thread, which ran for about 2 µs an event and also slept 12,000 times
+in a million events. Stacks taken at its context switches put 88% of those at the pump's lock, and the rest at `malloc`'s.
+A loaded machine hides this, since the two threads seldom run at once: there it slept about 1,000 times.
+
+| Change | What it did | Kept |
+| --- | --- | --- |
+| Acknowledging, freeing and giving back room outside the pump's lock | No fewer sleeps by itself: even a short hold outlasts the lock's own spin | Yes, as it shortens the spin below |
+| Spinning for that lock for some tens of microseconds | 12,800 sleeps became 3,000 | Yes |
+| mimalloc, this time | 3,000 became 800, and the rate rose by 1 to 11% in four pairs | Yes |
+| Filling each block before encoding in it | The thread's time fell by 1% and by 20% in two pairs | Yes |
+| No `__init__` for `Ack` | Not measured alone | Yes |
+
+With the benchmark's own loop, on the disk, four runs each gave 296,000 to 358,000 before, and 353,000 to 436,000 after.
+What is left is spread thin. The interpreter is a fifth of it. Much of the rest seems to be waiting for memory that the other
+thread touched last, as the same thread took 1.3 to 1.5 µs on the loaded machine. Making an event's channel only when its `Ack` is awaited
+would save some, and was not built: an event that could not be found would then count as saved, which is the wrong way to fail.
+
+The benchmark now syncs the disk before each run, as ours came straight after those of Kafka without fsync. Whether that mattered was not measured.

@@ -191,14 +191,13 @@ class Client:
 class Ack:
     """Tells when one event is saved. It may be dropped in favour of a later `flush`."""
 
-    __slots__ = ("_native",)
-
-    def __init__(self, native: _native.Ack) -> None:
-        self._native = native
+    # Writers set this themselves, since an `__init__` would cost each event a Python call.
+    __slots__ = ("_inner",)
+    _inner: _native.Ack
 
     async def wait(self, timeout: float | None = None) -> None:
         """Waits until the event is saved. After a `TimeoutError` it is still on its way, so wait again."""
-        await wait(self._native.saved(), timeout)
+        await wait(self._inner.saved(), timeout)
 
 
 class Writer:
@@ -212,7 +211,9 @@ class Writer:
 
     async def write(self, key: bytes | str, data: bytes | str) -> Ack:
         """Accepts an event, which is not yet saved. Waits only for room in the client's buffer."""
-        return Ack(self._native.try_write(key, data) or await wait(self._native.write(key, data)))
+        ack = Ack()
+        ack._inner = self._native.try_write(key, data) or await wait(self._native.write(key, data))
+        return ack
 
     async def flush(self, timeout: float | None = None) -> None:
         """Waits until all that has been accepted is saved. After a `TimeoutError` it is still on its way."""
@@ -238,7 +239,9 @@ class NamedWriter:
 
     async def write(self, sequence: int, key: bytes | str, data: bytes | str) -> Ack:
         """See `Writer.write`."""
-        return Ack(await wait(self._native.write(sequence, key, data)))
+        ack = Ack()
+        ack._inner = await wait(self._native.write(sequence, key, data))
+        return ack
 
     async def flush(self, timeout: float | None = None) -> None:
         """See `Writer.flush`."""

@@ -189,14 +189,13 @@ class Client:
 class Ack:
     """Tells when one event is saved. It may be dropped in favour of a later `flush`."""
 
-    __slots__ = ("_native",)
-
-    def __init__(self, native: _native.Ack) -> None:
-        self._native = native
+    # Writers set this themselves, since an `__init__` would cost each event a Python call.
+    __slots__ = ("_inner",)
+    _inner: _native.Ack
 
     def wait(self, timeout: float | None = None) -> None:
         """Waits until the event is saved. After a `TimeoutError` it is still on its way, so wait again."""
-        Call.wait(self._native.saved(), timeout)
+        Call.wait(self._inner.saved(), timeout)
 
 
 class Writer:
@@ -210,7 +209,9 @@ class Writer:
 
     def write(self, key: bytes | str, data: bytes | str) -> Ack:
         """Accepts an event, which is not yet saved. Waits only for room in the client's buffer."""
-        return Ack(self._native.try_write(key, data) or Call.wait(self._native.write(key, data)))
+        ack = Ack()
+        ack._inner = self._native.try_write(key, data) or Call.wait(self._native.write(key, data))
+        return ack
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all that has been accepted is saved. After a `TimeoutError` it is still on its way."""
@@ -236,7 +237,9 @@ class NamedWriter:
 
     def write(self, sequence: int, key: bytes | str, data: bytes | str) -> Ack:
         """See `Writer.write`."""
-        return Ack(Call.wait(self._native.write(sequence, key, data)))
+        ack = Ack()
+        ack._inner = Call.wait(self._native.write(sequence, key, data))
+        return ack
 
     def flush(self, timeout: float | None = None) -> None:
         """See `Writer.flush`."""

@@ -72,11 +72,21 @@ pub fn encode(key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<anabr
     BLOCK.with_borrow_mut(|block| {
         let event_bytes = EventHeader::BYTES + key.len() + data.len();
         if block.capacity() < event_bytes {
-            *block =
-                BytesMut::with_capacity(event_bytes * (BLOCK_BYTES / event_bytes).clamp(1, BLOCK_EVENTS));
+            *block = new_block(event_bytes);
         }
         anabranch_client::Event::encode(block, key, data, now).map_err(exception)
     })
+}
+
+/// A shared block is filled first. That fetches its memory in one sweep, where each event would wait for its own.
+fn new_block(event_bytes: usize) -> BytesMut {
+    let events = (BLOCK_BYTES / event_bytes).clamp(1, BLOCK_EVENTS);
+    let mut block = BytesMut::with_capacity(event_bytes * events);
+    if events > 1 {
+        block.resize(block.capacity(), 0);
+        block.clear();
+    }
+    block
 }
 
 fn bytes<'a>(value: &'a Bound<'_, PyAny>) -> PyResult<&'a [u8]> {

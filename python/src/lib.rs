@@ -13,6 +13,10 @@ mod transaction;
 mod worker;
 mod writer;
 
+/// The writing thread allocates what the runtime's thread frees, and with glibc they would share a lock for it.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[pyo3::pymodule(gil_used = true)]
 mod _native {
     #[pymodule_export]
