@@ -78,6 +78,7 @@ A loaded machine hides this, since the two threads seldom run at once: there it 
 | No `__init__` for `Ack` | Not measured alone | Yes |
 
 With the benchmark's own loop, on the disk, four runs each gave 296,000 to 358,000 before, and 353,000 to 436,000 after.
+Minutes later, with the machine calmer, they gave 393,000 to 437,000 before, 431,000 to 624,000 after, and 499,000 to 624,000 after with LTO.
 What is left is spread thin. The interpreter is a fifth of it. Much of the rest seems to be waiting for memory that the other
 thread touched last, as the same thread took 1.3 to 1.5 µs on the loaded machine. Making an event's channel only when its `Ack` is awaited
 would save some, and was not built: an event that could not be found would then count as saved, which is the wrong way to fail.
