@@ -12,14 +12,16 @@ pub enum Topic {
     Transfers,
     Scored,
     Settled,
+    Archived,
 }
 
 impl Topic {
-    pub const ALL: [Self; 4] = [Self::Payments, Self::Transfers, Self::Scored, Self::Settled];
+    pub const ALL: [Self; 5] = [Self::Payments, Self::Transfers, Self::Scored, Self::Settled, Self::Archived];
     /// Those that writers and free-standing transactions share.
     pub const WRITTEN: [Self; 2] = [Self::Payments, Self::Transfers];
     /// Each stage's input and output.
-    pub const STAGES: [(Self, Self); 2] = [(Self::Payments, Self::Scored), (Self::Scored, Self::Settled)];
+    pub const STAGES: [(Self, Self); 3] =
+        [(Self::Payments, Self::Scored), (Self::Scored, Self::Settled), (Self::Transfers, Self::Archived)];
 
     pub fn name(self, prefix: &str) -> String {
         format!("{prefix}-{self:?}").to_lowercase()
@@ -46,6 +48,19 @@ impl Key {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Author(pub u32);
 
+impl Author {
+    const BULKY: u32 = 1 << 31;
+
+    /// A bulky author's events are large and have two keys, so that one host soon has megabytes of them.
+    pub fn bulky(self) -> Self {
+        Self(self.0 | Self::BULKY)
+    }
+
+    pub fn is_bulky(self) -> bool {
+        self.0 & Self::BULKY != 0
+    }
+}
+
 /// An author's events are numbered from 1, in the order in which it writes them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EventId {
@@ -64,13 +79,14 @@ impl EventId {
 
     /// Its key, unless a stage gives it its source's.
     pub fn key(self) -> Key {
-        Key(fastrand::Rng::with_seed(!self.bits()).u8(..Key::COUNT))
+        let like = if self.author.is_bulky() { Self { number: self.number % 2, ..self } } else { self };
+        Key(fastrand::Rng::with_seed(!like.bits()).u8(..Key::COUNT))
     }
 
     pub fn payload(self) -> Vec<u8> {
         let mut rng = fastrand::Rng::with_seed(self.bits());
-        let mut payload =
-            vec![0; if rng.u16(..500) == 0 { rng.usize(8..100_000) } else { rng.usize(8..500) }];
+        let is_large = self.author.is_bulky() || rng.u16(..500) == 0;
+        let mut payload = vec![0; rng.usize(8..if is_large { 100_000 } else { 500 })];
         rng.fill(&mut payload);
         payload[..8].copy_from_slice(&self.bits().to_le_bytes());
         payload

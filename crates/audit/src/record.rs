@@ -73,6 +73,11 @@ pub enum Fact {
     Looked {
         throttled: bool,
     },
+    /// A node's metrics show that it has taken an uncommon path this many more times.
+    Occurred {
+        what: String,
+        times: usize,
+    },
     /// A fault or a healing, for whoever reads the record.
     Note {
         at: Time,

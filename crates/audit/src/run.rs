@@ -13,6 +13,15 @@ use crate::schedule::{Kind, Schedule};
 use crate::storm::Storm;
 use crate::{check, record};
 
+/// Paths that the load aims at, as the nodes' metrics name them. Whether a short run reaches one is a matter of chance.
+const AIMED_AT: [&str; 5] = [
+    "log_bypassed",
+    "bypass_given_up",
+    "shadows_carried_ahead",
+    "append_too_large_for_the_room",
+    "throttle_engaged",
+];
+
 #[derive(clap::Args)]
 pub struct Run {
     /// Decides the cluster's shape and the faults. By default, a new one
@@ -98,6 +107,11 @@ impl Run {
         let load = Load::start(cluster.hosts()?, &evidence, seed)?;
         let counts = Storm { seed, cluster: &mut cluster, load: &load }.run(&schedule)?;
         load.finish()?;
+        for what in AIMED_AT {
+            if !cluster.nodes.iter().any(|node| node.occurrences.get(what) > Some(&0)) {
+                println!("seed {seed}: NOT TESTED: no node counted {what}.");
+            }
+        }
         drop((cluster, data));
 
         let verdict = check::judge(&record::read(&evidence)?);

@@ -44,6 +44,7 @@ impl Storm<'_> {
         let progressed = self.load.require_progress(|| self.cluster.watch(self.load.recorder()))?;
         let how = if progressed { "every client has made progress" } else { "STALLED" };
         self.say(format!("{how} after {:.1?}", start.elapsed()));
+        self.cluster.record_occurrences(self.load.recorder())?;
         self.cluster.nodes.iter_mut().for_each(|node| node.may_stop = false);
         Ok(progressed)
     }

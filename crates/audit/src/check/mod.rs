@@ -86,6 +86,7 @@ impl Verdict {
             Fact::Looked { throttled } => {
                 self.count("looks", if *throttled { "throttled" } else { "free" }, 1)
             }
+            Fact::Occurred { what, times } => self.count("nodes counted at least", what, *times),
             Fact::Saw { events, .. } => self.count("reads", "events", events.len()),
             Fact::Reached { .. } => self.count("reads", "cuts", 1),
             Fact::Began { .. }

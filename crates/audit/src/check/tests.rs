@@ -123,11 +123,23 @@ impl Story {
         self
     }
 
+    /// The stage that reads the story's stream has copied all that is stored there.
+    fn archive(mut self) -> Self {
+        for (place, source) in self.stored.clone().into_iter().enumerate() {
+            let (id, topic, source) = (id(8, place as u32 + 1), Topic::Archived, Some(source));
+            self = self.add(Fact::Gave(Given { id, topic, key: Key(0), at: Time(10), txn: None, source }));
+            self = self.call(Request::Write(id), 10, Answer::Unknown);
+            let events = vec![sighting(id, place)];
+            self = self.add(Fact::Saw { reader: FINAL, topic, segment: SegmentId(1), events });
+        }
+        self
+    }
+
     #[track_caller]
     fn breaks(self, expected: &[Promise]) {
         let events = self.stored.iter().enumerate().map(|(place, &id)| sighting(id, place)).collect();
         let mut facts = vec![Fact::Opened { reader: FINAL, keys: KeyRange::ALL, from_cut: None }];
-        facts.extend(self.facts);
+        facts.extend(self.archive().facts);
         facts.push(Fact::Saw { reader: FINAL, topic: Topic::Transfers, segment: SegmentId(0), events });
         facts.push(Fact::Reached { reader: FINAL, asked: Time(END), answered: Time(END), whole: true });
         let verdict = judge(&facts);

@@ -61,7 +61,7 @@ pub struct Cluster {
     binary: PathBuf,
     folder: PathBuf,
     shape: Shape,
-    /// Where each node listens. Only etcd uses the second.
+    /// Where each node listens. The second is for etcd's peers, or for HTTP.
     addresses: Vec<[String; 2]>,
     _ports: Vec<Port>,
 }
@@ -127,6 +127,24 @@ impl Cluster {
         Ok(())
     }
 
+    /// Records which uncommon paths the nodes have taken. What one counted just before it was killed is missed.
+    pub fn record_occurrences(&mut self, recorder: &Recorder) -> Result<()> {
+        let places = self.shape.places().into_iter().zip(&self.addresses).zip(&mut self.nodes);
+        for (((role, _), [_, http]), node) in places {
+            if matches!(role, Role::Etcd | Role::FileStore) {
+                continue;
+            }
+            let url = format!("http://{http}/metrics");
+            let page = Command::new("curl").args(["-s", "--noproxy", "*", "-m", "2", &url]).output()?.stdout;
+            for (what, total) in String::from_utf8(page)?.lines().filter_map(occurrence) {
+                let before = node.occurrences.insert(what.into(), total).unwrap_or(0);
+                let times = total.checked_sub(before).unwrap_or(total);
+                recorder.add(Fact::Occurred { what: what.into(), times });
+            }
+        }
+        Ok(())
+    }
+
     fn start_node(&mut self, role: Role, index: usize, logs: &Path) -> Result<()> {
         let (node, name) = (self.nodes.len(), format!("{}-{index}", role.word()));
         let (folder, log) = (self.folder.join(&name), logs.join(format!("{name}.log")));
@@ -148,7 +166,16 @@ impl Cluster {
         // In a group of its own, so that a shell's job control leaves it alone while it is frozen.
         command.process_group(0).stdout(output.try_clone()?).stderr(output);
         let process = Process::start(command)?;
-        self.nodes.push(Node { name, process, state: State::Running, log, disk, clock, may_stop: false });
+        self.nodes.push(Node {
+            name,
+            process,
+            state: State::Running,
+            log,
+            disk,
+            clock,
+            may_stop: false,
+            occurrences: Default::default(),
+        });
         Ok(())
     }
 
@@ -161,7 +188,8 @@ impl Cluster {
         let etcd: Vec<_> = self.addresses_of(Role::Etcd).collect();
         let registry = etcd.iter().map(|[clients, _]| clients.as_str()).collect::<Vec<_>>().join(",");
         let member = format!(
-            "{} --insecure --listen {address} --name {name} --machine machine-{index} --registry etcd://{registry}",
+            "{} --insecure --listen {address} --http {peer} --name {name} --machine machine-{index} \
+             --registry etcd://{registry}",
             role.word()
         );
         let copies = self.shape.copies;
@@ -197,6 +225,11 @@ impl Cluster {
         let places = self.shape.places().into_iter().zip(&self.addresses);
         places.filter(move |((role, _), _)| *role == wanted).map(|(_, addresses)| addresses)
     }
+}
+
+fn occurrence(metric: &str) -> Option<(&str, usize)> {
+    let (what, total) = metric.strip_prefix("anabranch_occurrences_total{what=\"")?.split_once("\"} ")?;
+    Some((what, total.parse().ok()?))
 }
 
 fn succeed(command: &mut Command) -> Result<()> {

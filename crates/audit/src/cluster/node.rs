@@ -1,5 +1,6 @@
 //! One process of the cluster. Any fault or healing may be applied to it in any state, so that faults can overlap.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitStatus;
 
@@ -46,6 +47,8 @@ pub struct Node {
     pub clock: Option<Clock>,
     /// Its disk has been full since it started, which is a fair reason to stop.
     pub may_stop: bool,
+    /// Its counts of uncommon paths, when they were last read.
+    pub occurrences: BTreeMap<String, usize>,
 }
 
 impl Node {

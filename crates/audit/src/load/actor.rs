@@ -99,13 +99,12 @@ impl Shared {
         idle.map(|(name, pulse)| format!("{name} (last error: {:?})", pulse.last_error)).collect()
     }
 
-    /// Says so if the last stage has yet to put out all the payments, of which there are at least `payments`.
-    pub fn undrained(&self, payments: u64) -> Vec<String> {
+    /// Says so if `last` has yet to get all that was written to `first`, which is at least `written` events.
+    pub fn undrained(&self, first: Topic, last: Topic, written: u64) -> Vec<String> {
         let followed = self.followed.lock();
-        let (input, output) =
-            (followed[Topic::Payments as usize].max(payments), followed[Topic::Settled as usize]);
+        let (input, output) = (followed[first as usize].max(written), followed[last as usize]);
         Vec::from_iter(
-            (output < input).then(|| format!("the stages, with {output} of {input} payments settled")),
+            (output < input).then(|| format!("the stages, with {output} of {input} {first:?} {last:?}")),
         )
     }
 }

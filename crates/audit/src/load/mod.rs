@@ -17,6 +17,7 @@ use anabranch_client::{Address, Error, StreamSettings};
 use anyhow::{Context, Result, anyhow, ensure};
 
 use self::actor::{Actor, Shared, Temper};
+use self::writers::Pace;
 use crate::event::Topic;
 use crate::record::{Fact, Recorder};
 
@@ -42,7 +43,7 @@ impl Load {
         let (mut producers, mut consumers) = (Crew::new(&shared), Crew::new(&shared));
         for temper in Temper::ALL {
             for topic in Topic::WRITTEN {
-                producers.add(temper, writers::Anonymous { topic });
+                producers.add(temper, writers::Anonymous { topic, pace: Pace::Easy });
                 producers.add(temper, writers::Named::new(topic, shared.new_author()));
             }
             producers.add(temper, transactions::Transactor);
@@ -50,6 +51,8 @@ impl Load {
                 consumers.add(temper, stages::Stage { input, output });
             }
         }
+        producers.add(Temper::Patient, writers::Anonymous { topic: Topic::Payments, pace: Pace::Busy });
+        producers.add(Temper::Patient, writers::Anonymous { topic: Topic::Transfers, pace: Pace::Bursts });
         consumers.add(Temper::Patient, scales::Scaler);
         consumers.add(Temper::Patient, onlooker::Onlooker);
         consumers.add(Temper::Hasty, transactions::Inquirer);
@@ -73,9 +76,10 @@ impl Load {
     /// Stops writing, lets the stages catch up, stops everything, and reads all that the store holds.
     pub fn finish(mut self) -> Result<()> {
         self.producers.stop()?;
-        let drained = finish_in_time("count the payments", readers::count(&self.shared, Topic::Payments));
-        if let Ok(payments) = drained {
-            self.require(|| Ok(self.shared.undrained(payments)))?;
+        for (first, last) in [(Topic::Payments, Topic::Settled), (Topic::Transfers, Topic::Archived)] {
+            if let Ok(written) = finish_in_time("count the input", readers::count(&self.shared, first)) {
+                self.require(|| Ok(self.shared.undrained(first, last, written)))?;
+            }
         }
         self.consumers.stop()?;
         read_whole(&self.shared)

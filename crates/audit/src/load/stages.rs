@@ -1,6 +1,7 @@
 //! Workers that make one event from each that they read. They abort, are killed, and are replaced alive.
 //!
 //! The first stage's workers each have their own transactions. The second's share one for each tick.
+//! The archiving stage commits so seldom that its bulky events may go straight to long-term storage.
 
 use std::time::Duration;
 
@@ -23,14 +24,17 @@ impl Actor for Stage {
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         let mut worker = self.join(life).await?;
-        let mut id = EventId::first_of(life.shared.new_author());
+        let mut ids = [life.shared.new_author(), life.shared.new_author().bulky()].map(EventId::first_of);
         let (mut began, mut asked_before) = (life.now(), None);
         loop {
             match worker.step().await? {
                 Step::Events(events) => {
                     for event in events {
-                        self.process(life, &mut worker, &event, id).await?;
-                        id = id.next();
+                        self.process(life, &mut worker, &event, &mut ids).await?;
+                    }
+                    if self.output == Topic::Archived && life.one_in(400) {
+                        // Before its tick, while hosts may be holding its events.
+                        end_round(life, &mut worker, began).await?;
                     }
                 }
                 Step::Tick(_) => {
@@ -54,14 +58,19 @@ impl Actor for Stage {
 
 impl Stage {
     fn mode(&self) -> CommitMode {
-        if self.input == Topic::Payments { CommitMode::Worker } else { CommitMode::Stage }
+        if self.input == Topic::Scored { CommitMode::Stage } else { CommitMode::Worker }
     }
 
     async fn join(&self, life: &Life) -> Result<Worker> {
+        let commit_every_ms = match (self.output, life.temper) {
+            (Topic::Archived, Temper::Mortal) => 1200,
+            (Topic::Archived, _) => 4000,
+            _ => 400,
+        };
         let options = WorkerOptions {
             name: Some(format!("{:?}", life.temper).to_lowercase()),
             mode: self.mode(),
-            commit_every: Duration::from_millis(400),
+            commit_every: Duration::from_millis(commit_every_ms),
             member_timeout: Duration::from_secs(4),
             transaction_timeout: Duration::from_secs(20),
             ..WorkerOptions::default()
@@ -74,7 +83,7 @@ impl Stage {
         life: &Life,
         worker: &mut Worker,
         event: &StoredEvent,
-        id: EventId,
+        [plain, bulky]: &mut [EventId; 2],
     ) -> Result<()> {
         let Some((source, key)) = EventId::of(event) else {
             life.record(Fact::Unreadable {
@@ -82,7 +91,8 @@ impl Stage {
             });
             return Ok(());
         };
-        let at = life.now();
+        let next = if source.author.is_bulky() { bulky } else { plain };
+        let (id, at) = (std::mem::replace(next, next.next()), life.now());
         worker.write(&life.stream(self.output), key.bytes(), id.payload()).await?;
         // Without a transaction the event was dropped, and it is a violation if it appears.
         if let Some(txn) = worker.transaction().map(Transaction::id) {

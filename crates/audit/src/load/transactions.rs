@@ -58,7 +58,11 @@ async fn transact(life: &mut Life, partner: &Client, ending: Ending) -> Result<(
     for _ in 0..life.rng.u8(u8::from(ending == Ending::Withhold)..3) {
         others.push(partner.join_transaction(txn).await?);
     }
-    write_part(life, &life.client.clone(), &mut own).await?;
+    if life.one_in(24) {
+        write_at_leisure(life, &mut own).await?;
+    } else {
+        write_part(life, &life.client.clone(), &mut own).await?;
+    }
     for other in &mut others {
         write_part(life, partner, other).await?;
         if ending == Ending::Withhold {
@@ -112,6 +116,25 @@ async fn write_part(life: &mut Life, client: &Client, part: &mut Transaction) ->
             life.pause(1..150).await;
         }
     }
+    Ok(())
+}
+
+/// Writes enough to go straight to long-term storage. Half the time it flushes or returns sooner than it said.
+async fn write_at_leisure(life: &mut Life, part: &mut Transaction) -> Result<()> {
+    let (topic, span_ms) = (Topic::Transfers, life.rng.u64(500..3000));
+    part.expect_flush_in(Duration::from_millis(span_ms));
+    let mut id = EventId::first_of(life.shared.new_author().bulky());
+    for _ in 0..life.rng.u8(60..160) {
+        let key = id.key();
+        life.record(Fact::Gave(Given { id, topic, key, at: life.now(), txn: Some(part.id()), source: None }));
+        part.write(&life.stream(topic), key.bytes(), id.payload()).await?;
+        id = id.next();
+        if life.one_in(400) {
+            part.flush().await?;
+        }
+    }
+    let least_ms = if life.rng.bool() { 0 } else { span_ms };
+    life.pause(least_ms..span_ms + 1).await;
     Ok(())
 }
 

@@ -11,19 +11,43 @@ use crate::record::{Answer, Fact, Given, Request};
 
 const MOST_IN_FLIGHT: usize = 500;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Easy,
+    /// So steady that hosts read its socket on their beat.
+    Busy,
+    /// Megabytes at once, which a log with little room sends back to be cut down.
+    Bursts,
+}
+
+impl Pace {
+    async fn keep(self, life: &mut Life) {
+        let (one_in, ms) = match self {
+            Self::Easy => (4, 1..80),
+            Self::Busy => (1, 1..2),
+            Self::Bursts => (20, 1000..4000),
+        };
+        if life.one_in(one_in) {
+            life.pause(ms).await;
+        }
+    }
+}
+
 pub struct Anonymous {
     pub topic: Topic,
+    pub pace: Pace,
 }
 
 impl Actor for Anonymous {
     fn name(&self) -> String {
-        format!("writer to {:?}", self.topic)
+        format!("{:?} writer to {:?}", self.pace, self.topic)
     }
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         let mut writer = life.stream(self.topic).writer();
-        let first = EventId::first_of(life.shared.new_author());
-        write_from(life, self.topic, first, &mut 0, async |id| {
+        let author = life.shared.new_author();
+        let first = EventId::first_of(if self.pace == Pace::Bursts { author.bulky() } else { author });
+        write_from(life, self.topic, self.pace, first, &mut 0, async |id| {
             writer.write(id.key().bytes(), id.payload()).await
         })
         .await
@@ -56,7 +80,7 @@ impl Actor for Named {
         let write = async |id: EventId| {
             writer.write(Sequence(id.number.into()), id.key().bytes(), id.payload()).await
         };
-        write_from(life, self.topic, first, &mut self.saved, write).await
+        write_from(life, self.topic, Pace::Easy, first, &mut self.saved, write).await
     }
 }
 
@@ -64,6 +88,7 @@ impl Actor for Named {
 async fn write_from(
     life: &mut Life,
     topic: Topic,
+    pace: Pace,
     mut id: EventId,
     saved: &mut u32,
     mut write: impl AsyncFnMut(EventId) -> Result<Ack>,
@@ -96,8 +121,8 @@ async fn write_from(
                     Ok(ack) => flights.spawn(hear(life.clone(), asking, ack, id.number, id.number > *saved)),
                     Err(error) => break asking.answer::<()>(Err(error), |()| Answer::Done).unwrap_err(),
                 };
-                if id.number > *saved && life.one_in(4) {
-                    life.pause(1..80).await;
+                if id.number > *saved {
+                    pace.keep(life).await;
                 }
                 id = id.next();
             }
