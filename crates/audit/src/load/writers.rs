@@ -94,6 +94,7 @@ async fn write_from(
     mut write: impl AsyncFnMut(EventId) -> Result<Ack>,
 ) -> Result<()> {
     let (mut flights, mut landed) = (JoinSet::new(), BTreeSet::new());
+    let mut was_turned_away = false;
     let failure = loop {
         let answered = match flights.len() < MOST_IN_FLIGHT {
             true => flights.try_join_next(),
@@ -119,7 +120,10 @@ async fn write_from(
                 }));
                 match write(id).await {
                     Ok(ack) => flights.spawn(hear(life.clone(), asking, ack, id.number, id.number > *saved)),
-                    Err(error) => break asking.answer::<()>(Err(error), |()| Answer::Done).unwrap_err(),
+                    Err(error) => {
+                        was_turned_away = true;
+                        break asking.answer::<()>(Err(error), |()| Answer::Done).unwrap_err();
+                    }
                 };
                 if id.number > *saved {
                     pace.keep(life).await;
@@ -128,9 +132,15 @@ async fn write_from(
             }
         }
     };
-    flights.join_all().await;
-    if life.temper == Temper::Patient && failure.kind() == ErrorKind::Refused {
-        life.record(Fact::Stalled { what: format!("a writer with no deadline was refused: {failure}") });
+    let mut errors: Vec<_> = flights.join_all().await.into_iter().filter_map(Result::err).collect();
+    // A retry that has outlived its mark stops the writer, which may turn the next event away before that is heard.
+    if !(was_turned_away && errors.iter().any(|error| error.kind() == ErrorKind::Unknown)) {
+        errors.push(failure.clone());
+    }
+    if life.temper == Temper::Patient
+        && let Some(refusal) = errors.iter().find(|error| error.kind() == ErrorKind::Refused)
+    {
+        life.record(Fact::Stalled { what: format!("a writer with no deadline was refused: {refusal}") });
     }
     Err(failure)
 }
