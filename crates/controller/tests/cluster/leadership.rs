@@ -175,7 +175,7 @@ fn leader_is_replaced_if_it_alone_lacks_log_servers_but_not_if_all_do() {
 
 #[test]
 fn commit_and_scale_survive_the_leaders_crash_at_any_moment() {
-    let mut resumed = 0;
+    let mut resumed = [0, 0];
     for (moment, is_from_seals) in (0..80).flat_map(|moment| [(moment, false), (moment, true)]) {
         run(moment, 2, async |cluster @ Cluster { world, client }| {
             let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
@@ -198,10 +198,10 @@ fn commit_and_scale_survive_the_leaders_crash_at_any_moment() {
             let (map, (commit, ())) = join(stream.scale(ScalePlan::To(7)), commit_and_crash).await;
             assert_eq!(map.map(|map| (map.epoch.0, map.segments.len())), Ok((1, 7)));
             assert_eq!(contents(&stream).await, [(commit.unwrap(), KEYS.into())].into());
-            resumed += world.count("commit_resumed");
+            resumed[usize::from(is_from_seals)] += world.count("commit_resumed");
         });
     }
-    assert!(resumed > 0);
+    assert!(resumed.iter().all(|&count| count > 0), "{resumed:?}");
 }
 
 #[test]

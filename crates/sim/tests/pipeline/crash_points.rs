@@ -75,7 +75,7 @@ async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, s
     let work = pin!(rig.deployment.finish("the operation", try_join(commit, scale)));
     let Either::Right(((), work)) = select(work, pin!(victim.node.pause_after(steps))).await else {
         let has_carried = world.count("commit_carried") > 0;
-        assert!(has_carried || !must_carry, "the commit missed the scale");
+        assert_eq!(has_carried, must_carry, "the commit was decided on the wrong side of the seals");
         return false;
     };
     let strike = async {

@@ -12,17 +12,18 @@ fn decided(story: &mut Story, shadows: &[(Segment, u64)]) -> Enlisted {
 #[test]
 fn merge_lost_in_a_takeover_is_sent_again_ahead_of_later_orders() {
     let mut story = Story::default();
-    let stream = story.create("payments", 1);
+    let (stream, other) = (story.create("payments", 1), story.create("audit", 1));
     let segment = story.segments(stream)[0];
     story.plan_scale(stream, &ScalePlan::To(2)).unwrap();
     story.obey_all();
     decided(&mut story, &[(segment, 10)]);
     let lost = story.queued(segment.container);
+    story.plan_scale(other, &ScalePlan::To(2)).unwrap();
     story.apply(Record::Scale(stream));
 
     let orders = story.obey(segment.container);
     assert_eq!(orders[..1], lost);
-    assert!(matches!(orders[..], [Order::Merge { .. }, Order::Seal { .. }]));
+    assert!(matches!(orders[..], [Order::Merge { .. }, Order::Create { .. }, Order::Seal { .. }]));
     assert_eq!(story.state.streams.segment(segment.id).unwrap().final_length(), Some(Offset(10)));
 }
 
