@@ -92,11 +92,17 @@ impl Container {
                 Ok((segment.stream, segment.locate(range, state.runs())?))
             }
             Origin::Shadow(id) => {
-                let run = state.shadow(id).filter(|run| run.length >= range.end.0);
-                let run =
-                    run.ok_or_else(|| Error::Unavailable(format!("transaction {} has ended", id.txn)))?;
+                let ended = || Error::Unavailable(format!("transaction {} has ended", id.txn));
+                let run = state.shadow(id).filter(|run| run.length >= range.end.0).ok_or_else(ended)?;
                 let mut found = Vec::new();
                 run.locate(&(range.start.0..range.end.0), Offset(0), None, &mut found);
+                // Between a merge and the next sweep, a late append makes another shadow of the same name.
+                if let Some(Located { whereabouts: Whereabouts::Log { lsn, .. }, .. }) = found.last()
+                    && *lsn >= core.durable()
+                {
+                    self.env.count("shadow_made_again");
+                    return Err(ended());
+                }
                 Ok((run.stream, found))
             }
         }
