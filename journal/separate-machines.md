@@ -37,11 +37,13 @@ So the fall in the score with size is not cured.
 ## What else the machines showed
 
 - **Clocks differed** by 1 to 3 ms, and one by 12. So a relay's beat does not fall just before the owner's, as it does on one machine, and the two waits
-  can add up. The beat has since gone from 4 to 10 ms. That has not been measured on separate machines, and is the first thing to try shortening there.
-- **A worker's appends are too small for the bypass,** at about 25 KB a call. The logs took 12.6 bytes for each byte with it, and 13.1 without.
+  can add up. The beat has since gone from 4 to 10 ms. On five machines at 298bb05, relaying every 1 ms in its place gave a p50 of 24 ms against 31, a p99 of 76 against 128,
+  and the same score. That is one pair of runs, the second with a little more CPU withheld, so the default stays. It is the first thing to try again.
+- **A worker's appends are too small for the bypass,** from 20 hosts on, at about 25 KB a call. The logs took 12.6 bytes for each byte there, and 5.9 on five machines at 298bb05.
 - **A terminal stalled for 3.5 s** when one of five hosts froze, though the container was served again after 1.3 s. Every terminal that got an error
-  opened a connection to ask another host for routes, and there was only one client machine. A terminal now does so only after half a second of errors. That
-  this was the cause is an inference: the run has not been repeated. The price, in the simulator, is a stall of 1.6 s, not 1.3, when its home is cut off.
+  opened a connection to ask another host for routes, and there was only one client machine. A terminal now does so only after half a second of errors. With that and
+  much else changed, the run stalled for 1.9 s. But the wait also held back terminals whose home was cut off, and an isolation then stalled them for 3.09 s.
+  So it now ends as soon as a second container fails.
 
 ## Hosts that join
 
