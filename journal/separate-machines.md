@@ -43,7 +43,8 @@ So the fall in the score with size is not cured.
 - **A terminal stalled for 3.5 s** when one of five hosts froze, though the container was served again after 1.3 s. Every terminal that got an error
   opened a connection to ask another host for routes, and there was only one client machine. A terminal now does so only after half a second of errors. With that and
   much else changed, the run stalled for 1.9 s. But the wait also held back terminals whose home was cut off, and an isolation then stalled them for 3.09 s.
-  So it now ends as soon as a second container fails.
+  So it now ends as soon as a second container fails. The next run was lost, and the one after that overloaded its client machine and
+  stalled for 15 s, so whether this helps is not known. Terminals that reconnect to a network that is dropping packets need a brake, and have none.
 
 ## Hosts that join
 
