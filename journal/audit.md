@@ -29,3 +29,32 @@ audit involved, died of SIGHUP. Nodes now have process groups of their own, and 
 **A finding.** Five more clusters (seeds 200 to 204, 300 faults) broke `OneOutcome` once, on seed 200. A commit was answered
 "committed", everything was killed within the second, and a quarter of a second after a new controller led, the outcome was
 not yet decided. Nine seconds later it was "committed" again. No event was harmed. The guarantees say that asking again gives the same answer.
+
+## The paths that came later
+
+The load was too light to reach the bypass, or appends that are cut down. It now has bulky transactions that say when they will flush
+and often end sooner, a stage that commits every 4 s, a writer of bursts, and a writer that never rests. The nodes' own counts show what
+was reached, less whatever a node counted just before it was killed. No metric shows that sockets are read on the beat: in one look,
+six of seven hosts had 2 to 7 descriptors in a second epoll set.
+
+Release builds, on a machine that a simulation kept busy. Each run had equally many faults of all twenty kinds. Seeds from 704 kept their data in memory.
+
+| commit | b254da9 | 8fda0e4 | c88565c |
+| --- | --- | --- | --- |
+| seeds, and faults for each | 700 to 703, 60 | 700 to 707, 60 | 710 to 715, 40 |
+| faults | 240 | 480 | 240 |
+| events in the final reads | 6,664,530 | 13,091,410 | 7,241,739 |
+| commits answered "committed", and "aborted" | 21,788 and 2,931 | 43,663 and 5,868 | 23,642 and 3,135 |
+| scales | 1,597 | 3,445 | 1,884 |
+| `log_bypassed`, and `bypass_given_up` | 1,051 and 383 | 1,869 and 851 | 1,223 and 403 |
+| `shadows_carried_ahead` | 7,942 | 18,183 | 9,680 |
+| `append_too_large_for_the_room` | 20 | 59 | 27 |
+| until every actor had progressed, median and longest | 6.8 and 36.7 s | 6.8 and 24.6 s | 6.5 and 59.7 s |
+| violations | two false alarms | none | none |
+
+There was progress after every healing. The wait for it includes actors that rest, abort or are killed on purpose, and the audit does
+not say which was last, so the longest waits are unexplained. The log is now throttled at about seven looks in ten, so a cluster at ease gets less of the run than it did.
+
+**A second false alarm.** Seeds 700 and 702 each failed `Progress` once: a writer with no deadline was refused. Their marks last 3 s, and the records show
+events that had been in doubt for 6 and 7 s. Those failed as unknown and stopped the writer, as the guarantees say. The writer that never rests was refused its next
+event before it had heard that, and the audit judged only the first error that it heard. It now judges every answer in flight, and excuses only that refusal.
