@@ -67,4 +67,4 @@ What it was, what found it, and why earlier tests had not.
 - A receipt could name a successor that was only planned. It was neither verified nor checked against its sender's rights, since the controller did not know the segment yet, and a commit after the scale ordered a merge of a shadow that did not exist. That crashed the container's host, and the order stayed queued for the next. Found by an independent review; `a_receipt_for_a_successor_that_is_only_planned_is_never_taken_on_trust`. The earlier test decided such a transaction at once, before the seals.
 - A connection that a server had ended stayed open until its last call was answered, since the session's damper owned the socket too. So an evicted or revoked client kept its descriptor, and heard silence in place of a close. Found by an independent review; `a_damper_that_is_kept_does_not_keep_its_socket_open`. The simulator's damper does not own its socket, and the real test dropped all of it at once.
 - A host touched 93 MB ahead as soon as anything had made it grow, even requests that it was shedding. Found by `huge_and_stalled_requests_are_shed_within_bounded_memory`, which had not been run before the change landed.
-- A host stopped on an assertion, by reading a log entry that was not yet acknowledged. While a shadow was being carried ahead, its commit merged it, a late copy of its append made another of the same name, and the carry's next step read that one. Nothing was lost. Found by the `pipeline` scenario (seeds 66969 and 75668); `a_carry_does_not_read_a_shadow_that_a_late_append_has_made_again_after_its_merge`. Until carrying began before the seals, no shadow that was being carried could be merged. It takes about 40,000 seeds, and a change is usually tried on 1,000.
+- A host stopped on an assertion, by reading a log entry that was not yet acknowledged. While a shadow was being carried ahead, its commit merged it, a late copy of its append made another of the same name, and the carry's next step read that one. Nothing was lost. Found by the `pipeline` scenario (seeds 66969 and 75668); `a_carry_does_not_read_a_shadow_that_a_late_append_has_made_again_after_its_merge`. Until carrying began before the seals, no shadow that was being carried could be merged. It came in 2 seeds of 82,000, and a change is usually tried on 1,000.

@@ -50,15 +50,15 @@ with a peak of 342 MB against 301 MB for 500 seeds, so worlds are freed. None of
 | planted bug | first seed that catches it | how |
 | --- | --- | --- |
 | no fence | 0 | an acknowledged entry is lost |
-| acknowledging at one copy | 1 | the same |
-| no write-back | 3 | an inherited entry is on one disk |
-| no boot binding, in a takeover | 10 | an acknowledged entry is lost |
-| acknowledging before fsync | 17 | an inherited entry is on one disk |
-| a roll acknowledges on the old ledger alone | 63 | an acknowledged entry is lost |
-| a roll acknowledges on the new ledger alone | 66 | the same |
-| no boot binding, in appends | 117 | the same |
+| acknowledging at one copy | 5 | the same |
+| no write-back | 8 | an inherited entry is on too few disks |
+| no boot binding, in a takeover | 9 | an acknowledged entry is lost |
+| a roll acknowledges on the new ledger alone | 78 | the same |
+| acknowledging before fsync | 96 | the same |
+| no boot binding, in appends | 120 | the same |
+| a roll acknowledges on the old ledger alone | 310 | the same |
 
-The numbers move with any change to the code. Two of these survived 3,000 seeds at first:
+These are of 298bb05, and move with any change to the code. Two of these survived 3,000 seeds at first:
 
 - **No write-back** does harm only if the sole copy is wiped in the second before a repair. Waiting for that was
   hopeless, so the scenario now looks at the disks themselves after a takeover.
@@ -102,7 +102,7 @@ deleted or told to keep nothing, and the file store must become empty.
 
 **Crash points are enumerated, not sampled.** `Node::pause_after` freezes a node after its k-th poll. For a commit, a
 scale, and both in either order, each host and the leader is crashed, restarted or frozen at k = 1, 2, … until the
-operation ends first. That was 22 to 95 points for each victim, and 2,595 runs, all from one seed. None failed.
+operation ends first. At 298bb05 that was 6,774 runs, all from one seed. None failed.
 
 **Speed.** About 150 ms of CPU a seed (1,404 s for 9,000, on a machine busy with builds), for 20 simulated seconds and 88,000 polls.
 
@@ -119,6 +119,11 @@ of each of 8 containers used up 25 KB. That is stated in the guarantees, and the
 
 **100,000 seeds.** Seeds 0 to 99,999 were run at 6e5bda1, at about 100 a second on 32 busy cores. None broke a promise. Three made no progress
 in the time allowed after healing (29644, 43939 and 81676), all with a nearly full log. [room](room.md) has their causes.
+
+**Again, after the work on speed.** Seeds 0 to 81,999 were run at 298bb05. None broke a promise or failed to make progress, but in two (66969 and 75668) a host
+stopped on an assertion: carrying ahead read a shadow that had been merged and then made again by a late append ([bugs](bugs.md)).
+With that mended, at c88565c, all of seeds 0 to 99,999 passed, in runs of 2,000, and so did 10,000 of `ledger`. It took 17 minutes of 32 busy cores.
+All 52 uncommon paths and all 4 rare ones were reached. The rarest, `position_conflict`, came in 5 seeds. The mended path came in 3.
 
 **Snapshots against the budget.** In the first 20,000 seeds, seed 8573 stopped for good, with nothing lost. A minute of storm had grown
 the controller's snapshot past 37 KB, and it needed more than the whole reserve of a 512 KB budget. Three things were wrong, and each
@@ -150,18 +155,21 @@ Wrong turns:
 | --- | --- | --- |
 | marks not restored at takeover | 0 | an event is stored twice |
 | a merge applied twice | 0 | the same |
-| a retry too old to check is stored | 0 | the same |
 | no carry | 0 | a stage never catches up |
-| pieces in the wrong order | 0 | a key is out of order |
-| a successor read early | 0 | an acknowledged event is never read |
-| a replaced worker not fenced | 0 | a stage's output does not match its input |
+| a successor read early | 0 | the same |
+| a replaced worker not fenced | 0 | a replaced worker commits |
 | truncation before tiering | 0 | a read is refused |
-| "not applied" said of an unknown outcome | 0 | the event appears |
-| a merge skipped | 1 | a committed event is lost |
-| a bypass recorded before its object is durable | 4 | a read is refused |
-| an open transaction's object deleted | 9 | a read is refused |
-| answering before the log | 12 | an acknowledged event is lost |
-| an order obeyed twice | 25 | the container's own assertion |
-| orphaned objects kept | 31 | the file store never empties |
+| a merge skipped | 1 | a stage never catches up |
+| orphaned objects kept | 2 | the file store never empties |
+| pieces in the wrong order | 7 | a key is out of order |
+| an order obeyed twice | 11 | the container's own assertion |
+| a retry too old to check is stored | 18 | an event is stored twice |
+| "not applied" said of an unknown outcome | 18 | the event appears |
+| answering before the log | 21 | an acknowledged event is lost |
+| an open transaction's object deleted | 79 | a read is refused |
+| a bypass recorded before its object is durable | 153 | the same |
 | positions not checked | | a named test, since the client almost never offers a wrong position |
 | a bypass answered, or verified, before its record is durable | | a named test, which holds the log still at that moment |
+
+With three that the controller's tests catch, that makes 29, and all were caught on the servers' code of 298bb05. It took two runs. The first stopped at
+"a merge applied twice", which no longer compiled since a field had been added. `make test` checks that a mutant's text still fits, but not that it compiles.
