@@ -221,8 +221,8 @@ impl Hosts {
                     state.peers.remove(host);
                 }
                 // Thousands of terminals get such errors in any takeover, and each would open a connection to ask.
-                let (relayed, span) = (route.container.filter(|_| !route.direct), self.settings.patience / 2);
-                if relayed.is_some_and(|container| state.routing.looks_like_takeover(container, now, span)) {
+                let is_relayed = route.container.is_some() && !route.direct;
+                if is_relayed && state.routing.has_just_begun_to_err(host, now, self.settings.patience / 2) {
                     return;
                 }
             }

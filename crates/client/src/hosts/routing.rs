@@ -25,8 +25,6 @@ pub struct Routing {
     home: Option<Address>,
     /// The first and the latest of a run of errors that came through the home.
     home_errors: Option<(Instant, Instant)>,
-    /// When that run began, and the first container that it was for.
-    first_to_err: Option<(Instant, ContainerId)>,
     /// When each failed, or was last checked on.
     failed: BTreeMap<Address, Instant>,
     traffic: FxHashMap<ContainerId, Traffic>,
@@ -55,7 +53,6 @@ impl Routing {
             owners: FxHashMap::default(),
             home: None,
             home_errors: None,
-            first_to_err: None,
             failed: BTreeMap::new(),
             traffic: FxHashMap::default(),
         }
@@ -164,12 +161,8 @@ impl Routing {
         other.map(|other| self.home = Some(other)).is_some()
     }
 
-    /// Notes that relaying to `container` has failed, and tells whether that looks like an ordinary takeover: for less
-    /// than `span`, and for no other. A home that is cut off fails for all.
-    pub fn looks_like_takeover(&mut self, container: ContainerId, now: Instant, span: Duration) -> bool {
-        let Some((since, _)) = self.home_errors else { return false };
-        self.first_to_err.take_if(|(run, _)| *run != since);
-        now < since + span && self.first_to_err.get_or_insert((since, container)).1 == container
+    pub fn has_just_begun_to_err(&self, host: &Address, now: Instant, span: Duration) -> bool {
+        self.home.as_ref() == Some(host) && self.home_errors.is_some_and(|(since, _)| now < since + span)
     }
 
     pub fn note_answer(&mut self, host: &Address) {
@@ -220,18 +213,6 @@ mod tests {
         let given_up =
             [0, 10, 11, 12].map(|at| routing.note_error_at(&home, start + SECOND * at, SECOND * 2, 0));
         assert_eq!((given_up, routing.home(|| 0)), ([false, false, false, true], address("b")));
-    }
-
-    #[test]
-    fn errors_look_like_a_takeover_only_briefly_and_for_one_container() {
-        let (mut routing, start) = (routing(), some_instant());
-        let home = routing.home(|| 0);
-        let looks = [(0, 0), (0, 0), (0, 1), (1, 0), (10, 1)].map(|(at, container)| {
-            let now = start + SECOND * at;
-            routing.note_error_at(&home, now, SECOND * 2, 0);
-            routing.looks_like_takeover(ContainerId(container), now, SECOND / 2)
-        });
-        assert_eq!(looks, [true, true, false, false, true]);
     }
 
     #[test]
