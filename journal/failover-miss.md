@@ -15,3 +15,9 @@ with nothing changed to cure it, and it passed: p99 14.3 ms, commit p99 39 ms, s
 | the machine | Not ruled out. Its physical host has other tenants, and memory that it has not backed yet is slow to touch. A power cut frees a lot that it has |
 
 The files were a waste anyway. A log is now asked to truncate once it keeps 32 times its snapshot's size in nearly empty files, and at three files if that is small.
+
+## It came back once
+
+At 6c59006 the p99 was 36 to 99 ms in each second from 92 s until the power cut, and for some seconds after the restart. So it does not follow the controller's pause,
+and it outlives every server process. Both times it began when about 40 GB had been written in that run, which points at the machine's disk, but that is only a coincidence of two.
+The next run, at 298bb05, had a probe that timed a small synced write every 20 ms. It passed, so the probe showed nothing.
