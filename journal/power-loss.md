@@ -41,6 +41,10 @@ twice, two together once, and all five three times. A file that each machine wro
 | 5 machines, `--copies 5`, etcd, the file store | 182,389 | 2,549 | 308 | every promise kept |
 | 1 machine, the embedded registry, a directory | 185,312 | 2,481 | 304 | every promise kept |
 
+It was repeated with c88565c's code, since transactions' events may now [bypass the log](bypassing-the-log.md). Three machines, with etcd and the file store, lost
+power five times in 120 s: one machine twice, and all together three times. The hosts' metrics showed bypassed appends before each cut, and the unsynced file was empty after it.
+203,465 writes were acknowledged, with 2,293 commits and 243 scales, and every promise was kept.
+
 ## What neither shows
 
 - The journal writes with direct I/O, and such a write to a block that is already allocated survives this kind of cut, synced or not.
