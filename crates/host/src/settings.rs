@@ -18,9 +18,10 @@ pub struct Settings {
     pub patience: Duration,
     /// A busy container writes to its log this often. A quiet one writes at once.
     pub gather: Duration,
-    /// The same, for appends that are relayed to another host. They leave just before its container writes.
+    /// The same, for appends that are relayed to another host. They leave just before its container writes, if they
+    /// are found to arrive in time that way.
     pub relay_gather: Duration,
-    /// How much transactions may have on its way to the log. Other appends wait behind no more than this.
+    /// How much transactions may have on its way to a log that is near. Other appends wait behind that much.
     pub bulk_window_bytes: u64,
     /// A stream is tiered when it has this much in the log, or has had anything there for `tier_after`.
     pub object_bytes: u64,

@@ -23,12 +23,10 @@ use super::gathering::Gathering;
 use super::load::Load;
 use super::tails::Tails;
 use super::throttle::Throttle;
+use super::window::Window;
 use crate::Settings;
 use crate::state::{Record, State, Tiered, Verdict};
 use crate::write::{Pending, Slot};
-
-/// Appends outside transactions may have this many times the bulk window in flight.
-const DIRECT_WINDOWS: u64 = 4;
 
 pub(super) struct Core {
     id: ContainerId,
@@ -38,6 +36,7 @@ pub(super) struct Core {
     standing: Standing,
     admission: Admission,
     throttle: Throttle,
+    window: Window,
     pub bypass: Bypass,
     /// Each with the entry that it waits for, in order.
     waiters: VecDeque<(Lsn, Waiter)>,
@@ -72,6 +71,7 @@ impl Core {
             standing: Standing::Serving,
             admission: Admission::new(settings.queue_bytes()),
             throttle: Throttle::new(env.now()),
+            window: Window::new(settings.bulk_window_bytes),
             bypass: Bypass::default(),
             waiters: VecDeque::new(),
             tails: Tails::new(machine.state()),
@@ -212,7 +212,7 @@ impl Core {
         match lane {
             Ok(lane)
                 if !self.admission.is_waiting(lane)
-                    && is_open(&self.machine, &self.throttle, &self.settings, lane) =>
+                    && is_open(&self.machine, &self.throttle, &self.window, lane) =>
             {
                 self.admit(pending);
                 self.write_at() != was_due
@@ -270,6 +270,7 @@ impl Core {
     pub fn step(&mut self, now: Instant, progress: &Progress, cache: &Mutex<Cache>) -> Option<Instant> {
         cache.lock().add_entries(self.machine.take_bodies());
         self.release(progress.acknowledged);
+        self.window.note_durable(progress.acknowledged, now);
         self.note_quorum(progress.has_quorum);
 
         let index_use =
@@ -278,7 +279,7 @@ impl Core {
             self.env.count("throttle_engaged");
         }
         while let Some((lane, pending)) =
-            self.admission.pop(|lane| is_open(&self.machine, &self.throttle, &self.settings, lane))
+            self.admission.pop(|lane| is_open(&self.machine, &self.throttle, &self.window, lane))
         {
             let stored_bytes = self.admit(pending);
             self.admission.charge(lane, stored_bytes);
@@ -298,6 +299,8 @@ impl Core {
     /// Sends the open batch to the log, and gives the number of calls that wait for it.
     pub fn write(&mut self) -> usize {
         self.machine.flush();
+        let log = self.machine.log();
+        self.window.note_sent(log.next(), log.unacknowledged_bytes(), self.env.now());
         self.gathering.end(&self.env)
     }
 
@@ -352,8 +355,8 @@ impl Core {
 }
 
 /// Whether it may be this lane's turn.
-fn is_open(machine: &Replicated<State>, throttle: &Throttle, settings: &Settings, lane: Lane) -> bool {
-    let window_bytes = settings.bulk_window_bytes * if lane.is_direct { DIRECT_WINDOWS } else { 1 };
+fn is_open(machine: &Replicated<State>, throttle: &Throttle, window: &Window, lane: Lane) -> bool {
+    let window_bytes = if lane.is_direct { window.direct_bytes() } else { window.bytes() };
     throttle.allows()
         && machine.allowance().is_some()
         && machine.log().unacknowledged_bytes() + (machine.open_bytes() as u64) < window_bytes

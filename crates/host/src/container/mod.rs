@@ -21,6 +21,7 @@ mod throttle;
 mod tiering;
 mod turns;
 mod unread;
+mod window;
 
 #[cfg(test)]
 mod tests;

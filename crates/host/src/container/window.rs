@@ -1,0 +1,103 @@
+//! How much transactions may have on its way to the log.
+//!
+//! Other appends wait behind it, so it should be little. But a fixed amount would cap the rate at that much for each
+//! round trip, however idle the network. So entries are timed, and the window is what would take twice as long as a
+//! small entry does. It grows where time goes on distance, and stays small where it goes on bytes.
+
+use std::time::{Duration, Instant};
+
+use anabranch_model::Lsn;
+
+const MOST_GROWTH: u64 = 8;
+/// Appends outside transactions may have this many of the least windows in flight, beyond the window.
+const DIRECT_WINDOWS: u64 = 3;
+/// An entry is small if it and those ahead of it are within this share of the least window.
+const SMALL_SHARE: u64 = 4;
+/// After so many others, the window is narrowed for two entries: one to drain it, and one to time.
+const LARGE_IN_A_ROW: u32 = 30;
+
+pub(super) struct Window {
+    least_bytes: u64,
+    bytes: u64,
+    small_latency: Option<Duration>,
+    large_in_a_row: u32,
+    timed: Option<Timed>,
+}
+
+struct Timed {
+    until: Lsn,
+    sent: Instant,
+    flying_bytes: u64,
+}
+
+impl Window {
+    pub fn new(least_bytes: u64) -> Self {
+        Self { least_bytes, bytes: least_bytes, small_latency: None, large_in_a_row: 0, timed: None }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        if self.large_in_a_row < LARGE_IN_A_ROW { self.bytes } else { self.small_bytes() }
+    }
+
+    pub fn direct_bytes(&self) -> u64 {
+        self.bytes + DIRECT_WINDOWS * self.least_bytes
+    }
+
+    fn small_bytes(&self) -> u64 {
+        self.least_bytes.div_ceil(SMALL_SHARE)
+    }
+
+    /// Notes that the entries before `until` have just been sent, and that `flying_bytes` are not yet durable.
+    pub fn note_sent(&mut self, until: Lsn, flying_bytes: u64, now: Instant) {
+        self.timed.get_or_insert(Timed { until, sent: now, flying_bytes });
+    }
+
+    pub fn note_durable(&mut self, durable: Lsn, now: Instant) {
+        let Some(Timed { sent, flying_bytes, .. }) = self.timed.take_if(|it| it.until <= durable) else {
+            return;
+        };
+        let latency = now - sent;
+        let was_narrowed = self.large_in_a_row > LARGE_IN_A_ROW;
+        if flying_bytes <= self.small_bytes() || was_narrowed {
+            let before = self.small_latency.filter(|_| !was_narrowed).unwrap_or(latency);
+            self.small_latency = Some((before + latency) / 2);
+            self.large_in_a_row = 0;
+        } else {
+            let ratio = self.small_latency.unwrap_or_default().div_duration_f64(latency);
+            let fitting_bytes = (2.0 * ratio * flying_bytes as f64) as u64;
+            let fitting_bytes = fitting_bytes.clamp(self.least_bytes, MOST_GROWTH * self.least_bytes);
+            self.bytes = self.bytes.midpoint(fitting_bytes);
+            self.large_in_a_row += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_world::World;
+
+    use super::*;
+
+    const MEGABYTE: u64 = 1_000_000;
+
+    /// The mean size of a window that is kept full, on each path in turn: its round trip in ms, and its MB/s.
+    fn megabytes_on<const N: usize>(paths: [(f64, f64); N]) -> [u64; N] {
+        let (mut window, mut now) = (Window::new(MEGABYTE), World::run(0, async |world| world.env().now()));
+        paths.map(|(round_trip_ms, rate)| {
+            let round = |_| {
+                let bytes = window.bytes();
+                window.note_sent(Lsn(0), bytes, now);
+                now += Duration::from_secs_f64(round_trip_ms / 1e3 + bytes as f64 / 1e6 / rate);
+                window.note_durable(Lsn(0), now);
+                bytes
+            };
+            let sizes: Vec<_> = (0..1000).map(round).collect();
+            (sizes[500..].iter().sum::<u64>() / 500 + MEGABYTE / 2) / MEGABYTE
+        })
+    }
+
+    #[test]
+    fn it_grows_with_distance_up_to_a_limit_and_shrinks_again_for_a_near_or_slow_log() {
+        assert_eq!(megabytes_on([(0.5, 500.0), (8.0, 500.0), (80.0, 500.0), (8.0, 20.0)]), [1, 4, 8, 1]);
+    }
+}
