@@ -10,6 +10,7 @@ mod carry;
 mod carry_ahead;
 mod checkup;
 mod container;
+mod departures;
 mod forward;
 mod host;
 mod relay;

@@ -2,33 +2,36 @@
 //!
 //! Appends from all clients are gathered into few large calls. Nothing is ever sent twice from here: only the
 //! client knows whether that is safe.
+//!
+//! Once an owner has been silent, appends for it fail at once until it is heard again. It may be this host that is cut
+//! off, and clients find that out by asking another, when errors keep coming.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::{Env, Task};
-use anabranch_wire::calls::events::{Append, Source, Write};
+use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write};
 use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use crate::beat::Beat;
+use crate::departures::Departures;
 use crate::host::Host;
 use crate::write::Pending;
 
 /// A call is sent without waiting for more once it has this much.
 const CALL_BYTES: usize = 256 << 10;
 
-/// A call leaves this share of the gathering time before the owner will write.
-const LEADS_PER_GATHER: u32 = 4;
-
 pub(crate) struct Relay {
     /// Transactions and reads have connections of their own, so that they never hold up a terminal.
     prompt: Peers,
     bulk: Peers,
     lanes: Mutex<FxHashMap<Way, (Arc<Lane>, Task)>>,
+    silent: Mutex<BTreeSet<Address>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -38,17 +41,18 @@ struct Way {
     is_direct: bool,
 }
 
-#[derive(Default)]
 struct Lane {
     gathered: Mutex<(Vec<Pending>, usize)>,
     begun: Notify,
+    departures: Mutex<Departures>,
     /// Gathered or in flight.
     held_bytes: AtomicU64,
 }
 
 impl Relay {
     pub fn new(env: &Env, settings: PeerSettings) -> Self {
-        Self { prompt: Peers::new(env, settings), bulk: Peers::new(env, settings), lanes: Mutex::default() }
+        let (prompt, bulk) = (Peers::new(env, settings), Peers::new(env, settings));
+        Self { prompt, bulk, lanes: Mutex::default(), silent: Mutex::default() }
     }
 
     /// Fails what is in flight to a host that is down, so that it can go to the new owner without more waiting.
@@ -74,7 +78,12 @@ impl Host {
         }
         let share_bytes = self.settings.queue_bytes() / (lanes.len() as u64).max(1);
         let (lane, _) = lanes.entry(way).or_insert_with(|| {
-            let lane = Arc::<Lane>::default();
+            let lane = Arc::new(Lane {
+                gathered: Mutex::default(),
+                begun: Notify::new(),
+                departures: Departures::new(&self.settings).into(),
+                held_bytes: AtomicU64::new(0),
+            });
             (lane.clone(), self.env.spawn(self.clone().send_in_time(lane, way)))
         });
         if lane.held_bytes.load(Relaxed) > share_bytes {
@@ -87,25 +96,27 @@ impl Host {
         appends.push(pending);
         if *bytes >= CALL_BYTES {
             *bytes = 0;
-            self.send(lane, way, std::mem::take(appends));
+            self.send(lane, way, std::mem::take(appends), false);
         } else if appends.len() == 1 {
             lane.begun.notify_one();
         }
     }
 
     async fn send_in_time(self: Arc<Self>, lane: Arc<Lane>, way: Way) {
-        let mut beat = Beat::new(self.settings.relay_gather, self.settings.gather / LEADS_PER_GATHER);
+        let wait_until = || lane.departures.lock().wait_until(&self.env);
         loop {
             lane.begun.notified().await;
-            while !beat.take(&self.env) {
-                self.env.sleep_until(beat.next().expect("it is not due yet")).await;
+            let mut is_on_beat = false;
+            while let Some(due) = wait_until() {
+                is_on_beat = !lane.departures.lock().is_hasty(self.env.now());
+                self.env.sleep_until(due).await;
             }
             let mut gathered = lane.gathered.lock();
-            self.send(&lane, way, std::mem::take(&mut *gathered).0);
+            self.send(&lane, way, std::mem::take(&mut *gathered).0, is_on_beat);
         }
     }
 
-    fn send(&self, lane: &Arc<Lane>, Way { container, is_direct }: Way, appends: Vec<Pending>) {
+    fn send(self: &Arc<Self>, lane: &Arc<Lane>, way: Way, appends: Vec<Pending>, is_on_beat: bool) {
         if appends.is_empty() {
             return;
         }
@@ -117,13 +128,18 @@ impl Host {
         };
         let (body, slots): (Vec<_>, Vec<_>) =
             appends.into_iter().map(|pending| (pending.events, pending.slot)).unzip();
-        let peers = if is_direct { &self.relay.prompt } else { &self.relay.bulk };
-        let call = self.route(container).map(|owner| peers.get(&owner).call_with(&write, &body));
-        let lane = lane.clone();
+        let call = self.peer_for(way).map(|peer| (peer.call_with(&write, &body), peer));
+        let (host, lane, sent) = (self.clone(), lane.clone(), self.env.now());
         let answer = async move {
-            let reply =
-                futures::future::OptionFuture::from(call).await.unwrap_or(Err(Error::NotOwner(container)));
+            let reply = async {
+                let (reply, peer) = call?;
+                reply.await.inspect_err(|error| host.note_relay_failure(peer, error, sent))
+            };
+            let reply = reply.await;
             lane.held_bytes.fetch_sub(held_bytes, Relaxed);
+            if is_on_beat {
+                lane.departures.lock().note_answer(&host.env, host.env.now() - sent);
+            }
             match reply {
                 Ok((written, _)) => slots.into_iter().zip(written.outcomes).for_each(|(slot, outcome)| {
                     slot.raise_stamp(written.stamp);
@@ -133,5 +149,36 @@ impl Host {
             }
         };
         self.env.spawn(answer).detach();
+    }
+
+    fn peer_for(&self, Way { container, is_direct }: Way) -> Result<Peer> {
+        let address = self.route(container).ok_or(Error::NotOwner(container))?;
+        if self.relay.silent.lock().contains(&address) {
+            self.env.count("relay_refused_for_silent_owner");
+            return Err(Error::Unreachable { address, reason: "it is still silent".into() });
+        }
+        Ok(if is_direct { &self.relay.prompt } else { &self.relay.bulk }.get(&address))
+    }
+
+    /// An owner that has been waited for in vain is from then on waited for here, by a call of no importance.
+    fn note_relay_failure(self: &Arc<Self>, peer: Peer, error: &Error, sent: Instant) {
+        if !self.was_silence(error, sent) || !self.relay.silent.lock().insert(peer.address().clone()) {
+            return;
+        }
+        let host = self.clone();
+        let watch = async move {
+            loop {
+                let sent = host.env.now();
+                if !peer.call(&GetRoutes).await.is_err_and(|error| host.was_silence(&error, sent)) {
+                    return host.relay.silent.lock().remove(peer.address());
+                }
+            }
+        };
+        self.env.spawn(watch).detach();
+    }
+
+    fn was_silence(&self, error: &Error, sent: Instant) -> bool {
+        matches!(error, Error::Unreachable { .. } | Error::ConnectionLost { .. })
+            && self.env.now() - sent > self.settings.patience / 2
     }
 }

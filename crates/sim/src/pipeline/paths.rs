@@ -38,6 +38,8 @@ pub const UNCOMMON: &[&str] = &[
     "object_tiered",
     "order_passed_over",
     "read_located_again",
+    "relay_left_the_beat",
+    "relay_refused_for_silent_owner",
     "relay_turned_away",
     "retention_enforced",
     "segments_moved",

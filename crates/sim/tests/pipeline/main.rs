@@ -3,6 +3,7 @@
 mod bypass;
 mod carrying;
 mod crash_points;
+mod distance;
 mod frozen_owner;
 mod full_queues;
 mod little_room;
