@@ -1,9 +1,10 @@
 //! Decides when lanes may send.
 //!
 //! While a container fails, its lanes are held, and only *probes* go out: copies of one small append. A probe does
-//! not wait for the last, which may be stuck at a frozen host. Once one is taken, the lanes take turns within a window
-//! that doubles with each round trip. So a host that is throttling is not sent the whole backlog for each little
-//! that it can take. The lane that has waited longest goes first, so none starves.
+//! not wait for the last, which may be stuck at a frozen host. But each that is unanswered doubles the pause, since
+//! the trouble may be too much traffic. Once one is taken, the lanes take turns within a window that doubles with each
+//! round trip. So a host that is throttling is not sent the whole backlog for each little that it can take. The lane
+//! that has waited longest goes first, so none starves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -56,15 +57,18 @@ impl<L: Copy + Ord> Held<L> {
 }
 
 enum Gate {
-    Shut { trouble: Trouble, probing_bytes: u32 },
+    Shut { trouble: Trouble, probing_bytes: u32, probed_at: Instant },
     Ajar { since: Instant, window_bytes: u64, flying_bytes: u64 },
 }
 
 impl Gate {
     fn due(&self) -> Option<Instant> {
         match self {
-            Self::Shut { trouble, probing_bytes } => {
-                (*probing_bytes < MAX_PROBING_BYTES).then(|| trouble.next_try())
+            Self::Shut { trouble, probing_bytes: 0, .. } => Some(trouble.next_try()),
+            Self::Shut { trouble, probing_bytes, probed_at } => {
+                let pause = SHORTEST_PAUSE * 2_u32.saturating_pow(probing_bytes / PROBE_WORTH_BYTES);
+                let due = trouble.next_try().max(*probed_at + pause.min(LONGEST_PAUSE));
+                (*probing_bytes < MAX_PROBING_BYTES).then_some(due)
             }
             Self::Ajar { since, window_bytes, flying_bytes } => {
                 (flying_bytes < window_bytes).then_some(*since)
@@ -81,8 +85,9 @@ impl Gate {
 
     fn note_sent(&mut self, bytes: u32, now: Instant) {
         match self {
-            Self::Shut { trouble, probing_bytes } => {
+            Self::Shut { trouble, probing_bytes, probed_at } => {
                 trouble.tried(now, SHORTEST_PAUSE, LONGEST_PAUSE);
+                *probed_at = now;
                 *probing_bytes += bytes.max(PROBE_WORTH_BYTES);
             }
             Self::Ajar { flying_bytes, .. } => *flying_bytes += u64::from(bytes),
@@ -113,7 +118,8 @@ impl<L: Copy + Ord> Gates<L> {
     }
 
     pub fn shut(&mut self, container: ContainerId, now: Instant) {
-        let shut = || Gate::Shut { trouble: Trouble::new(now, now + FIRST_PROBE_AFTER), probing_bytes: 0 };
+        let trouble = Trouble::new(now, now + FIRST_PROBE_AFTER);
+        let shut = || Gate::Shut { trouble, probing_bytes: 0, probed_at: now };
         let held = self.held.entry(container).or_insert_with(|| {
             let mut held = Held { lanes: BTreeMap::new(), turns: BTreeSet::new(), gate: shut() };
             let ready = self.ready.extract_if(.., |(other, ..)| *other == container);
@@ -200,6 +206,23 @@ mod tests {
             APPEND_BYTES
         });
         turns
+    }
+
+    #[test]
+    fn probes_that_go_unanswered_become_rare_and_those_that_are_refused_do_not() {
+        let probes_in_a_second = |is_answered| {
+            let (mut gates, start, mut probes) = (Gates::new(), some_instant(), 0);
+            gates.enqueue(CONTAINER, 'a', start);
+            gates.shut(CONTAINER, start);
+            while let Some(now) = gates.due().filter(|due| *due < start + SECOND) {
+                probes += turns(&mut gates, now).len();
+                if is_answered {
+                    gates.answered(ticket(None), false, now);
+                }
+            }
+            probes
+        };
+        assert_eq!([false, true].map(probes_in_a_second), [4, 18]);
     }
 
     #[test]

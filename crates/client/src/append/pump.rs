@@ -154,7 +154,11 @@ impl<A: Appender> Pump<A> {
                 let (reply, route) = sent?;
                 let wait = if leisure_ms > 0 { Wait::Expected } else { Wait::Suspicious };
                 let (written, _) = hosts.attend(&route, wait, reply).await?;
-                written.outcomes.iter().find_map(failure).inspect(|error| hosts.note_error(&route, error));
+                written
+                    .outcomes
+                    .iter()
+                    .find_map(failure)
+                    .inspect(|error| hosts.note_failed_append(&route, error));
                 Ok(written)
             };
             flights.push(reply.map(|reply| (tickets, reply)).boxed());

@@ -2,7 +2,11 @@
 //!
 //! A frozen host is noticed by its silence. One that is cut off from the cluster still talks, so whenever a request
 //! fails or is slow, *another* host is asked for its routes. Nothing here runs while no request is waiting.
+//!
+//! Asking costs a terminal a connection, and all terminals have the same trouble at once. So a terminal does not ask
+//! because the store is slow or full, and seldom changes whom it asks.
 
+mod adviser;
 mod retry;
 mod routing;
 
@@ -20,11 +24,14 @@ use rustc_hash::FxHashMap;
 
 use crate::Settings;
 use crate::append::StoreClock;
+use adviser::Adviser;
 pub use retry::{Trouble, retry};
 use routing::{Owner, Routing};
 
 /// Nothing else would tell a terminal of a new host.
 const RELAYED_CALLS_PER_LOOK: u64 = 128;
+/// Longer than the longest pause between two questions.
+const ADVISER_KEPT_PATIENCES: u32 = 3;
 
 pub struct Hosts {
     pub env: Env,
@@ -39,6 +46,7 @@ struct State {
     offline_until: Instant,
     asked_at: Instant,
     trouble: Option<Trouble>,
+    adviser: Adviser,
 }
 
 /// What a request is for.
@@ -58,6 +66,12 @@ pub struct Route {
     /// The peer is taken for the owner. It should refuse rather than relay, so that a mistake is found out.
     pub direct: bool,
     container: Option<ContainerId>,
+}
+
+impl Route {
+    fn is_relayed(&self) -> bool {
+        self.container.is_some() && !self.direct
+    }
 }
 
 /// What a long wait for a reply means.
@@ -81,6 +95,7 @@ impl Hosts {
             offline_until: now,
             asked_at: now,
             trouble: None,
+            adviser: Adviser::default(),
         };
         let hosts = Arc::new(Self { env: env.clone(), settings, state: Mutex::new(state) });
         hosts.fetch_routes().await?;
@@ -104,6 +119,7 @@ impl Hosts {
     pub fn disconnect_for(&self, span: Duration) {
         let mut state = self.state.lock();
         state.offline_until = self.env.now() + span;
+        state.adviser.dismiss(self.env.now());
         state.peers.drain().for_each(|(_, peer)| peer.disconnect());
     }
 
@@ -182,8 +198,10 @@ impl Hosts {
         wait: Wait,
         reply: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        // A relaying host notices a lost owner by itself. Asking another costs a terminal a new connection, and when
-        // the store is slow all terminals would pay that at once.
+        // A relaying host notices a lost owner by itself.
+        if route.is_relayed() && wait == Wait::Suspicious {
+            return reply.await.inspect_err(|error| self.note_error(route, error));
+        }
         let wait = if route.direct { wait } else { Wait::Expected };
         let mut reply = pin!(reply);
         let mut pause = self.settings.patience;
@@ -199,7 +217,14 @@ impl Hosts {
         result.inspect_err(|error| self.note_error(route, error))
     }
 
-    pub fn note_error(self: &Arc<Self>, route: &Route, error: &Error) {
+    /// Notes that an append has failed, in a call that was answered. Being throttled says nothing against a route.
+    pub fn note_failed_append(self: &Arc<Self>, route: &Route, error: &Error) {
+        if route.direct || !matches!(error, Error::Unavailable(_) | Error::NoRoom { .. }) {
+            self.note_error(route, error);
+        }
+    }
+
+    fn note_error(self: &Arc<Self>, route: &Route, error: &Error) {
         let now = self.env.now();
         let mut state = self.state.lock();
         if error.is_refusal() || now < state.offline_until {
@@ -221,8 +246,9 @@ impl Hosts {
                     state.peers.remove(host);
                 }
                 // Thousands of terminals get such errors in any takeover, and each would open a connection to ask.
-                let is_relayed = route.container.is_some() && !route.direct;
-                if is_relayed && state.routing.has_just_begun_to_err(host, now, self.settings.patience / 2) {
+                if route.is_relayed()
+                    && state.routing.has_just_begun_to_err(host, now, self.settings.patience / 2)
+                {
                     return;
                 }
             }
@@ -237,14 +263,34 @@ impl Hosts {
         if !self.may_ask(&mut state, wait) {
             return;
         }
-        let State { routing, peers, .. } = &*state;
+        let State { routing, peers, adviser, .. } = &mut *state;
         let owner = route.container.and_then(|container| routing.supposed_owner(container));
         let apart = |host: &Address| host != route.peer.address() && Some(host) != owner;
         let at_hand = |host: &Address| apart(host) && peers.contains_key(host) && routing.is_sound(host);
         let dice = self.env.random();
-        if let Some(host) = routing.choose(at_hand, dice).or_else(|| routing.choose(apart, dice)) {
-            self.ask_for_routes(peers.get(&host).cloned().unwrap_or_else(|| self.peer(&host)));
+        let open = routing.choose(at_hand, dice).and_then(|host| peers.get(&host).cloned());
+        if let Some(peer) = open {
+            return self.ask_for_routes(peer);
         }
+        let another = |last: Option<Address>| {
+            let new = routing.choose(|host| apart(host) && Some(host) != last.as_ref(), dice);
+            new.or(last.filter(apart)).map(|host| self.peer(&host))
+        };
+        if let Some(peer) = adviser.take(route.peer.address()).map_or_else(another, Some) {
+            self.env.spawn(self.clone().consult(peer)).detach();
+        }
+    }
+
+    async fn consult(self: Arc<Self>, peer: Peer) {
+        if !self.learn_from(&peer).await {
+            return;
+        }
+        let (env, hosts, answered) = (self.env.clone(), Arc::downgrade(&self), self.env.now());
+        self.state.lock().adviser.note_answer(peer, answered);
+        let kept = env.sleep(self.settings.patience * ADVISER_KEPT_PATIENCES);
+        drop(self);
+        kept.await;
+        hosts.upgrade().inspect(|hosts| hosts.state.lock().adviser.dismiss(answered));
     }
 
     fn may_ask(&self, state: &mut State, wait: Wait) -> bool {
@@ -262,20 +308,21 @@ impl Hosts {
 
     fn ask_for_routes(self: &Arc<Self>, peer: Peer) {
         let hosts = self.clone();
-        let ask = async move {
-            let Some(answer) = hosts.env.timeout(2 * hosts.settings.patience, peer.call(&GetRoutes)).await
-            else {
-                return;
-            };
-            match answer {
-                Ok(routes) => {
-                    hosts.state.lock().routing.note_answer(peer.address());
-                    hosts.learn(&routes);
-                }
-                Err(_) => hosts.state.lock().routing.note_failure(peer.address(), hosts.env.now()),
+        self.env.spawn(async move { hosts.learn_from(&peer).await }).detach();
+    }
+
+    /// Gives whether it answered.
+    async fn learn_from(&self, peer: &Peer) -> bool {
+        let answer = self.env.timeout(2 * self.settings.patience, peer.call(&GetRoutes)).await;
+        match &answer {
+            Some(Ok(routes)) => {
+                self.state.lock().routing.note_answer(peer.address());
+                self.learn(routes);
             }
-        };
-        self.env.spawn(ask).detach();
+            Some(Err(_)) => self.state.lock().routing.note_failure(peer.address(), self.env.now()),
+            None => {}
+        }
+        matches!(answer, Some(Ok(_)))
     }
 
     /// Requests that wait at a host that has gone down fail now, and are tried elsewhere.

@@ -23,11 +23,18 @@ pub struct Routing {
     hosts: Vec<Address>,
     owners: FxHashMap<ContainerId, Address>,
     home: Option<Address>,
-    /// The first and the latest of a run of errors that came through the home.
-    home_errors: Option<(Instant, Instant)>,
+    home_errors: Option<Errors>,
     /// When each failed, or was last checked on.
     failed: BTreeMap<Address, Instant>,
     traffic: FxHashMap<ContainerId, Traffic>,
+}
+
+/// A run of errors that came through the home, whichever that was.
+#[derive(Clone, Copy)]
+struct Errors {
+    first: Instant,
+    at_this_home_since: Instant,
+    latest: Instant,
 }
 
 struct Traffic {
@@ -148,21 +155,25 @@ impl Routing {
     }
 
     /// A home that answers, but for `limit` with one error after another, may be cut off from what the others can
-    /// reach. Tells whether it has been given up.
+    /// reach. If the next is no better, the trouble is probably everyone's, so each gets as long as all before it.
+    /// Tells whether it has been given up.
     pub fn note_error_at(&mut self, host: &Address, now: Instant, limit: Duration, dice: u64) -> bool {
         if self.home.as_ref() != Some(host) {
             return false;
         }
-        let since =
-            self.home_errors.filter(|&(_, latest)| now < latest + limit).map_or(now, |(since, _)| since);
+        let run = self.home_errors.filter(|run| now < run.latest + limit);
+        let (first, since) = run.map_or((now, now), |run| (run.first, run.at_this_home_since));
+        let is_due = now >= since + limit.max(since - first);
         let other =
-            self.choose(|other| other != host && self.is_sound(other), dice).filter(|_| now >= since + limit);
-        self.home_errors = other.is_none().then_some((since, now));
+            is_due.then(|| self.choose(|other| other != host && self.is_sound(other), dice)).flatten();
+        let at_this_home_since = if other.is_some() { now } else { since };
+        self.home_errors = Some(Errors { first, at_this_home_since, latest: now });
         other.map(|other| self.home = Some(other)).is_some()
     }
 
     pub fn has_just_begun_to_err(&self, host: &Address, now: Instant, span: Duration) -> bool {
-        self.home.as_ref() == Some(host) && self.home_errors.is_some_and(|(since, _)| now < since + span)
+        self.home.as_ref() == Some(host)
+            && self.home_errors.is_some_and(|run| now < run.at_this_home_since + span)
     }
 
     pub fn note_answer(&mut self, host: &Address) {
@@ -213,6 +224,16 @@ mod tests {
         let given_up =
             [0, 10, 11, 12].map(|at| routing.note_error_at(&home, start + SECOND * at, SECOND * 2, 0));
         assert_eq!((given_up, routing.home(|| 0)), ([false, false, false, true], address("b")));
+    }
+
+    #[test]
+    fn homes_are_given_up_ever_more_seldom_while_all_answer_with_errors() {
+        let (mut routing, start) = (routing(), some_instant());
+        let moves = (0..40).filter(|at| {
+            let home = routing.home(|| 0);
+            routing.note_error_at(&home, start + SECOND * *at, SECOND * 2, 0)
+        });
+        assert_eq!(moves.collect::<Vec<_>>(), [2, 4, 8, 16, 32]);
     }
 
     #[test]

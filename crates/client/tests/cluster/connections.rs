@@ -4,7 +4,7 @@ use anabranch_client::{Client, Error, ErrorKind, Settings, Stream, StreamSetting
 use anabranch_world::World;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, PORT, run};
+use crate::cluster::{Cluster, PORT, run, run_on};
 use crate::events::{key, payload, read, require_exactly, write};
 use crate::meter::Meter;
 use crate::{MILLISECOND, SECOND};
@@ -107,7 +107,7 @@ fn a_terminal_has_one_socket_and_no_timers_while_idle_and_a_heavy_client_goes_to
 }
 
 #[test]
-fn a_terminal_that_waits_for_a_slow_store_seldom_opens_a_connection() {
+fn a_terminal_that_waits_for_a_slow_store_opens_no_connection() {
     run(3, async |cluster| {
         cluster.stream("events", 1).await;
         let (meter, env) = Meter::on(cluster.world.node("terminal").env());
@@ -119,7 +119,47 @@ fn a_terminal_that_waits_for_a_slow_store_seldom_opens_a_connection() {
             env.sleep(SECOND * 4).await;
             stall(false);
         });
-        assert!(meter.connections() - connections <= 2, "{}", meter.connections() - connections);
+        assert_eq!(meter.connections(), connections);
+    });
+}
+
+#[test]
+fn a_terminal_that_gets_only_errors_opens_less_than_a_connection_a_second_and_ends_with_one_socket() {
+    run(3, async |cluster| {
+        cluster.stream("events", 6).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        let (before, servers) = (meter.connections(), ["log-0", "log-1"].map(|it| cluster.world.node(it)));
+        servers.iter().for_each(|server| server.pause());
+        futures::join!(write(&stream, 0..10), async {
+            env.sleep(SECOND * 12).await;
+            println!("{} connections", meter.connections() - before);
+            assert!(meter.connections() - before < 12);
+            servers.iter().for_each(|server| server.resume());
+        });
+        env.sleep(SECOND * 4).await;
+        assert_eq!(meter.sockets(), 1);
+    });
+}
+
+#[test]
+fn terminals_leave_a_home_that_is_cut_off_within_two_seconds() {
+    run_on(8, 3, async |cluster| {
+        cluster.stream("events", 8).await;
+        let terminals = (0..80).map(async |number| {
+            let stream = cluster.client("terminal").await.stream("events").await.unwrap();
+            cluster.world.sleep(SECOND + MILLISECOND * 10 * number as u32).await;
+            let sent = cluster.world.elapsed();
+            write(&stream, number..number + 1).await;
+            cluster.world.elapsed() - sent
+        });
+        let strike = async {
+            cluster.world.sleep(SECOND).await;
+            cluster.isolate(&cluster.hosts[7]);
+        };
+        let longest = futures::join!(join_all(terminals), strike).0.into_iter().max().unwrap();
+        println!("{longest:.2?}");
+        assert!(SECOND < longest && longest < SECOND * 2, "{longest:?}");
     });
 }
 

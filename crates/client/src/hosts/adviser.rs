@@ -1,0 +1,40 @@
+//! The host that a client with no other socket asks for second opinions.
+//!
+//! Its connection is kept between questions. It may be cut off too, so it is changed, but ever more seldom.
+
+use std::time::Instant;
+
+use anabranch_model::Address;
+use anabranch_wire::rpc::Peer;
+
+#[derive(Default)]
+pub struct Adviser {
+    /// Only one that has answered, and is not being asked now.
+    peer: Option<Peer>,
+    answers: u32,
+    answered_at: Option<Instant>,
+}
+
+impl Adviser {
+    /// Gives the one to ask again about `suspect`. Otherwise gives the one to avoid, if any.
+    pub fn take(&mut self, suspect: &Address) -> Result<Peer, Option<Address>> {
+        let peer = self.peer.take().ok_or(None)?;
+        let has_had_its_turn = self.answers > 1 && self.answers.is_power_of_two();
+        if peer.address() != suspect && !has_had_its_turn {
+            Ok(peer)
+        } else {
+            Err(Some(peer.address().clone()))
+        }
+    }
+
+    pub fn note_answer(&mut self, peer: Peer, now: Instant) {
+        *self = Self { peer: Some(peer), answers: self.answers.wrapping_add(1), answered_at: Some(now) };
+    }
+
+    /// Closes the connection, unless there has been an answer since `time`.
+    pub fn dismiss(&mut self, time: Instant) {
+        if self.answered_at <= Some(time) {
+            *self = Self::default();
+        }
+    }
+}
