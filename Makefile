@@ -17,28 +17,30 @@ demo: build
 
 test: tools lint
 	cargo test --workspace --locked
-	cargo build --locked
-	target/debug/anabranch-audit run --seed 2 --faults 6
 	$(MAKE) test-python
+	target/debug/anabranch-audit run --python $(VENV)/python --seed 2 --faults 6
 
 # The Python package, installed as a user would, against a real cluster. PYTEST takes pytest's arguments.
 test-python:
 	cargo build --locked
 	@python/tools/install dev
 	cd python && $(VENV)/ruff format --check && $(VENV)/ruff check && $(VENV)/mypy
+	$(VENV)/ruff check --no-cache --line-length 110 crates/audit
 	cd target && $(VENV)/stubtest anabranch._native
 	cd python && $(VENV)/pytest $(PYTEST)
 
 # Breaks real clusters under load, and judges what their clients saw. AUDIT may give flags, such as --seed 7.
 audit: build tools
-	target/release/anabranch-audit run --clusters 2 $(AUDIT)
+	@python/tools/install dev
+	target/release/anabranch-audit run --python $(VENV)/python --clusters 2 $(AUDIT)
 
 # Many more simulated clusters and real faults than `make test` runs. SIM_THREADS limits the simulator's cores.
 SEEDS = 100000
 soak: build tools
 	cargo run --profile sim --locked -p anabranch-sim -- ledger --seeds $(SEEDS)
 	cargo run --profile sim --locked -p anabranch-sim -- pipeline --seeds $(SEEDS)
-	target/release/anabranch-audit run --clusters 4 --faults 60
+	@python/tools/install dev
+	target/release/anabranch-audit run --python $(VENV)/python --clusters 4 --faults 60
 
 # Plants protocol bugs one at a time, and requires that each is caught. MUTANTS names some to run only those.
 mutants:

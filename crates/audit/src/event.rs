@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anabranch_client::{Event, KeyHash};
+use anabranch_client::KeyHash;
 use serde::{Deserialize, Serialize};
 
 /// One of the load's streams.
@@ -77,6 +77,10 @@ impl EventId {
         Self { number: self.number + 1, ..self }
     }
 
+    pub fn onwards(self) -> impl Iterator<Item = Self> {
+        (self.number..).map(move |number| Self { number, ..self })
+    }
+
     /// Its key, unless a stage gives it its source's.
     pub fn key(self) -> Key {
         let like = if self.author.is_bulky() { Self { number: self.number % 2, ..self } } else { self };
@@ -93,11 +97,11 @@ impl EventId {
     }
 
     /// `None` unless every byte is as the load would have written it.
-    pub fn of(event: &Event) -> Option<(Self, Key)> {
-        let bits = u64::from_le_bytes(*event.payload().first_chunk()?);
+    pub fn of(key: &[u8], payload: &[u8]) -> Option<(Self, Key)> {
+        let bits = u64::from_le_bytes(*payload.first_chunk()?);
         let id = Self { author: Author((bits >> 32) as u32), number: bits as u32 };
-        let &[b'k', key] = event.key() else { return None };
-        (event.payload() == id.payload()).then_some((id, Key(key)))
+        let &[b'k', key] = key else { return None };
+        (payload == id.payload()).then_some((id, Key(key)))
     }
 
     fn bits(self) -> u64 {

@@ -5,10 +5,12 @@
 #![expect(clippy::disallowed_methods, reason = "real processes take real time")]
 
 mod check;
+mod chore;
 mod cluster;
 mod event;
 mod load;
 mod record;
+mod rights;
 mod run;
 mod schedule;
 mod storm;
@@ -17,11 +19,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anabranch_client::Address;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
-use crate::load::Load;
+use crate::load::{Access, Load};
 use crate::record::Fact;
 
 /// Judges a cluster from outside, by what its clients send and get back while it fails.
@@ -31,54 +32,54 @@ enum Command {
     Run(run::Run),
     /// Loads a cluster that someone else runs and breaks. Then it waits for progress, and reads everything back
     Load {
-        #[arg(long, value_delimiter = ',', required = true)]
-        hosts: Vec<Address>,
+        #[command(flatten)]
+        access: Access,
         /// A new folder for the record
         #[arg(long)]
         record: PathBuf,
         #[arg(long)]
         seconds: u64,
     },
-    /// Judges a record against each promise
+    /// Judges a record against each promise. With --hosts it first reads everything back again, and judges by that
     Check {
         record: PathBuf,
-        /// First reads everything back again, and judges by what the cluster holds now
-        #[arg(long, value_delimiter = ',')]
-        hosts: Vec<Address>,
+        #[command(flatten)]
+        access: Access,
     },
 }
 
 fn main() -> Result<ExitCode> {
     let passed = match Command::parse() {
         Command::Run(run) => run.passes()?,
-        Command::Load { hosts, record, seconds } => load(hosts, &record, Duration::from_secs(seconds))?,
-        Command::Check { record, hosts } => check(hosts, &record)?,
+        Command::Load { access, record, seconds } => load(access, &record, Duration::from_secs(seconds))?,
+        Command::Check { record, access } => check(access, &record)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn load(hosts: Vec<Address>, record: &Path, span: Duration) -> Result<bool> {
+fn load(access: Access, record: &Path, span: Duration) -> Result<bool> {
+    ensure!(!access.hosts.is_empty(), "give --hosts");
     ensure!(
         record::read(record).unwrap_or_default().is_empty(),
         "{} holds a record already",
         record.display()
     );
-    let load = Load::start(hosts, record, fastrand::u64(..))?;
+    let load = Load::start(access, record, fastrand::u64(..))?;
     println!("The load is running.");
     std::thread::sleep(span);
-    let progressed = load.require_progress(|| Ok(()))?;
+    let progressed = load.require_progress(|_| Ok(()))?;
     load.finish()?;
     println!("The record is complete. Judge it with: anabranch-audit check {}", record.display());
     Ok(progressed)
 }
 
-fn check(hosts: Vec<Address>, record: &Path) -> Result<bool> {
-    if !hosts.is_empty() {
+fn check(access: Access, record: &Path) -> Result<bool> {
+    if !access.hosts.is_empty() {
         let prefix = record::read(record)?.into_iter().find_map(|fact| match fact {
             Fact::Began { prefix } => Some(prefix),
             _ => None,
         });
-        load::read_again(hosts, record, prefix.context("no load made this record")?)?;
+        load::read_again(access, record, prefix.context("no load made this record")?)?;
     }
     let verdict = check::judge(&record::read(record)?);
     println!("{verdict}");

@@ -5,12 +5,13 @@ use std::io::{BufRead, BufReader, BufWriter, Write as _};
 use std::path::Path;
 use std::time::{Instant, SystemTime};
 
-use anabranch_client::{CommitNumber, Error, ErrorKind, KeyRange, Offset, SegmentId, TxnId};
+use anabranch_client::{CommitNumber, Error, ErrorKind, KeyRange, Offset, Retention, SegmentId, TxnId};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::event::{Author, EventId, Key, Topic};
+use crate::rights::{Deed, Guise};
 
 /// Microseconds since 1970, on a clock that never jumps within one process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +41,8 @@ pub enum Fact {
     /// The reader starts at the head, or else at a cut that was taken between the two times.
     Opened {
         reader: ReaderId,
+        /// `None` if it reads every stream.
+        only: Option<Topic>,
         keys: KeyRange,
         from_cut: Option<(Time, Time)>,
     },
@@ -49,13 +52,32 @@ pub enum Fact {
         segment: SegmentId,
         events: Vec<Sighting>,
     },
-    /// The reader has read every stream up to one cut. The last that is `whole` shows what the store holds.
+    /// As `Saw`, from a client that does not show where events lie.
+    Glimpsed {
+        reader: ReaderId,
+        topic: Topic,
+        events: Vec<(EventId, Key)>,
+    },
+    /// The reader has read its streams up to one cut. The last that is `whole` shows what the store holds.
     Reached {
         reader: ReaderId,
         asked: Time,
         answered: Time,
         whole: bool,
     },
+    /// Another client of a secure cluster tried something.
+    Tried {
+        guise: Guise,
+        deed: Deed,
+        answer: Answer,
+        at: Time,
+    },
+    /// A round of events is about to be written to a stream that keeps little.
+    Stocked {
+        first: EventId,
+        began: Time,
+    },
+    Remained(Remains),
     /// A reader was given bytes that nobody wrote, or was refused for good.
     Unreadable {
         why: String,
@@ -91,9 +113,24 @@ pub struct Given {
     pub topic: Topic,
     pub key: Key,
     pub at: Time,
+    /// `None` also for a worker that is not told its transactions.
     pub txn: Option<TxnId>,
     /// The event that a stage made this one from.
     pub source: Option<EventId>,
+}
+
+/// One read of a stream that keeps little, while nothing is being written to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Remains {
+    pub retention: Retention,
+    /// The number of the first event after the position at which it began. `None` for the head.
+    pub from: Option<u32>,
+    /// The first event that has not been written.
+    pub end: EventId,
+    pub events: Vec<EventId>,
+    /// It ended in the error that says so.
+    pub truncated: bool,
+    pub answered: Time,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ pub struct Run {
     /// Decides the cluster's shape and the faults. By default, a new one
     #[arg(long)]
     seed: Option<u64>,
-    /// How many faults each cluster gets. Twenty make one of every kind
+    /// How many faults each cluster gets. By default, one of every kind
     #[arg(long, default_value_t = Kind::ALL.len())]
     faults: usize,
     /// How many clusters to run side by side, on consecutive seeds
@@ -36,6 +36,9 @@ pub struct Run {
     /// The `anabranch` program. By default, the one beside this one
     #[arg(long)]
     binary: Option<PathBuf>,
+    /// A Python that has the package. Without this, no client uses it
+    #[arg(long)]
+    python: Option<PathBuf>,
     /// Set on the process that runs one cluster: whether it has namespaces of its own.
     #[arg(long, hide = true)]
     isolated: Option<bool>,
@@ -60,11 +63,15 @@ impl Run {
         if Clock::library().is_none() {
             println!("NOT TESTED: clock jumps. They need libfaketime.");
         }
+        if self.python.is_none() {
+            println!("NOT TESTED: Python. It needs --python.");
+        }
+        let python = self.python.as_ref().map(|python| format!("--python={}", python.display()));
         let start = |seed: u64| {
             let mut command = if is_isolated { cluster::isolated(&program) } else { Command::new(&program) };
             let flags =
                 format!("run --seed {seed} --faults {} --isolated {is_isolated} --binary", self.faults);
-            command.args(flags.split(' ')).arg(&binary);
+            command.args(flags.split(' ')).arg(&binary).args(&python);
             Ok((seed, Process::start(command)?))
         };
         let mut failed = Vec::new();
@@ -75,9 +82,10 @@ impl Run {
         }
         for seed in &failed {
             println!(
-                "FAILED. To repeat its faults: {} run --seed {seed} --faults {}",
+                "FAILED. To repeat its faults: {} run --seed {seed} --faults {} {}",
                 program.display(),
-                self.faults
+                self.faults,
+                python.as_deref().unwrap_or_default()
             );
         }
         if failed.is_empty() {
@@ -104,8 +112,8 @@ impl Run {
 
         let data = tempfile::tempdir_in(&evidence)?;
         let mut cluster = Cluster::start(&binary, schedule.shape, data.path(), &evidence, is_isolated)?;
-        let load = Load::start(cluster.hosts()?, &evidence, seed)?;
-        let counts = Storm { seed, cluster: &mut cluster, load: &load }.run(&schedule)?;
+        let load = Load::start(cluster.access(self.python.clone())?, &evidence, seed)?;
+        let counts = Storm { seed, cluster: &mut cluster, load: &load, chore: None }.run(&schedule)?;
         load.finish()?;
         for what in AIMED_AT {
             if !cluster.nodes.iter().any(|node| node.occurrences.get(what) > Some(&0)) {

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use anabranch_processes::wait_for;
 use anyhow::{Context, Result};
 
+use crate::chore::{Chore, Step};
 use crate::cluster::{Cluster, Disk, End, Network, Node};
-use crate::load::Load;
+use crate::load::{Load, STALLED_AFTER};
 use crate::record::Fact;
 use crate::schedule::{Fault, Harm, Kind, Schedule};
 
@@ -20,6 +21,7 @@ pub struct Storm<'a> {
     pub seed: u64,
     pub cluster: &'a mut Cluster,
     pub load: &'a Load,
+    pub chore: Option<Chore>,
 }
 
 impl Storm<'_> {
@@ -35,15 +37,49 @@ impl Storm<'_> {
             }
             self.run_round(round)?;
             round.iter().for_each(|fault| *counts.entry(fault.kind).or_default() += 1);
+            if !self.finishes_chore()? {
+                return Ok(counts);
+            }
         }
+        self.chore = Some(Chore::new(&[Step::Wait]));
+        self.finishes_chore()?;
         Ok(counts)
     }
 
+    /// With the other faults healed, no step may hang.
+    fn finishes_chore(&mut self) -> Result<bool> {
+        let healed = Instant::now();
+        while let Some(chore) = &self.chore
+            && let Some(step) = chore.step()
+        {
+            if chore.since.max(healed).elapsed() > STALLED_AFTER {
+                let what = format!("the operator's {} has not ended", self.describe_step(step));
+                self.load.recorder().add(Fact::Stalled { what });
+                return Ok(false);
+            }
+            self.watch()?;
+            thread::sleep(WATCH_EVERY);
+        }
+        Ok(true)
+    }
+
+    fn watch(&mut self) -> Result<()> {
+        while let Some(chore) = &mut self.chore
+            && let Some(step) = chore.advance(self.cluster)?
+        {
+            self.say(format!("  done: {}", self.describe_step(step)));
+        }
+        self.cluster.watch(self.load.recorder())
+    }
+
     fn progresses(&mut self) -> Result<bool> {
-        let start = Instant::now();
-        let progressed = self.load.require_progress(|| self.cluster.watch(self.load.recorder()))?;
+        let (start, mut last) = (Instant::now(), String::new());
+        let progressed = self.load.require_progress(|idle| {
+            idle.first().inspect(|&name| last.clone_from(name));
+            self.cluster.watch(self.load.recorder())
+        })?;
         let how = if progressed { "every client has made progress" } else { "STALLED" };
-        self.say(format!("{how} after {:.1?}", start.elapsed()));
+        self.say(format!("{how} after {:.1?}. The last: {last}", start.elapsed()));
         self.cluster.record_occurrences(self.load.recorder())?;
         self.cluster.nodes.iter_mut().for_each(|node| node.may_stop = false);
         Ok(progressed)
@@ -59,7 +95,7 @@ impl Storm<'_> {
         let start = Instant::now();
         for (at, heals, id) in steps {
             while let Some(left) = at.checked_sub(start.elapsed()) {
-                self.cluster.watch(self.load.recorder())?;
+                self.watch()?;
                 thread::sleep(left.min(WATCH_EVERY));
             }
             let Fault { kind, harm, lasts, .. } = &round[id];
@@ -94,7 +130,15 @@ impl Storm<'_> {
                 }
                 self.network()?.cut(id, &pairs)
             }
-            Harm::Wipe(node) => all[node].kill().and_then(|()| disk(&all[node]).wipe()),
+            Harm::Wipe(node) => all[node].wipe(),
+            Harm::Chore(ref steps) => {
+                self.chore = Some(Chore::new(steps));
+                Ok(())
+            }
+            Harm::DiskChore(ref steps) => {
+                self.inflict(id, &Harm::Storage(vec!["--outage".into()]))?;
+                self.inflict(id, &Harm::Chore(steps.clone()))
+            }
             Harm::Restore(node) => all[node].kill().and_then(|()| {
                 disk(&all[node]).unfill()?;
                 disk(&all[node]).restore_copy()
@@ -139,7 +183,8 @@ impl Storm<'_> {
             Harm::Shift { ref nodes, .. } => {
                 self.inflict(id, &Harm::Shift { nodes: nodes.clone(), seconds: 0 })
             }
-            Harm::Storage(_) => self.inflict(id, &Harm::Storage(Vec::new())),
+            Harm::Chore(_) => Ok(()),
+            Harm::Storage(_) | Harm::DiskChore(_) => self.inflict(id, &Harm::Storage(Vec::new())),
         }
     }
 
@@ -163,7 +208,19 @@ impl Storm<'_> {
             Harm::Wipe(node) | Harm::Restore(node) | Harm::Damage { node, .. } => name(node).into(),
             Harm::Shift { nodes, seconds } => format!("{seconds:+} s on {}", list(nodes)),
             Harm::Storage(flags) => flags.join(" "),
+            Harm::Chore(steps) | Harm::DiskChore(steps) => format!("{} steps", steps.len()),
         }
+    }
+
+    fn describe_step(&self, step: Step) -> String {
+        let (verb, node) = match step {
+            Step::Tell(verb, node) => (verb, node),
+            Step::Stop(node) => ("stop", node),
+            Step::Wipe(node) => ("wipe", node),
+            Step::Start(node) => ("start", node),
+            Step::Wait | Step::Pause(_) => return format!("{step:?}").to_lowercase(),
+        };
+        format!("{verb} {}", self.cluster.nodes[node].name)
     }
 
     fn say(&self, text: String) {

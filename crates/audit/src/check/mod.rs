@@ -3,6 +3,7 @@
 mod events;
 mod history;
 mod readers;
+mod retention;
 mod stages;
 #[cfg(test)]
 mod tests;
@@ -40,6 +41,10 @@ pub enum Promise {
     StagesExactlyOnce,
     ErrorsAreTrue,
     WithinBudget,
+    KeptToTheLimit,
+    ExpiresInOrder,
+    NothingWithoutRight,
+    RightsWork,
     Progress,
 }
 
@@ -88,11 +93,22 @@ impl Verdict {
             }
             Fact::Occurred { what, times } => self.count("nodes counted at least", what, *times),
             Fact::Saw { events, .. } => self.count("reads", "events", events.len()),
+            Fact::Glimpsed { events, .. } => self.count("reads", "events in Python", events.len()),
+            Fact::Tried { guise, deed, answer, .. } => {
+                let (what, promise, wrong) = match guise.may(*deed) {
+                    true => ("tries with the right", Promise::RightsWork, Answer::Refused),
+                    false => ("tries without the right", Promise::NothingWithoutRight, Answer::Done),
+                };
+                self.count(what, describe_answer(*answer), 1);
+                self.require(*answer != wrong, promise, || format!("{fact:?}"));
+            }
             Fact::Reached { .. } => self.count("reads", "cuts", 1),
             Fact::Began { .. }
             | Fact::Gave(_)
             | Fact::Doomed { .. }
             | Fact::Opened { .. }
+            | Fact::Stocked { .. }
+            | Fact::Remained(_)
             | Fact::Note { .. } => {}
         }
     }
@@ -101,6 +117,7 @@ impl Verdict {
 pub fn judge(facts: &[Fact]) -> Verdict {
     let mut verdict = Verdict::default();
     facts.iter().for_each(|fact| verdict.note(fact));
+    retention::judge(facts, &mut verdict);
     let Some(history) = History::gather(facts) else {
         verdict.fail(Promise::Progress, || "the record has no final read, so nothing else was judged".into());
         return verdict;

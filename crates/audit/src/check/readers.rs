@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anabranch_client::{KeyRange, SegmentId, TxnId};
 use rustc_hash::FxHashMap;
 
-use super::history::{History, Lane};
+use super::history::{History, Lane, Stored};
 use super::{Promise, Verdict};
 use crate::event::{EventId, Topic};
 use crate::record::{Fact, ReaderId, Sighting, Time};
@@ -14,6 +14,7 @@ type FirstAcknowledged = BTreeMap<Lane, Vec<Option<(Time, EventId)>>>;
 
 struct Reader {
     id: ReaderId,
+    only: Option<Topic>,
     keys: KeyRange,
     from_cut: Option<(Time, Time)>,
     /// The place in each lane of the event that should come next.
@@ -29,13 +30,25 @@ pub fn judge(history: &History, facts: &[Fact], verdict: &mut Verdict) {
     let mut readers = FxHashMap::default();
     for fact in facts {
         match *fact {
-            Fact::Opened { reader: id, keys, from_cut } => {
+            Fact::Opened { reader: id, only, keys, from_cut } => {
                 let (next, parts) = Default::default();
-                readers.insert(id, Reader { id, keys, from_cut, next, parts, newest: None });
+                readers.insert(id, Reader { id, only, keys, from_cut, next, parts, newest: None });
             }
             Fact::Saw { reader, topic, segment, ref events } => {
                 let reader = readers.get_mut(&reader).expect("a reader is opened before it reads");
                 events.iter().for_each(|&event| reader.saw(history, &firsts, topic, segment, event, verdict));
+            }
+            Fact::Glimpsed { reader, topic, ref events } => {
+                let reader = readers.get_mut(&reader).expect("a reader is opened before it reads");
+                for &(id, key) in events {
+                    let Some(&Stored { segment, event, .. }) = history.stored.get(&id) else {
+                        verdict.fail(Promise::ReadsStay, || {
+                            format!("{:?} saw {id:?}, which is gone", reader.id)
+                        });
+                        continue;
+                    };
+                    reader.saw(history, &firsts, topic, segment, Sighting { key, ..event }, verdict);
+                }
             }
             Fact::Reached { reader, asked, answered, .. } => {
                 let reader = readers.get_mut(&reader).expect("a reader is opened before it reads");
@@ -48,6 +61,10 @@ pub fn judge(history: &History, facts: &[Fact], verdict: &mut Verdict) {
 }
 
 impl Reader {
+    fn wants(&self, (topic, key): Lane) -> bool {
+        self.only.is_none_or(|only| only == topic) && self.keys.contains(key.point())
+    }
+
     fn saw(
         &mut self,
         history: &History,
@@ -74,9 +91,7 @@ impl Reader {
         let evidence = || format!("{id:?} saw {stored:?} when index {expected} was next");
         verdict.require(stored.index <= expected, Promise::ReadersSkipNothing, evidence);
         verdict.require(stored.index >= expected, Promise::OneOrderForAll, evidence);
-        verdict.require(self.keys.contains(event.key.point()), Promise::Intact, || {
-            format!("{id:?} did not ask for {stored:?}")
-        });
+        verdict.require(self.wants(lane), Promise::Intact, || format!("{id:?} did not ask for {stored:?}"));
         if let (Some((asked, _)), Some((acknowledged, old))) = (self.from_cut, firsts[&lane][stored.index]) {
             verdict.require(acknowledged >= asked, Promise::CutsAreCurrent, || {
                 format!("{id:?} starts at a cut that lacks {old:?}")
@@ -107,7 +122,7 @@ impl Reader {
         verdict: &mut Verdict,
     ) {
         let id = self.id;
-        for (lane, firsts) in firsts.iter().filter(|((_, key), _)| self.keys.contains(key.point())) {
+        for (lane, firsts) in firsts.iter().filter(|&(&lane, _)| self.wants(lane)) {
             let next =
                 self.next.get(lane).copied().unwrap_or_else(|| self.start(history, *lane, firsts.len() - 1));
             if let Some((acknowledged, unread)) = firsts[next] {
@@ -124,9 +139,12 @@ impl Reader {
     }
 
     fn judge_splits(&mut self, history: &History, verdict: &mut Verdict) {
-        for (txn, seen) in self.parts.drain() {
+        for (txn, seen) in std::mem::take(&mut self.parts) {
             let events = history.transactions[&txn].events.iter();
-            let wanted = events.filter(|id| self.keys.contains(history.given[id].key.point())).count();
+            let wanted = events
+                .map(|id| history.given[id])
+                .filter(|given| self.wants((given.topic, given.key)))
+                .count();
             verdict.require(seen >= wanted, Promise::CutsSplitNothing, || {
                 format!("{:?} saw {seen} of the {wanted} events of {txn:?} up to a cut", self.id)
             });

@@ -1,11 +1,14 @@
 //! Each test changes a sound record in one way, and expects the promise that this breaks.
 
-use anabranch_client::{CommitNumber, KeyRange, Offset, SegmentId, TxnId};
+use std::time::Duration;
+
+use anabranch_client::{CommitNumber, KeyRange, Offset, Retention, SegmentId, TxnId};
 
 use super::Promise::{self, *};
 use super::judge;
 use crate::event::{Author, EventId, Key, Topic};
-use crate::record::{Answer, Call, Fact, Given, ReaderId, Request, Sighting, Time};
+use crate::record::{Answer, Call, Fact, Given, ReaderId, Remains, Request, Sighting, Time};
+use crate::rights::{Deed, Guise};
 
 const FINAL: ReaderId = ReaderId(0);
 const OTHER: ReaderId = ReaderId(1);
@@ -94,8 +97,16 @@ impl Story {
         let place = |id| self.stored.iter().position(|&stored| stored == id).unwrap_or(99);
         let events = ids.iter().map(|&id| sighting(id, place(id))).collect();
         let from_cut = from_cut.map(|at| (Time(at), Time(at + 1)));
-        let opened = self.add(Fact::Opened { reader: OTHER, keys: KeyRange::ALL, from_cut });
+        let opened = self.add(Fact::Opened { reader: OTHER, only: None, keys: KeyRange::ALL, from_cut });
         opened.add(Fact::Saw { reader: OTHER, topic: Topic::Transfers, segment: SegmentId(0), events })
+    }
+
+    /// Another reader, of one stream, sees these events but not their places.
+    fn glimpse(self, only: Topic, ids: &[EventId]) -> Self {
+        let events = ids.iter().map(|&id| (id, Key(0))).collect();
+        let opened =
+            self.add(Fact::Opened { reader: OTHER, only: Some(only), keys: KeyRange::ALL, from_cut: None });
+        opened.add(Fact::Glimpsed { reader: OTHER, topic: Topic::Transfers, events })
     }
 
     fn reach_cut(self, at: u64) -> Self {
@@ -138,7 +149,7 @@ impl Story {
     #[track_caller]
     fn breaks(self, expected: &[Promise]) {
         let events = self.stored.iter().enumerate().map(|(place, &id)| sighting(id, place)).collect();
-        let mut facts = vec![Fact::Opened { reader: FINAL, keys: KeyRange::ALL, from_cut: None }];
+        let mut facts = vec![Fact::Opened { reader: FINAL, only: None, keys: KeyRange::ALL, from_cut: None }];
         facts.extend(self.archive().facts);
         facts.push(Fact::Saw { reader: FINAL, topic: Topic::Transfers, segment: SegmentId(0), events });
         facts.push(Fact::Reached { reader: FINAL, asked: Time(END), answered: Time(END), whole: true });
@@ -152,12 +163,9 @@ fn txn_of(id: EventId) -> Option<TxnId> {
 }
 
 fn sighting(id: EventId, place: usize) -> Sighting {
-    Sighting {
-        id,
-        key: Key(0),
-        offset: Offset(place as u64),
-        commit: txn_of(id).map(|txn| CommitNumber(txn.0)),
-    }
+    let is_from_a_stage = (6..=8).contains(&id.author.0);
+    let commit = (txn_of(id).is_some() || is_from_a_stage).then_some(CommitNumber(id.author.0.into()));
+    Sighting { id, key: Key(0), offset: Offset(place as u64), commit }
 }
 
 #[test]
@@ -317,4 +325,72 @@ fn a_disk_over_its_budget_is_caught() {
 fn a_stall_or_a_missing_final_read_is_caught() {
     Story::sound().add(Fact::Stalled { what: String::new() }).breaks(&[Progress]);
     assert!(!judge(&Story::sound().facts).passed());
+}
+
+#[test]
+fn a_reader_that_shows_no_places_or_reads_one_stream_is_held_to_the_same() {
+    let glimpse = |ids| Story::sound().glimpse(Topic::Transfers, ids);
+    glimpse(&[A1, B1, A2, S1, S2, T1, T2]).reach_cut(30).breaks(&[]);
+    glimpse(&[A1, A2]).breaks(&[ReadersSkipNothing]);
+    glimpse(&[A1, A1]).breaks(&[OneOrderForAll]);
+    glimpse(&[X1]).breaks(&[ReadsStay]);
+    glimpse(&[A1, B1]).reach_cut(30).breaks(&[CutsAreCurrent]);
+    glimpse(&[A1, B1, A2, S1]).reach_cut(15).breaks(&[CutsSplitNothing]);
+    Story::sound().glimpse(Topic::Payments, &[]).reach_cut(30).breaks(&[]);
+    Story::sound().glimpse(Topic::Payments, &[A1]).breaks(&[Intact]);
+}
+
+#[test]
+fn a_deed_without_the_right_or_a_refusal_with_it_is_caught() {
+    let tried = |guise, deed, answer| Story::sound().add(Fact::Tried { guise, deed, answer, at: Time(10) });
+    for deed in Deed::ALL {
+        for guise in [Guise::Nobody, Guise::Forger, Guise::Revoked, Guise::Neighbour] {
+            tried(guise, deed, Answer::Done).breaks(&[NothingWithoutRight]);
+            tried(guise, deed, Answer::Refused).breaks(&[]);
+        }
+    }
+    tried(Guise::Writer, Deed::Read, Answer::Done).breaks(&[NothingWithoutRight]);
+    tried(Guise::Reader, Deed::Write, Answer::Done).breaks(&[NothingWithoutRight]);
+    tried(Guise::Reader, Deed::Read, Answer::Done).breaks(&[]);
+    tried(Guise::Reader, Deed::Read, Answer::Refused).breaks(&[RightsWork]);
+}
+
+const FIFTY_US: Retention = Retention { age: Some(Duration::from_micros(50)), bytes: None };
+
+/// Events 1 to 399 were written at time 0, and 400 to 799 at 60. At 100, a read gave `numbers`.
+fn remained(
+    retention: Retention,
+    from: Option<u32>,
+    numbers: impl Iterator<Item = u32>,
+    truncated: bool,
+) -> Story {
+    let events = numbers.map(|number| id(9, number)).collect();
+    let remains = Remains { retention, from, end: id(9, 800), events, truncated, answered: Time(100) };
+    let stocked = |number, began| Fact::Stocked { first: id(9, number), began: Time(began) };
+    Story::sound().add(stocked(1, 0)).add(stocked(400, 60)).add(Fact::Remained(remains))
+}
+
+#[test]
+fn an_event_removed_within_its_limit_is_caught() {
+    remained(FIFTY_US, None, 400..800, false).breaks(&[]);
+    remained(FIFTY_US, None, 401..800, false).breaks(&[KeptToTheLimit]);
+    remained(FIFTY_US, Some(400), 400..450, true).breaks(&[]);
+    remained(FIFTY_US, Some(800), 0..0, true).breaks(&[KeptToTheLimit]);
+    let bytes =
+        Retention { age: None, bytes: Some((399..800).map(|n| id(9, n).payload().len() as u64 + 64).sum()) };
+    remained(bytes, None, 400..800, false).breaks(&[]);
+    remained(bytes, None, 401..800, false).breaks(&[KeptToTheLimit]);
+}
+
+#[test]
+fn a_hole_a_silent_skip_or_a_deleted_streams_event_is_caught() {
+    remained(FIFTY_US, Some(1), 1..800, false).breaks(&[]);
+    remained(FIFTY_US, Some(1), 400..800, false).breaks(&[ExpiresInOrder]);
+    remained(FIFTY_US, Some(400), 0..0, false).breaks(&[ExpiresInOrder]);
+    remained(FIFTY_US, None, (1..800).filter(|&number| number != 390), false).breaks(&[ExpiresInOrder]);
+    remained(FIFTY_US, None, 1..799, false).breaks(&[ExpiresInOrder]);
+    let mut story = remained(FIFTY_US, Some(400), 400..800, false);
+    let Some(Fact::Remained(remains)) = story.facts.last_mut() else { unreachable!() };
+    remains.events.insert(0, id(8, 400));
+    story.breaks(&[ExpiresInOrder]);
 }

@@ -100,7 +100,9 @@ fn judge_memory(history: &History, txn: TxnId, transaction: &Transaction, verdic
 
 fn judge_segment(history: &History, segment: &[&Stored], verdict: &mut Verdict) {
     for stored in segment {
-        let agrees = stored.event.commit.is_some() == history.txn_of(stored.event.id).is_some();
+        let given = history.given.get(&stored.event.id);
+        let is_transacted = given.is_some_and(|given| given.txn.is_some() || given.source.is_some());
+        let agrees = stored.event.commit.is_some() == is_transacted;
         verdict
             .require(agrees, Promise::Intact, || format!("{stored:?} is wrong about being in a transaction"));
     }

@@ -10,8 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anabranch_client::Address;
-use anabranch_processes::{Port, Process};
+use anabranch_processes::{Port, Process, wait_for};
 use anyhow::{Context, Result, ensure};
 
 pub use self::clock::Clock;
@@ -19,10 +18,12 @@ pub use self::disk::Disk;
 pub use self::network::{End, Network, can_isolate, isolated};
 use self::node::State;
 pub use self::node::{Node, Role};
+use crate::load::Access;
 use crate::record::{Fact, Recorder};
 
 /// So small that the load fills it while long-term storage is away.
 const BUDGET_BYTES: u64 = 24 << 20;
+const TOKEN_FILE: &str = "operator.token";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -31,13 +32,19 @@ pub struct Shape {
     pub copies: usize,
     /// Below a fault's length on some clusters, so that retries outlive their marks.
     pub marks_for_s: u32,
+    pub is_secure: bool,
 }
 
 impl Shape {
     pub fn draw(rng: &mut fastrand::Rng) -> Self {
         let marks_for_s = if rng.get_seed().is_multiple_of(2) { 3 } else { 3600 };
+        let is_secure = !rng.get_seed().is_multiple_of(3);
         let (log_servers, copies) = [(3, 3), (3, 3), (4, 3), (5, 5)][rng.usize(..4)];
-        Self { hosts: rng.usize(3..=4), log_servers, copies, marks_for_s }
+        Self { hosts: rng.usize(3..=4), log_servers, copies, marks_for_s, is_secure }
+    }
+
+    fn scheme(self) -> &'static str {
+        if self.is_secure { "https" } else { "http" }
     }
 
     /// Each node's role, and its number among those of that role, which is also its machine's.
@@ -60,6 +67,9 @@ pub struct Cluster {
     pub network: Option<Network>,
     binary: PathBuf,
     folder: PathBuf,
+    logs: PathBuf,
+    /// On a secure cluster, the one certificate that is good for every node.
+    certs: Option<PathBuf>,
     shape: Shape,
     /// Where each node listens. The second is for etcd's peers, or for HTTP.
     addresses: Vec<[String; 2]>,
@@ -76,19 +86,52 @@ impl Cluster {
             Some(_) => format!("{}:{}", Network::ip(node), 7400 + which),
             None => ports[node * 2 + which].address().to_string(),
         };
-        let addresses = (0..places.len()).map(|node| [address(node, 0), address(node, 1)]).collect();
-        let (binary, folder) = (binary.into(), folder.into());
+        let addresses: Vec<_> = (0..places.len()).map(|node| [address(node, 0), address(node, 1)]).collect();
+        let certs = shape.is_secure.then(|| make_certs(binary, folder, &addresses)).transpose()?;
+        let (binary, folder, logs) = (binary.into(), folder.into(), logs.into());
         let mut cluster =
-            Self { nodes: Vec::new(), network, binary, folder, shape, addresses, _ports: ports };
-        fs::create_dir_all(logs)?;
+            Self { nodes: Vec::new(), network, binary, folder, logs, certs, shape, addresses, _ports: ports };
+        fs::create_dir_all(&cluster.logs)?;
         for (role, index) in places {
-            cluster.start_node(role, index, logs)?;
+            cluster.start_node(role, index)?;
         }
         Ok(cluster)
     }
 
-    pub fn hosts(&self) -> Result<Vec<Address>> {
-        self.addresses_of(Role::Host).map(|[address, _]| Ok(address.parse()?)).collect()
+    /// On a secure cluster, this waits until it can make the first token.
+    pub fn access(&self, python: Option<PathBuf>) -> Result<Access> {
+        let of_hosts = |which: usize| -> Result<Vec<_>> {
+            self.addresses_of(Role::Host).map(|addresses| Ok(addresses[which].parse()?)).collect()
+        };
+        let ca = self.certs.as_ref().map(|certs| certs.join("ca.pem"));
+        let token_file = ca.as_ref().map(|_| self.folder.join(TOKEN_FILE));
+        if let Some(file) = &token_file {
+            wait_for("the first token", || {
+                let output = self.as_operator(&["token", "create", "operator", "--admin", "*"]).output()?;
+                fs::write(file, output.stdout)?;
+                Ok(output.status.success().then_some(()))
+            })?;
+        }
+        Ok(Access { hosts: of_hosts(0)?, http: of_hosts(1)?, python, ca, token_file })
+    }
+
+    /// Starts an `anabranch` command beside the clients.
+    pub fn operate(&self, words: &[&str]) -> Result<Process> {
+        let output = File::options().create(true).append(true).open(self.logs.join("operator.log"))?;
+        let mut command = self.as_operator(words);
+        command.stdout(output.try_clone()?).stderr(output);
+        Process::start(command)
+    }
+
+    fn as_operator(&self, words: &[&str]) -> Command {
+        let hosts: Vec<_> = self.addresses_of(Role::Host).map(|[address, _]| address.as_str()).collect();
+        let mut command = Command::new(&self.binary);
+        command.args(words).args(["--connect", &hosts.join(",")]).args(self.certs_flag());
+        command
+    }
+
+    fn certs_flag(&self) -> Option<String> {
+        self.certs.as_ref().map(|certs| format!("--certs={}", certs.display()))
     }
 
     /// Runs `anabranch file-store set` beside the store, so that no partition is in the way.
@@ -97,7 +140,9 @@ impl Cluster {
         let store = store.expect("there is a file store");
         ensure!(self.nodes[store].state == State::Running, "the file store is not running");
         let [address, _] = &self.addresses[store];
-        succeed(self.command(store, &self.binary).args(["file-store", "set", address]).args(flags))
+        let mut command = self.command(store, &self.binary);
+        command.envs(self.certs.as_ref().map(|certs| ("ANABRANCH_CERTS", certs)));
+        succeed(command.args(["file-store", "set", address]).args(flags))
     }
 
     /// Restarts and records nodes that have ended by themselves, and measures the disks.
@@ -134,8 +179,13 @@ impl Cluster {
             if matches!(role, Role::Etcd | Role::FileStore) {
                 continue;
             }
-            let url = format!("http://{http}/metrics");
-            let page = Command::new("curl").args(["-s", "--noproxy", "*", "-m", "2", &url]).output()?.stdout;
+            let mut curl = Command::new("curl");
+            if let Some(certs) = &self.certs {
+                let token = fs::read_to_string(self.folder.join(TOKEN_FILE))?;
+                curl.args(["--oauth2-bearer", token.trim(), "--cacert"]).arg(certs.join("ca.pem"));
+            }
+            let url = format!("{}://{http}/metrics", self.shape.scheme());
+            let page = curl.args(["-s", "--noproxy", "*", "-m", "2", &url]).output()?.stdout;
             for (what, total) in String::from_utf8(page)?.lines().filter_map(occurrence) {
                 let before = node.occurrences.insert(what.into(), total).unwrap_or(0);
                 let times = total.checked_sub(before).unwrap_or(total);
@@ -145,12 +195,12 @@ impl Cluster {
         Ok(())
     }
 
-    fn start_node(&mut self, role: Role, index: usize, logs: &Path) -> Result<()> {
+    fn start_node(&mut self, role: Role, index: usize) -> Result<()> {
         let (node, name) = (self.nodes.len(), format!("{}-{index}", role.word()));
-        let (folder, log) = (self.folder.join(&name), logs.join(format!("{name}.log")));
+        let (folder, log) = (self.folder.join(&name), self.logs.join(format!("{name}.log")));
         let program = if role == Role::Etcd { Path::new("etcd") } else { &self.binary };
         let mut command = self.command(node, program);
-        command.args(self.flags(node, role, index, &name).split(' '));
+        command.args(self.flags(node, role, index, &name).split(' ')).args(self.security_flags(role));
 
         let disk_bytes = self.network.as_ref().map(|_| BUDGET_BYTES * 2);
         let disk = (role == Role::LogServer).then(|| Disk::new(folder.clone(), disk_bytes)).transpose()?;
@@ -168,6 +218,7 @@ impl Cluster {
         let process = Process::start(command)?;
         self.nodes.push(Node {
             name,
+            role,
             process,
             state: State::Running,
             log,
@@ -188,26 +239,26 @@ impl Cluster {
         let etcd: Vec<_> = self.addresses_of(Role::Etcd).collect();
         let registry = etcd.iter().map(|[clients, _]| clients.as_str()).collect::<Vec<_>>().join(",");
         let member = format!(
-            "{} --insecure --listen {address} --http {peer} --name {name} --machine machine-{index} \
+            "{} --listen {address} --http {peer} --name {name} --machine machine-{index} \
              --registry etcd://{registry}",
             role.word()
         );
-        let copies = self.shape.copies;
+        let (copies, scheme) = (self.shape.copies, self.shape.scheme());
         match role {
             Role::Etcd => {
                 let peers: Vec<_> = etcd
                     .iter()
                     .enumerate()
-                    .map(|(index, [_, peer])| format!("etcd-{index}=http://{peer}"))
+                    .map(|(index, [_, peer])| format!("etcd-{index}={scheme}://{peer}"))
                     .collect();
                 format!(
                     "--name {name} --initial-cluster {} --pre-vote=true --auto-compaction-retention=10m \
-                     --listen-client-urls http://{address} --advertise-client-urls http://{address} \
-                     --listen-peer-urls http://{peer} --initial-advertise-peer-urls http://{peer}",
+                     --listen-client-urls {scheme}://{address} --advertise-client-urls {scheme}://{address} \
+                     --listen-peer-urls {scheme}://{peer} --initial-advertise-peer-urls {scheme}://{peer}",
                     peers.join(",")
                 )
             }
-            Role::FileStore => format!("file-store --insecure --listen {address}"),
+            Role::FileStore => format!("file-store --listen {address}"),
             Role::LogServer => format!("{member} --budget {BUDGET_BYTES}"),
             Role::Controller => format!("{member} --copies {copies}"),
             Role::Host => {
@@ -221,10 +272,33 @@ impl Cluster {
         }
     }
 
+    fn security_flags(&self, role: Role) -> Vec<String> {
+        if role != Role::Etcd {
+            return vec![self.certs_flag().unwrap_or("--insecure".into())];
+        }
+        let flags = |certs: &PathBuf, of: &str| {
+            let certs = certs.display();
+            [
+                format!("--{of}trusted-ca-file={certs}/ca.pem"),
+                format!("--{of}cert-file={certs}/node.pem"),
+                format!("--{of}key-file={certs}/node.key"),
+                format!("--{of}client-cert-auth"),
+            ]
+        };
+        self.certs.iter().flat_map(|certs| [flags(certs, ""), flags(certs, "peer-")]).flatten().collect()
+    }
+
     fn addresses_of(&self, wanted: Role) -> impl Iterator<Item = &[String; 2]> {
         let places = self.shape.places().into_iter().zip(&self.addresses);
         places.filter(move |((role, _), _)| *role == wanted).map(|(_, addresses)| addresses)
     }
+}
+
+fn make_certs(binary: &Path, folder: &Path, addresses: &[[String; 2]]) -> Result<PathBuf> {
+    let names: Vec<_> =
+        addresses.iter().filter_map(|[address, _]| Some(address.rsplit_once(':')?.0)).collect();
+    succeed(Command::new(binary).arg("certs").arg(folder.join("certs")).arg(names.join(",")))?;
+    Ok(folder.join("certs").join(names[0]))
 }
 
 fn occurrence(metric: &str) -> Option<(&str, usize)> {

@@ -40,6 +40,7 @@ pub enum State {
 
 pub struct Node {
     pub name: String,
+    pub role: Role,
     pub process: Process,
     pub state: State,
     pub log: PathBuf,
@@ -55,6 +56,18 @@ impl Node {
     pub fn kill(&mut self) -> Result<()> {
         self.state = State::Dead;
         self.process.kill()
+    }
+
+    pub fn stop(&mut self) -> Result<()> {
+        if self.state == State::Running && self.process.ended()?.is_none() {
+            self.process.terminate()?;
+        }
+        self.kill()
+    }
+
+    pub fn wipe(&mut self) -> Result<()> {
+        self.kill()?;
+        self.disk.iter().try_for_each(Disk::wipe)
     }
 
     pub fn freeze(&mut self) -> Result<()> {

@@ -9,15 +9,19 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anabranch_client::{Address, Client, Result, Settings, Stream, TxnId};
+use anabranch_client::{
+    Address, Client, Credentials, Grant, Principal, Result, Right, Secret, Settings, Stream, TxnId,
+};
 use anabranch_platform::Env;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
-use crate::event::{Author, Topic};
-use crate::record::{Answer, Call, Fact, Recorder, Request, Time};
+use super::access::Access;
+use super::retention::LIMITS;
+use crate::event::{Author, EventId, Key, Topic};
+use crate::record::{Answer, Call, Fact, Given, Recorder, Request, Time};
 
 const RECENT_TRANSACTIONS: usize = 500;
 
@@ -38,6 +42,11 @@ impl Temper {
 pub trait Actor: Send + 'static {
     fn name(&self) -> String;
 
+    /// A token to use in place of the load's own.
+    fn token(&self) -> Option<Secret> {
+        None
+    }
+
     /// Runs until it fails, is done, or is killed. What it keeps in `self` survives, as if on a disk.
     async fn live(&mut self, life: &mut Life) -> Result<()>;
 }
@@ -50,7 +59,14 @@ pub struct Shared {
     pub transactions: Mutex<VecDeque<TxnId>>,
     /// How many events of each stream the patient follower has seen.
     pub followed: Mutex<[u64; Topic::ALL.len()]>,
-    hosts: Vec<Address>,
+    /// Whether each limit has been seen to remove events.
+    pub expired: Mutex<[bool; LIMITS.len()]>,
+    /// Tokens that every host has turned away.
+    pub revoked: Mutex<Vec<Secret>>,
+    pub access: Access,
+    /// One client's. Each connection takes any of them, so that names and transactions pass between tokens.
+    pub tokens: Vec<Secret>,
+    administrator: Option<Secret>,
     rng: Mutex<Rng>,
     authors: AtomicU32,
     pulses: Mutex<BTreeMap<String, Pulse>>,
@@ -64,10 +80,25 @@ struct Pulse {
 }
 
 impl Shared {
-    pub fn new(hosts: Vec<Address>, prefix: String, recorder: Recorder, seed: u64) -> Self {
+    pub fn new(access: Access, prefix: String, recorder: Recorder, seed: u64) -> Result<Self> {
         let rng = Mutex::new(Rng::with_seed(seed));
-        let (transactions, followed, authors, pulses) = Default::default();
-        Self { recorder, prefix, transactions, followed, hosts, rng, authors, pulses }
+        let administrator = access.token_file.as_deref().map(Credentials::read_token).transpose()?;
+        let tokens = Vec::from_iter(administrator.clone());
+        let (transactions, followed, expired, revoked, authors, pulses) = Default::default();
+        Ok(Self {
+            recorder,
+            prefix,
+            transactions,
+            followed,
+            expired,
+            revoked,
+            access,
+            tokens,
+            administrator,
+            rng,
+            authors,
+            pulses,
+        })
     }
 
     pub fn new_author(&self) -> Author {
@@ -80,11 +111,43 @@ impl Shared {
         transactions.push_front(txn);
     }
 
+    pub fn deadline(&self, temper: Temper) -> Option<Duration> {
+        (temper == Temper::Hasty).then(|| Duration::from_millis(self.rng.lock().u64(50..1500)))
+    }
+
+    pub fn token(&self) -> Option<Secret> {
+        self.rng.lock().choice(&self.tokens).cloned()
+    }
+
     pub async fn connect(&self, temper: Temper) -> Result<Client> {
-        let deadline =
-            (temper == Temper::Hasty).then(|| Duration::from_millis(self.rng.lock().u64(50..1500)));
-        let settings = Settings { write_deadline: deadline, call_deadline: deadline, ..Settings::default() };
-        Client::connect_with(&Env::real(), &self.hosts, settings).await
+        self.connect_as(temper, &self.access.hosts, self.token().as_ref()).await
+    }
+
+    pub async fn connect_as(
+        &self,
+        temper: Temper,
+        hosts: &[Address],
+        token: Option<&Secret>,
+    ) -> Result<Client> {
+        let credentials = self.access.ca.as_ref().zip(token.cloned());
+        let credentials = credentials.map(|(ca, token)| Credentials::new(ca, token)).transpose()?;
+        let deadline = self.deadline(temper);
+        let settings = Settings {
+            credentials,
+            write_deadline: deadline,
+            call_deadline: deadline,
+            ..Settings::default()
+        };
+        Client::connect_with(&Env::real(), hosts, settings).await
+    }
+
+    pub async fn administrator(&self) -> Result<Client> {
+        self.connect_as(Temper::Patient, &self.access.hosts, self.administrator.as_ref()).await
+    }
+
+    pub async fn mint(&self, client: &str, rights: &[Right], prefix: &str) -> Result<Secret> {
+        let grants = rights.iter().map(|&right| Grant { right, prefix: prefix.into() }).collect();
+        self.administrator().await?.create_token(Principal { client: client.parse()?, grants }).await
     }
 
     /// In the order of [`Topic::ALL`].
@@ -130,6 +193,19 @@ impl Life {
 
     pub fn record(&self, fact: Fact) {
         self.shared.recorder.add(fact);
+    }
+
+    pub fn give(&self, id: EventId, topic: Topic, txn: Option<TxnId>) {
+        self.record(Fact::Gave(Given { id, topic, key: id.key(), at: self.now(), txn, source: None }));
+    }
+
+    /// `None`, and a fact that says so, if nobody wrote these bytes.
+    pub fn recognize(&self, key: &[u8], payload: &[u8]) -> Option<(EventId, Key)> {
+        let known = EventId::of(key, payload);
+        if known.is_none() {
+            self.record(Fact::Unreadable { why: format!("{} got bytes that nobody wrote", self.name) });
+        }
+        known
     }
 
     pub fn progressed(&self, began: Time) {
@@ -191,7 +267,8 @@ pub fn start(
             // Now and then a life is long, so that even a slow machine gets something done in one.
             let lifespan = Duration::from_millis(rng.u64(200..4000) * if rng.u8(..8) == 0 { 4 } else { 1 });
             let live = async {
-                let client = shared.connect(temper).await?;
+                let token = actor.token().or(shared.token());
+                let client = shared.connect_as(temper, &shared.access.hosts, token.as_ref()).await?;
                 let (streams, rng, name) = (shared.streams(&client).await?, rng.fork(), name.as_str().into());
                 actor.live(&mut Life { shared: shared.clone(), temper, client, streams, rng, name }).await
             };

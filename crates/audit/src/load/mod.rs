@@ -1,8 +1,13 @@
 //! The workload. Every actor uses only the public client, and records what it sends and gets back.
 
+mod access;
 mod actor;
+mod http;
+mod intruders;
 mod onlooker;
+mod python;
 mod readers;
+mod retention;
 mod scales;
 mod stages;
 mod transactions;
@@ -13,17 +18,22 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anabranch_client::{Address, Error, StreamSettings};
+use anabranch_client::{Autoscale, Error, Retention, Right, Secret, StreamSettings};
 use anyhow::{Context, Result, anyhow, ensure};
 
+pub use self::access::Access;
 use self::actor::{Actor, Shared, Temper};
 use self::writers::Pace;
 use crate::event::Topic;
 use crate::record::{Fact, Recorder};
+use crate::rights::Guise;
 
 /// Long enough that only a hang reaches it, however slow the machine.
-const STALLED_AFTER: Duration = Duration::from_secs(120);
+pub const STALLED_AFTER: Duration = Duration::from_secs(120);
 const SEGMENTS_AT_FIRST: u32 = 4;
+/// No run comes near these, so nothing may be removed, whatever the clocks do.
+const AMPLE: Retention = Retention { age: Some(Duration::from_secs(7 * 86_400)), bytes: Some(1 << 40) };
+const RESTLESS: Autoscale = Autoscale { min_segments: 1, max_segments: 12, events_per_s: 200.0, react_s: 3 };
 
 pub struct Load {
     shared: Arc<Shared>,
@@ -33,11 +43,17 @@ pub struct Load {
 
 impl Load {
     /// Makes streams of its own, and starts every actor.
-    pub fn start(hosts: Vec<Address>, record: &Path, seed: u64) -> Result<Self> {
+    pub fn start(access: Access, record: &Path, seed: u64) -> Result<Self> {
         let recorder = Recorder::create(record)?;
         let prefix = format!("audit-{}", recorder.now().0);
         recorder.add(Fact::Began { prefix: prefix.clone() });
-        let shared = Arc::new(Shared::new(hosts, prefix, recorder, seed));
+        let mut shared = Shared::new(access, prefix, recorder, seed)?;
+        if shared.access.ca.is_some() {
+            let mint =
+                || finish_in_time("make a token", shared.mint("load", &[Right::Admin], &shared.prefix));
+            shared.tokens = vec![mint()?, mint()?];
+        }
+        let shared = Arc::new(shared);
         finish_in_time("create the streams", create_streams(&shared))?;
 
         let (mut producers, mut consumers) = (Crew::new(&shared), Crew::new(&shared));
@@ -60,7 +76,56 @@ impl Load {
         consumers.add(Temper::Mortal, readers::Follower::default());
         consumers.add(Temper::Patient, readers::CutReader);
         consumers.add(Temper::Patient, readers::Visitor);
-        Ok(Self { shared, producers, consumers })
+        for limit in 0..retention::LIMITS.len() {
+            consumers.add(Temper::Patient, retention::Keeper::new(limit));
+        }
+        let mut load = Self { shared, producers, consumers };
+        if !load.shared.access.http.is_empty() {
+            load.add_http();
+        }
+        if load.shared.access.python.is_some() {
+            load.add_python();
+        }
+        if load.shared.access.ca.is_some() {
+            load.add_other_clients()?;
+        }
+        Ok(load)
+    }
+
+    fn add_http(&mut self) {
+        for temper in Temper::ALL {
+            self.producers.add(temper, http::HttpWriter::new(Topic::Payments, self.shared.new_author()));
+        }
+        self.consumers.add(Temper::Mortal, http::HttpReader::new(Topic::Payments));
+    }
+
+    fn add_python(&mut self) {
+        let (topic, author) = (Topic::Payments, self.shared.new_author());
+        self.producers.add(Temper::Mortal, python::PythonWriter { topic, author, saved: 0 });
+        self.producers.add(Temper::Hasty, python::PythonTransactor { topic });
+        self.consumers.add(Temper::Mortal, python::PythonWorker { input: topic, output: Topic::Scored });
+        self.consumers.add(Temper::Mortal, python::PythonReader::new(Topic::Archived));
+    }
+
+    fn add_other_clients(&mut self) -> Result<()> {
+        let shared = &self.shared;
+        let mint =
+            |client, right, prefix| finish_in_time("make a token", shared.mint(client, &[right], prefix));
+        let writer = mint("writer", Right::Write, &shared.prefix)?;
+        let tokens = vec![
+            (Guise::Nobody, None),
+            (Guise::Forger, Some(Secret::draw())),
+            (Guise::Neighbour, Some(mint("neighbour", Right::Admin, "audit-neighbour")?)),
+            (Guise::Monitor, Some(mint("monitor", Right::Monitor, "")?)),
+            (Guise::Reader, Some(mint("reader", Right::Read, &shared.prefix)?)),
+            (Guise::Writer, Some(writer.clone())),
+        ];
+        let named = writers::Named::new(Topic::Transfers, shared.new_author());
+        self.producers.add(Temper::Mortal, named.namesake(shared.new_author(), writer));
+        self.producers.add(Temper::Mortal, named);
+        self.producers.add(Temper::Patient, intruders::Intruder { tokens });
+        self.producers.add(Temper::Patient, intruders::Revoker);
+        Ok(())
     }
 
     pub fn recorder(&self) -> &Recorder {
@@ -68,9 +133,13 @@ impl Load {
     }
 
     /// Waits until every actor has done something that it began after this call, or records those that have not.
-    pub fn require_progress(&self, mut meanwhile: impl FnMut() -> Result<()>) -> Result<bool> {
+    /// `meanwhile` is told who they are.
+    pub fn require_progress(&self, mut meanwhile: impl FnMut(&[String]) -> Result<()>) -> Result<bool> {
         let since = self.recorder().now();
-        self.require(|| meanwhile().map(|()| self.shared.idle_since(since)))
+        self.require(|| {
+            let idle = self.shared.idle_since(since);
+            meanwhile(&idle).map(|()| idle)
+        })
     }
 
     /// Stops writing, lets the stages catch up, stops everything, and reads all that the store holds.
@@ -81,6 +150,8 @@ impl Load {
                 self.require(|| Ok(self.shared.undrained(first, last, written)))?;
             }
         }
+        let have_expired = || self.shared.expired.lock().iter().all(|&expired| expired);
+        self.require(|| Ok(Vec::from_iter((!have_expired()).then(|| "retention".into()))))?;
         self.consumers.stop()?;
         read_whole(&self.shared)
     }
@@ -103,8 +174,8 @@ impl Load {
 }
 
 /// Adds a new final read to a record, against which all of it is then judged.
-pub fn read_again(hosts: Vec<Address>, record: &Path, prefix: String) -> Result<()> {
-    read_whole(&Shared::new(hosts, prefix, Recorder::create(record)?, 0))
+pub fn read_again(access: Access, record: &Path, prefix: String) -> Result<()> {
+    read_whole(&Shared::new(access, prefix, Recorder::create(record)?, 0)?)
 }
 
 fn read_whole(shared: &Shared) -> Result<()> {
@@ -117,8 +188,13 @@ fn read_whole(shared: &Shared) -> Result<()> {
 async fn create_streams(shared: &Shared) -> Result<(), Error> {
     let client = shared.connect(Temper::Patient).await?;
     for topic in Topic::ALL {
+        let autoscale = (topic == Topic::Settled).then_some(RESTLESS);
         match client
-            .create_stream(&topic.name(&shared.prefix), SEGMENTS_AT_FIRST, StreamSettings::default())
+            .create_stream(
+                &topic.name(&shared.prefix),
+                SEGMENTS_AT_FIRST,
+                StreamSettings { retention: AMPLE, autoscale },
+            )
             .await
         {
             Ok(_) | Err(Error::StreamExists(_)) => {}

@@ -13,9 +13,10 @@ impl Actor for Onlooker {
     }
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
+        let client = life.shared.administrator().await?;
         loop {
             let began = life.now();
-            let status = life.client.status().await?;
+            let status = client.status().await?;
             let mut containers = status.hosts.iter().flat_map(|host| &host.containers);
             life.record(Fact::Looked { throttled: containers.any(|container| container.throttled) });
             life.progressed(began);

@@ -23,7 +23,7 @@ impl Actor for Follower {
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         let (life, shared) = (&*life, &*life.shared);
-        let id = *self.reader.get_or_insert_with(|| open(shared, KeyRange::ALL, None));
+        let id = *self.reader.get_or_insert_with(|| open(shared, None, KeyRange::ALL, None));
         let heard = &parking_lot::Mutex::new([Time::default(); Topic::ALL.len()]);
         let follow = async |(topic, position): (Topic, &mut Option<Position>)| {
             let from = position.clone().map_or(Start::Head, Start::At);
@@ -54,7 +54,7 @@ impl Actor for CutReader {
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         let mut last = TimedCut::take(&life.shared, &life.client, &life.streams).await?;
-        let id = open(&life.shared, KeyRange::ALL, Some((last.asked, last.answered)));
+        let id = open(&life.shared, None, KeyRange::ALL, Some((last.asked, last.answered)));
         loop {
             life.pause(0..300).await;
             let next = TimedCut::take(&life.shared, &life.client, &life.streams).await?;
@@ -81,7 +81,7 @@ impl Actor for Visitor {
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         let keys = life.rng.choice(KeyRange::ALL.divide(23).collect::<Vec<_>>()).expect("there are 23");
-        let id = open(&life.shared, keys, None);
+        let id = open(&life.shared, None, keys, None);
         let cut = TimedCut::take(&life.shared, &life.client, &life.streams).await?;
         cut.read(&life.shared, &life.streams, id, keys, None).await?;
         life.record(Fact::Reached { reader: id, asked: cut.asked, answered: cut.answered, whole: false });
@@ -94,7 +94,8 @@ impl Actor for Visitor {
 pub async fn read_whole(shared: &Shared) -> Result<()> {
     let client = shared.connect(Temper::Patient).await?;
     let streams = shared.streams(&client).await?;
-    let (id, cut) = (open(shared, KeyRange::ALL, None), TimedCut::take(shared, &client, &streams).await?);
+    let (id, cut) =
+        (open(shared, None, KeyRange::ALL, None), TimedCut::take(shared, &client, &streams).await?);
     cut.read(shared, &streams, id, KeyRange::ALL, None).await?;
     shared.recorder.add(Fact::Reached { reader: id, asked: cut.asked, answered: cut.answered, whole: true });
     Ok(())
@@ -146,9 +147,14 @@ impl TimedCut {
     }
 }
 
-fn open(shared: &Shared, keys: KeyRange, from_cut: Option<(Time, Time)>) -> ReaderId {
+pub fn open(
+    shared: &Shared,
+    only: Option<Topic>,
+    keys: KeyRange,
+    from_cut: Option<(Time, Time)>,
+) -> ReaderId {
     let reader = ReaderId(fastrand::u64(..));
-    shared.recorder.add(Fact::Opened { reader, keys, from_cut });
+    shared.recorder.add(Fact::Opened { reader, only, keys, from_cut });
     reader
 }
 
@@ -167,7 +173,7 @@ async fn read_batch(
     };
     let Some(batch) = reader.next_batch().await.inspect_err(refused)? else { return Ok(None) };
     let sight = |event: &StoredEvent| {
-        let known = EventId::of(event);
+        let known = EventId::of(event.key(), event.payload());
         if known.is_none() {
             unreadable(format!("nobody wrote the bytes at {:?} in {:?}", event.offset, event.segment));
         }

@@ -85,12 +85,7 @@ impl Stage {
         event: &StoredEvent,
         [plain, bulky]: &mut [EventId; 2],
     ) -> Result<()> {
-        let Some((source, key)) = EventId::of(event) else {
-            life.record(Fact::Unreadable {
-                why: format!("a worker got bytes that nobody wrote, in {:?}", event.segment),
-            });
-            return Ok(());
-        };
+        let Some((source, key)) = life.recognize(event.key(), event.payload()) else { return Ok(()) };
         let next = if source.author.is_bulky() { bulky } else { plain };
         let (id, at) = (std::mem::replace(next, next.next()), life.now());
         worker.write(&life.stream(self.output), key.bytes(), id.payload()).await?;

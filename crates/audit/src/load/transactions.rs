@@ -6,7 +6,7 @@ use anabranch_client::{Client, CommitNumber, Result, Transaction, TxnId, TxnStat
 
 use super::actor::{Actor, Life, Temper};
 use crate::event::{EventId, Topic};
-use crate::record::{Answer, Fact, Given, Request};
+use crate::record::{Answer, Fact, Request};
 
 const AMPLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -106,7 +106,7 @@ async fn write_part(life: &mut Life, client: &Client, part: &mut Transaction) ->
     let mut id = EventId::first_of(life.shared.new_author());
     for _ in 0..life.rng.u8(1..60) {
         let (topic, key) = (Topic::WRITTEN[life.rng.usize(..Topic::WRITTEN.len())], id.key());
-        life.record(Fact::Gave(Given { id, topic, key, at: life.now(), txn: Some(part.id()), source: None }));
+        life.give(id, topic, Some(part.id()));
         part.write(&streams[topic as usize], key.bytes(), id.payload()).await?;
         id = id.next();
         if life.one_in(20) {
@@ -126,7 +126,7 @@ async fn write_at_leisure(life: &mut Life, part: &mut Transaction) -> Result<()>
     let mut id = EventId::first_of(life.shared.new_author().bulky());
     for _ in 0..life.rng.u8(60..160) {
         let key = id.key();
-        life.record(Fact::Gave(Given { id, topic, key, at: life.now(), txn: Some(part.id()), source: None }));
+        life.give(id, topic, Some(part.id()));
         part.write(&life.stream(topic), key.bytes(), id.payload()).await?;
         id = id.next();
         if life.one_in(400) {

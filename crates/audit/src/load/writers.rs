@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_client::{Ack, ErrorKind, Result, Sequence};
+use anabranch_client::{Ack, ErrorKind, Result, Secret, Sequence};
 use tokio::task::JoinSet;
 
 use super::actor::{Actor, Asking, Life, Temper};
 use crate::event::{Author, EventId, Topic};
-use crate::record::{Answer, Fact, Given, Request};
+use crate::record::{Answer, Fact, Request};
 
 const MOST_IN_FLIGHT: usize = 500;
 
@@ -58,23 +58,35 @@ impl Actor for Anonymous {
 pub struct Named {
     topic: Topic,
     author: Author,
+    name: String,
+    /// Another client's, if it is a namesake.
+    token: Option<Secret>,
     /// All events up to this one have been acknowledged.
     saved: u32,
 }
 
 impl Named {
     pub fn new(topic: Topic, author: Author) -> Self {
-        Self { topic, author, saved: 0 }
+        Self { topic, author, name: format!("author-{}", author.0), token: None, saved: 0 }
+    }
+
+    /// Another client's writer of the same name, whose numbers must not be taken for this one's.
+    pub fn namesake(&self, author: Author, token: Secret) -> Self {
+        Self { name: self.name.clone(), token: Some(token), ..Self::new(self.topic, author) }
     }
 }
 
 impl Actor for Named {
     fn name(&self) -> String {
-        format!("named writer to {:?}", self.topic)
+        format!("writer {} to {:?}", self.author.0, self.topic)
+    }
+
+    fn token(&self) -> Option<Secret> {
+        self.token.clone()
     }
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
-        let mut writer = life.stream(self.topic).named_writer(&format!("author-{}", self.author.0)).await?;
+        let mut writer = life.stream(self.topic).named_writer(&self.name).await?;
         let needlessly = if life.one_in(8) { life.rng.u32(..2000) } else { life.rng.u32(..100) };
         let first = EventId { author: self.author, number: self.saved.saturating_sub(needlessly) + 1 };
         let write = async |id: EventId| {
@@ -110,14 +122,7 @@ async fn write_from(
             Some(Err(error)) => break error,
             None => {
                 let asking = life.ask(Request::Write(id));
-                life.record(Fact::Gave(Given {
-                    id,
-                    topic,
-                    key: id.key(),
-                    at: life.now(),
-                    txn: None,
-                    source: None,
-                }));
+                life.give(id, topic, None);
                 match write(id).await {
                     Ok(ack) => flights.spawn(hear(life.clone(), asking, ack, id.number, id.number > *saved)),
                     Err(error) => {

@@ -1,12 +1,15 @@
 //! Draws a run's faults from its seed: rounds of one to three that overlap, with the cluster whole between rounds.
 //!
-//! Nothing public tells when repair has restored an entry's copies. So to stay inside the fault model, all of a run's
-//! lost data is lost from the same minority of log servers.
+//! To stay inside the fault model, data is lost unannounced only from one minority of log servers, the frail ones. Any
+//! other disk is wiped only once the store has said that this is safe, in a round that loses nothing else.
+
+mod procedures;
 
 use std::time::Duration;
 
 use fastrand::Rng;
 
+use crate::chore::Step;
 use crate::cluster::{End, Role, Shape};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,12 +34,18 @@ pub enum Kind {
     ClockJump,
     SlowStorage,
     FailingStorage,
+    DrainHost,
+    DrainLogServer,
+    RemoveHost,
+    RemoveLogServer,
+    RollingRestart,
+    ReplaceEveryDisk,
 }
 
 use Kind::*;
 
 impl Kind {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 26] = [
         KillHost,
         KillControllers,
         KillLogServer,
@@ -57,6 +66,12 @@ impl Kind {
         ClockJump,
         SlowStorage,
         FailingStorage,
+        DrainHost,
+        DrainLogServer,
+        RemoveHost,
+        RemoveLogServer,
+        RollingRestart,
+        ReplaceEveryDisk,
     ];
 
     pub fn needs_root(self) -> bool {
@@ -91,6 +106,20 @@ pub enum Harm {
     },
     /// Flags for `anabranch file-store set`.
     Storage(Vec<String>),
+    /// It takes as long as it takes, and heals itself.
+    Chore(Vec<Step>),
+    /// Long-term storage fails at first, or the logs would soon have no need of what is wiped.
+    DiskChore(Vec<Step>),
+}
+
+impl Harm {
+    /// A round has one chore at most, and then no other loss of data.
+    fn clashes_with(&self, other: &Self) -> bool {
+        let is_chore = |harm: &Self| matches!(harm, Self::Chore(_) | Self::DiskChore(_));
+        let loses = |harm: &Self| matches!(harm, Self::Wipe(_) | Self::Restore(_) | Self::Damage { .. });
+        [self, other].into_iter().any(is_chore)
+            && [self, other].into_iter().all(|harm| is_chore(harm) || loses(harm))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -123,7 +152,10 @@ impl Schedule {
                 draw.rng.shuffle(&mut deck);
             }
             let fault = draw.fault(deck.pop().expect("there are kinds to draw from"));
-            match rounds.last_mut().filter(|round| round.len() < 3 && draw.rng.u8(..3) > 0) {
+            let has_room = |round: &[Fault]| {
+                round.len() < 3 && !round.iter().any(|other| other.harm.clashes_with(&fault.harm))
+            };
+            match rounds.last_mut().filter(|round| has_room(round) && draw.rng.u8(..3) > 0) {
                 Some(round) => round.push(fault),
                 None => rounds.push(vec![fault]),
             }
@@ -142,7 +174,9 @@ impl Draw {
     /// The longest is the brief's pause of 20 s, which leaves a margin below the 30 s of `--believe-after`.
     fn fault(&mut self, kind: Kind) -> Fault {
         let lasts_ms = match (kind, self.rng.u8(..10)) {
-            (FailingStorage | SlowStorage | FullDisk, 0..5) | (_, 0) => self.rng.u64(8000..=20_000),
+            (FailingStorage | SlowStorage | FullDisk | DrainLogServer | RemoveLogServer, 0..5)
+            | (ReplaceEveryDisk, _)
+            | (_, 0) => self.rng.u64(8000..=20_000),
             (_, 1..3) => self.rng.u64(0..1000),
             _ => self.rng.u64(1000..5000),
         };
@@ -185,6 +219,14 @@ impl Draw {
             ]),
             FailingStorage if few == 1 => self.stop(Role::FileStore, 1),
             FailingStorage => Harm::Storage(vec!["--outage".into()]),
+            DrainHost | RemoveHost => Harm::Chore(self.take_out_host(kind == RemoveHost)),
+            DrainLogServer | RemoveLogServer => {
+                Harm::DiskChore(self.take_out_log_server(kind == RemoveLogServer, frail))
+            }
+            RollingRestart => {
+                Harm::Chore(self.restart_in_turn([Role::Host, Role::LogServer, Role::Controller][few - 1]))
+            }
+            ReplaceEveryDisk => Harm::DiskChore(self.replace_disks()),
         }
     }
 
@@ -247,7 +289,19 @@ mod tests {
     }
 
     #[test]
-    fn only_a_minority_of_copies_ever_loses_data() {
+    fn nothing_else_loses_data_while_a_chore_trusts_the_stores_word() {
+        for round in (0..100).flat_map(|seed| Schedule::draw(seed, 200, &Kind::ALL).rounds) {
+            let count = |kinds: &[Kind]| round.iter().filter(|fault| kinds.contains(&fault.kind)).count();
+            let chores = round
+                .iter()
+                .filter(|fault| matches!(fault.harm, Harm::Chore(_) | Harm::DiskChore(_)))
+                .count();
+            assert!(chores == 0 || chores + count(&[WipedDisk, OldDisk, DamagedDisk]) == 1, "{round:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_minority_of_copies_loses_data_unannounced() {
         for schedule in (0..100).map(|seed| Schedule::draw(seed, 200, &Kind::ALL)) {
             let losers = schedule.rounds.concat().into_iter().filter_map(|fault| match fault.harm {
                 Harm::Wipe(node) | Harm::Restore(node) | Harm::Damage { node, .. } => Some(node),

@@ -1,0 +1,23 @@
+//! The ways into a cluster.
+
+use std::path::PathBuf;
+
+use anabranch_client::Address;
+
+#[derive(Clone, clap::Args)]
+pub struct Access {
+    #[arg(long, value_delimiter = ',')]
+    pub hosts: Vec<Address>,
+    /// Where every host serves HTTP. Without this, no client uses it
+    #[arg(long, value_delimiter = ',')]
+    pub http: Vec<Address>,
+    /// A Python that has the package. Without this, no client uses it
+    #[arg(long)]
+    pub python: Option<PathBuf>,
+    /// A secure cluster's ca.pem. Then --hosts must name every host
+    #[arg(long, requires = "token_file")]
+    pub ca: Option<PathBuf>,
+    /// Holds the token of an administrator of '*', with which the load makes others
+    #[arg(long, requires = "ca")]
+    pub token_file: Option<PathBuf>,
+}

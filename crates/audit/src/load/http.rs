@@ -1,0 +1,266 @@
+//! A writer and a reader that use only the HTTP API, and send each request to any host.
+
+use std::fmt::Write as _;
+use std::time::Duration;
+
+use anabranch_client::{CommitNumber, Error, KeyRange, Offset, Result, Secret, SegmentId};
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use reqwest::{Certificate, Method, Response};
+use serde::Deserialize;
+use serde_json::json;
+
+use super::actor::{Actor, Life, Shared, Temper};
+use super::readers::open;
+use crate::event::{Author, EventId, Topic};
+use crate::record::{Answer, Fact, ReaderId, Request, Sighting};
+
+/// Twice as long as a host holds a request, or leaves a follower without a page.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+
+/// One stream's part of the API. Its errors are of the kinds that the statuses stand for.
+pub struct Api {
+    client: reqwest::Client,
+    urls: Vec<String>,
+    token: Option<Secret>,
+}
+
+impl Api {
+    pub fn new(shared: &Shared, topic: Topic, token: Option<Secret>, patience: Duration) -> Self {
+        #[expect(
+            deprecated,
+            reason = "the provider with post-quantum key exchange needs more than a C compiler"
+        )]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let ca = shared.access.ca.as_ref().map(|ca| std::fs::read(ca).expect("it has been read before"));
+        let scheme = if ca.is_some() { "https" } else { "http" };
+        let client = reqwest::Client::builder()
+            .no_proxy()
+            .read_timeout(patience)
+            .connect_timeout(patience.min(Duration::from_secs(1)))
+            .tls_certs_only(ca.map(|pem| Certificate::from_pem(&pem).expect("it has been used before")));
+        let url = |host| format!("{scheme}://{host}/v1/streams/{}", topic.name(&shared.prefix));
+        let urls = shared.access.http.iter().map(url).collect();
+        Self { client: client.build().expect("the settings are sound"), urls, token }
+    }
+
+    fn of(life: &mut Life, topic: Topic) -> Self {
+        let hasty = (life.temper == Temper::Hasty).then(|| Duration::from_millis(life.rng.u64(10..1500)));
+        Self::new(&life.shared, topic, life.shared.token(), hasty.unwrap_or(LONGEST_SILENCE))
+    }
+
+    pub async fn get(&self, host: usize, path: &str) -> Result<Response> {
+        self.send(host, Method::GET, path, Vec::new()).await
+    }
+
+    /// One event goes as a body, and more as a batch. A spoiled batch ends in a bad line.
+    pub async fn append(&self, host: usize, ids: &[EventId], query: &str, is_spoiled: bool) -> Result<()> {
+        let (path, body) = if let ([id], false) = (ids, is_spoiled) {
+            (format!("events?key=k%{:02x}&{query}", id.key().0), id.payload())
+        } else {
+            let mut lines = String::new();
+            for id in ids {
+                let (key, data) = (BASE64.encode(id.key().bytes()), BASE64.encode(id.payload()));
+                writeln!(lines, "{}", json!({"key_base64": key, "data_base64": data})).ok();
+            }
+            (format!("batch?{query}"), (lines + if is_spoiled { "{" } else { "" }).into())
+        };
+        self.send(host, Method::POST, &path, body).await.map(drop)
+    }
+
+    async fn send(&self, host: usize, method: Method, path: &str, body: Vec<u8>) -> Result<Response> {
+        let url = self.urls.get(host).ok_or(Error::Unavailable("no HTTP address was given".into()))?;
+        let mut request = self.client.request(method, format!("{url}/{path}")).body(body);
+        if let Some(token) = &self.token {
+            request = request.bearer_auth(token.reveal());
+        }
+        let response = request.send().await.map_err(unknown)?;
+        let error = match response.status().as_u16() {
+            200 => return Ok(response),
+            503 => Error::Unavailable,
+            504 => Error::Interrupted,
+            401 | 403 => Error::Denied,
+            _ => Error::Invalid,
+        };
+        Err(error(response.text().await.unwrap_or_default()))
+    }
+}
+
+fn unknown(error: impl std::fmt::Debug) -> Error {
+    Error::Interrupted(format!("{error:?}"))
+}
+
+/// Repeats each numbered request until it gets a 200. In between it sends some that have no writer, just once.
+pub struct HttpWriter {
+    topic: Topic,
+    /// The request that is due.
+    ids: Vec<EventId>,
+}
+
+impl HttpWriter {
+    pub fn new(topic: Topic, author: Author) -> Self {
+        Self { topic, ids: vec![EventId::first_of(author)] }
+    }
+
+    async fn append(&self, life: &mut Life, api: &Api, ids: &[EventId], query: &str) -> Result<()> {
+        let is_spoiled = query.is_empty() && life.one_in(8);
+        let askings: Vec<_> = ids.iter().map(|&id| life.ask(Request::Write(id))).collect();
+        ids.iter().for_each(|&id| life.give(id, self.topic, None));
+        let result = api.append(life.rng.usize(..api.urls.len()), ids, query, is_spoiled).await;
+        for asking in askings {
+            // Whatever the answer to a spoiled batch, none of it may be stored.
+            let answer = if is_spoiled { Err(Error::Invalid(String::new())) } else { result.clone() };
+            asking.answer(answer, |()| Answer::Done).ok();
+        }
+        result
+    }
+}
+
+impl Actor for HttpWriter {
+    fn name(&self) -> String {
+        format!("HTTP writer to {:?}", self.topic)
+    }
+
+    async fn live(&mut self, life: &mut Life) -> Result<()> {
+        let api = Api::of(life, self.topic);
+        let some = |life: &mut Life, first: EventId| {
+            let count = if life.rng.bool() { 1 } else { life.rng.usize(2..20) };
+            first.onwards().take(count).collect::<Vec<_>>()
+        };
+        loop {
+            life.pause(10..100).await;
+            let (began, first) = (life.now(), self.ids[0]);
+            if life.one_in(3) {
+                let ids = some(life, EventId::first_of(life.shared.new_author()));
+                self.append(life, &api, &ids, "").await.ok();
+                continue;
+            }
+            let query = format!("writer=author-{}&sequence={}", first.author.0, first.number);
+            match self.append(life, &api, &self.ids, &query).await {
+                Ok(()) if life.one_in(4) => {}
+                Ok(()) => {
+                    self.ids = some(life, self.ids[self.ids.len() - 1].next());
+                    life.progressed(began);
+                }
+                Err(error) if error.is_refusal() => {
+                    life.record(Fact::Stalled { what: format!("an HTTP writer was refused: {error}") });
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+/// Reads one stream from the head, by pages and by following up to cuts. It resumes from its position.
+pub struct HttpReader {
+    topic: Topic,
+    reader: Option<ReaderId>,
+    position: String,
+}
+
+#[derive(Deserialize)]
+struct Page {
+    events: Vec<PagedEvent>,
+    position: String,
+    done: bool,
+}
+
+#[derive(Deserialize)]
+struct PagedEvent {
+    key: Option<String>,
+    key_base64: Option<String>,
+    data: Option<String>,
+    data_base64: Option<String>,
+    stored: Whereabouts,
+}
+
+#[derive(Deserialize)]
+struct Whereabouts {
+    segment: SegmentId,
+    offset: Offset,
+    commit: Option<CommitNumber>,
+}
+
+impl HttpReader {
+    pub fn new(topic: Topic) -> Self {
+        Self { topic, reader: None, position: "head".into() }
+    }
+
+    /// Records the pages of one answer, and tells whether the last was the end.
+    async fn take(&mut self, life: &Life, reader: ReaderId, mut response: Response) -> Result<bool> {
+        let (mut rest, mut done) = (Vec::new(), false);
+        loop {
+            let chunk = response.chunk().await.map_err(unknown)?;
+            rest.extend_from_slice(chunk.as_deref().unwrap_or(b"\n"));
+            while let Some(end) = rest.iter().position(|&byte| byte == b'\n') {
+                let line: Vec<_> = rest.drain(..=end).collect();
+                if end > 0 {
+                    let failure = |_| unknown(String::from_utf8_lossy(&line));
+                    done = self.see(life, reader, serde_json::from_slice(&line).map_err(failure)?);
+                }
+            }
+            if chunk.is_none() {
+                return Ok(done);
+            }
+        }
+    }
+
+    fn see(&mut self, life: &Life, reader: ReaderId, page: Page) -> bool {
+        let bytes = |text: &Option<String>, base64: &Option<String>| {
+            text.clone().map(String::into_bytes).or_else(|| BASE64.decode(base64.as_ref()?).ok())
+        };
+        for run in page.events.chunk_by(|a, b| a.stored.segment == b.stored.segment) {
+            let sight = |event: &PagedEvent| {
+                let (key, data) =
+                    (bytes(&event.key, &event.key_base64), bytes(&event.data, &event.data_base64));
+                let (id, key) = life.recognize(&key.unwrap_or_default(), &data.unwrap_or_default())?;
+                Some(Sighting { id, key, offset: event.stored.offset, commit: event.stored.commit })
+            };
+            let events = run.iter().filter_map(sight).collect();
+            life.record(Fact::Saw { reader, topic: self.topic, segment: run[0].stored.segment, events });
+        }
+        self.position = page.position;
+        page.done
+    }
+}
+
+#[derive(Deserialize)]
+struct TakenCut {
+    cut: String,
+}
+
+impl Actor for HttpReader {
+    fn name(&self) -> String {
+        format!("HTTP reader of {:?}", self.topic)
+    }
+
+    async fn live(&mut self, life: &mut Life) -> Result<()> {
+        let api = Api::of(life, self.topic);
+        let reader =
+            *self.reader.get_or_insert_with(|| open(&life.shared, Some(self.topic), KeyRange::ALL, None));
+        loop {
+            let [host, other] = [(); 2].map(|()| life.rng.usize(..api.urls.len()));
+            let query = format!("from={}&limit={}", self.position, life.rng.u32(1..3000));
+            let asked = life.now();
+            let (path, cut_given) = if life.rng.bool() {
+                let response = api.send(other, Method::POST, "cut", Vec::new()).await?;
+                let TakenCut { cut } =
+                    serde_json::from_slice(&response.bytes().await.map_err(unknown)?).map_err(unknown)?;
+                (format!("follow?{query}&until={cut}"), Some(life.now()))
+            } else {
+                (format!("events?{query}"), None)
+            };
+            let response = api.get(host, &path).await.inspect_err(|error| {
+                if error.is_refusal() {
+                    life.record(Fact::Unreadable { why: format!("over HTTP: {error}") });
+                }
+            })?;
+            if self.take(life, reader, response).await? {
+                let answered = cut_given.unwrap_or(life.now());
+                life.record(Fact::Reached { reader, asked, answered, whole: false });
+                life.pause(0..300).await;
+            }
+            life.progressed(asked);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The runbook's procedures, done by an operator who takes the store at its word the moment that it is given.
+
+use std::time::Duration;
+
+use super::Draw;
+use crate::chore::Step::{self, *};
+use crate::cluster::Role;
+
+impl Draw {
+    pub(super) fn take_out_host(&mut self, removes: bool) -> Vec<Step> {
+        let host = self.some(Role::Host, 1)[0];
+        self.take_out(host, removes, vec![Wait])
+    }
+
+    /// With one to spare, what it held has been copied. So a frail one may lose its disk at the same moment, and the
+    /// cluster becomes whole without it. Otherwise the frail one is taken out.
+    pub(super) fn take_out_log_server(&mut self, removes: bool, frail: usize) -> Vec<Step> {
+        let (server, crash) = (self.some(Role::LogServer, 1)[0], self.crash_owners());
+        if self.shape.log_servers > self.shape.copies && server != frail {
+            self.take_out(server, removes, [vec![Wipe(frail), Start(frail)], crash, vec![Wait]].concat())
+        } else {
+            let pause = Pause(Duration::from_millis(self.rng.u64(..4000)));
+            self.take_out(frail, removes, [crash, vec![pause]].concat())
+        }
+    }
+
+    pub(super) fn restart_in_turn(&self, wanted: Role) -> Vec<Step> {
+        let nodes = self.nodes(|role, _| role == wanted);
+        nodes.into_iter().flat_map(|node| [Wait, Stop(node), Start(node)]).chain([Wait]).collect()
+    }
+
+    /// The frail go first, since they may have damage that nobody has noticed.
+    pub(super) fn replace_disks(&mut self) -> Vec<Step> {
+        let mut servers = self.some(Role::LogServer, self.shape.log_servers);
+        servers.sort_by_key(|server| !self.frail.contains(server));
+        let steps = servers.into_iter().flat_map(|server| [Wait, Wipe(server), Start(server)]);
+        steps.chain(self.crash_owners()).chain([Wait]).collect()
+    }
+
+    /// A node that is removed may be dead already.
+    fn take_out(&mut self, node: usize, removes: bool, while_away: Vec<Step>) -> Vec<Step> {
+        let mut steps = vec![Wait];
+        steps.extend((removes && self.rng.bool()).then_some(Stop(node)));
+        steps.extend([Tell(if removes { "remove" } else { "drain" }, node), Wipe(node)]);
+        steps.extend(while_away);
+        steps.push(Start(node));
+        steps.extend((!removes).then_some(Tell("undrain", node)));
+        steps.push(Wait);
+        steps
+    }
+
+    /// An owner that lives never reads its log again, and would hide a loss.
+    fn crash_owners(&self) -> Vec<Step> {
+        let owners = self.nodes(|role, _| matches!(role, Role::Host | Role::Controller));
+        [Wipe, Start].into_iter().flat_map(|step| owners.iter().copied().map(step)).collect()
+    }
+}
