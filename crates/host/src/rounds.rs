@@ -22,15 +22,14 @@ pub(crate) struct Rounds {
     pub lull: Arc<Lull>,
     env: Env,
     period: Duration,
-    beat: Mutex<Beat>,
     busy_until: Mutex<Instant>,
     got_busy: Notify,
 }
 
 impl Rounds {
     pub fn new(env: &Env, period: Duration) -> Self {
-        let (beat, busy_until) = (Beat::new(period, period / LEADS_PER_BEAT).into(), env.now().into());
-        Self { lull: Arc::default(), env: env.clone(), period, beat, busy_until, got_busy: Notify::new() }
+        let busy_until = env.now().into();
+        Self { lull: Arc::default(), env: env.clone(), period, busy_until, got_busy: Notify::new() }
     }
 
     pub fn note_write(&self, appends: usize) {
@@ -40,29 +39,24 @@ impl Rounds {
         }
     }
 
-    /// Lets in all that has been waiting for this beat.
+    /// Lets in all that has been waiting, to go with a write. That may be one between two beats.
     pub async fn let_in(&self) {
-        self.look_if_due();
+        self.lull.look();
         tokio::task::yield_now().await;
     }
 
     pub async fn keep_time(&self) -> Infallible {
+        let mut beat = Beat::new(self.period, self.period / LEADS_PER_BEAT);
         loop {
             self.got_busy.notified().await;
             self.lull.begin();
             while self.env.now() < *self.busy_until.lock() {
-                self.env.sleep_until(self.look_if_due()).await;
+                if beat.take(&self.env) {
+                    self.lull.look();
+                }
+                self.env.sleep_until(beat.next().expect("it has been taken")).await;
             }
             self.lull.end();
         }
-    }
-
-    /// Gives when it is next due.
-    fn look_if_due(&self) -> Instant {
-        let mut beat = self.beat.lock();
-        if beat.take(&self.env) {
-            self.lull.look();
-        }
-        beat.next().expect("it has been taken")
     }
 }
