@@ -107,7 +107,7 @@ impl LogServer {
             Err(error) = writer::allocate_files(&shared) => error,
             Err(error) = remember_marks(&shared, &mark_file) => error,
             Err(error) = &mut marks => return error,
-            error = guard_name(&env, &registry, &name, first_mark) => return error,
+            error = guard_name_when_idle(&shared, &registry, &name, first_mark) => return error,
             never = truncate_unsurveyed(&shared, &registry) => match never {},
             never = server.run(listener) => match never {},
         };
@@ -236,7 +236,24 @@ async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infallib
     }
 }
 
-/// An idle server writes no marks, so it would not otherwise learn that it has been replaced.
+/// A busy server learns from its marks that it has been replaced, and spares the registry a watch.
+async fn guard_name_when_idle(
+    shared: &Shared,
+    registry: &Registry,
+    name: &NodeName,
+    first: JournalMark,
+) -> Error {
+    let mut marks = shared.confirmed_mark.subscribe();
+    loop {
+        tokio::select! {
+            biased;
+            error = guard_name(&shared.env, registry, name, first) => return error,
+            _ = marks.changed() => {}
+        }
+        while shared.env.timeout(2 * MARK_INTERVAL, marks.changed()).await.is_some() {}
+    }
+}
+
 async fn guard_name(env: &Env, registry: &Registry, name: &NodeName, first: JournalMark) -> Error {
     loop {
         if let Ok(Some(record)) = registry.get::<LogServerRecord>(name).await {
