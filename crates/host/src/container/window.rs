@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::Lsn;
 
-const MOST_GROWTH: u64 = 8;
+/// Others' traffic in a shared queue looks like distance too, so growth has a limit.
+const MOST_GROWTH: u64 = 4;
 /// Appends outside transactions may have this many of the least windows in flight, beyond the window.
 const DIRECT_WINDOWS: u64 = 3;
 /// An entry is small if it and those ahead of it are within this share of the least window.
@@ -98,6 +99,6 @@ mod tests {
 
     #[test]
     fn it_grows_with_distance_up_to_a_limit_and_shrinks_again_for_a_near_or_slow_log() {
-        assert_eq!(megabytes_on([(0.5, 500.0), (8.0, 500.0), (80.0, 500.0), (8.0, 20.0)]), [1, 4, 8, 1]);
+        assert_eq!(megabytes_on([(0.5, 500.0), (4.0, 500.0), (80.0, 500.0), (8.0, 20.0)]), [1, 2, 4, 1]);
     }
 }

@@ -64,6 +64,6 @@ fn transactions_are_not_held_to_one_least_window_for_each_round_trip_to_a_distan
         transaction.commit().await.unwrap();
         let (took, windows) = (world.elapsed() - began, EVENTS * EVENT_BYTES / WINDOW_BYTES);
         println!("{took:.2?} for {windows} windows");
-        assert!(took < LEAST_ROUND_TRIP * windows * 2 / 3);
+        assert!(took < LEAST_ROUND_TRIP * windows);
     });
 }
