@@ -73,13 +73,20 @@ impl Storm<'_> {
     }
 
     fn progresses(&mut self) -> Result<bool> {
-        let (start, mut last) = (Instant::now(), String::new());
+        let (start, mut last, mut patient) = (Instant::now(), String::new(), Duration::ZERO);
         let progressed = self.load.require_progress(|idle| {
             idle.first().inspect(|&name| last.clone_from(name));
+            // The others give up or are killed by chance, so a long wait for them says little about the store.
+            if idle.iter().any(|name| name.starts_with("Patient")) {
+                patient = start.elapsed();
+            }
             self.cluster.watch(self.load.recorder())
         })?;
         let how = if progressed { "every client has made progress" } else { "STALLED" };
-        self.say(format!("{how} after {:.1?}. The last: {last}", start.elapsed()));
+        self.say(format!(
+            "{how} after {:.1?}, the patient after {patient:.1?}. The last: {last}",
+            start.elapsed()
+        ));
         self.cluster.record_occurrences(self.load.recorder())?;
         self.cluster.nodes.iter_mut().for_each(|node| node.may_stop = false);
         Ok(progressed)

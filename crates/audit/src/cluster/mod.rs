@@ -33,14 +33,17 @@ pub struct Shape {
     /// Below a fault's length on some clusters, so that retries outlive their marks.
     pub marks_for_s: u32,
     pub is_secure: bool,
+    /// Of each host, which has as many threads.
+    pub containers: usize,
 }
 
 impl Shape {
     pub fn draw(rng: &mut fastrand::Rng) -> Self {
         let marks_for_s = if rng.get_seed().is_multiple_of(2) { 3 } else { 3600 };
         let is_secure = !rng.get_seed().is_multiple_of(3);
+        let containers = if rng.get_seed() % 5 < 2 { 2 } else { 1 };
         let (log_servers, copies) = [(3, 3), (3, 3), (4, 3), (5, 5)][rng.usize(..4)];
-        Self { hosts: rng.usize(3..=4), log_servers, copies, marks_for_s, is_secure }
+        Self { hosts: rng.usize(3..=4), log_servers, copies, marks_for_s, is_secure, containers }
     }
 
     fn scheme(self) -> &'static str {
@@ -243,7 +246,7 @@ impl Cluster {
              --registry etcd://{registry}",
             role.word()
         );
-        let (copies, scheme) = (self.shape.copies, self.shape.scheme());
+        let (Shape { copies, marks_for_s, containers, .. }, scheme) = (self.shape, self.shape.scheme());
         match role {
             Role::Etcd => {
                 let peers: Vec<_> = etcd
@@ -265,8 +268,7 @@ impl Cluster {
                 let [store, _] = self.addresses_of(Role::FileStore).next().expect("there is a file store");
                 format!(
                     "{member} --copies {copies} --long-term file-store://{store} --memory 256MB --tier-after 2s \
-                     --marks-for {}s",
-                    self.shape.marks_for_s
+                     --marks-for {marks_for_s}s --containers {containers} --threads {containers}"
                 )
             }
         }

@@ -133,10 +133,11 @@ impl Actor for PythonTransactor {
             life.pause(20..200).await;
             let events = give(life, EventId::first_of(life.shared.new_author()), self.topic, Some(txn));
             let mishap = life.one_in(4);
+            // The exception hides whether its abort got through. But a commit that nobody asked for is caught.
             let asking = life.ask(if mishap { Request::Abort(txn) } else { Request::Commit(txn) });
             python.order(&events, mishap).await;
             let number = python.hear::<Option<CommitNumber>>(life).await;
-            asking.answer(number, |number| number.map_or(Answer::Aborted, Answer::Committed))?;
+            asking.answer(number, |number| number.map_or(Answer::Unknown, Answer::Committed))?;
             life.progressed(began);
         }
     }

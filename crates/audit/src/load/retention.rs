@@ -6,16 +6,19 @@ use std::time::Duration;
 
 use anabranch_client::{
     Error, Position, ReadOptions, Result, Retention, ScalePlan, Sequence, Start, Stream, StreamSettings,
+    WorkerOptions,
 };
 
 use super::actor::{Actor, Life};
 use crate::event::EventId;
 use crate::record::{Fact, Remains};
 
-const AGE: Duration = Duration::from_secs(10);
-const BYTES: u64 = 500_000;
-pub const LIMITS: [Retention; 2] =
-    [Retention { age: Some(AGE), bytes: None }, Retention { age: None, bytes: Some(BYTES) }];
+const BY_AGE: Retention = Retention { age: Some(Duration::from_secs(10)), bytes: None };
+const BY_SIZE: Retention = Retention { age: None, bytes: Some(500_000) };
+pub const LIMITS: [Retention; 3] = [BY_AGE, BY_SIZE, BY_AGE];
+/// The stream with this limit has a reader group that never commits. Its head moves on, but old positions last longer.
+const AWAITED: usize = 2;
+const WAIT_FOR_GROUPS: Duration = Duration::from_secs(30);
 const EVENTS_IN_A_ROUND: usize = 40;
 const ROUNDS_LOOKED_BACK: usize = 100;
 
@@ -39,7 +42,10 @@ impl Keeper {
             old => old?.delete().await?,
         }
         let settings = StreamSettings { retention: LIMITS[self.limit], autoscale: None };
-        life.client.create_stream(name, 2, settings).await?;
+        let stream = life.client.create_stream(name, 2, settings).await?;
+        if self.limit == AWAITED {
+            stream.worker(name, WorkerOptions::default()).await?;
+        }
         self.tails.clear();
         Ok(*self.next.insert(EventId::first_of(life.shared.new_author())))
     }
@@ -65,7 +71,10 @@ impl Keeper {
             Err(error) => return Err(error),
         };
         let has_expired = start.is_none() && events.len() + 1 < end.number as usize;
-        let (retention, from) = (LIMITS[self.limit], start.map(|(next, _)| next.number));
+        let (mut retention, from) = (LIMITS[self.limit], start.map(|(next, _)| next.number));
+        if self.limit == AWAITED && from.is_some() {
+            retention.age = retention.age.map(|age| age + WAIT_FOR_GROUPS);
+        }
         life.record(Fact::Remained(Remains {
             retention,
             from,
@@ -80,7 +89,7 @@ impl Keeper {
 
 impl Actor for Keeper {
     fn name(&self) -> String {
-        format!("keeper of {:?}", LIMITS[self.limit])
+        format!("keeper {}", self.limit)
     }
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
