@@ -108,7 +108,9 @@ impl Autoscaler {
         let candidates: Vec<_> = segments.iter().map(|segment| self.weigh(segment.range, goal)).collect();
         let (min, max) = (goal.min_segments as usize, goal.max_segments as usize);
         let needed = |load: f64| ((load / SPLIT_ABOVE).ceil() as usize).clamp(min, max);
-        let wanted = self.weigh(KeyRange::ALL, goal).peak_load.max(min as f64);
+        // Load that moves from range to range lasts in none of them.
+        let whole = self.weigh(KeyRange::ALL, goal);
+        let wanted = whole.peak_load.max(min as f64);
         let most = |share: f64| ((share * MOST_SEGMENTS * wanted).ceil() as usize).min(max);
         let ranges =
             if candidates.len() > if self.samples.len() < self.window_samples { max } else { most(1.0) } {
@@ -116,7 +118,7 @@ impl Autoscaler {
             } else {
                 let max = most(1.0);
                 let peak_load = candidates.iter().map(|it| it.peak_load).sum();
-                split(&candidates, needed(candidates.iter().map(|it| it.load).sum()), max)
+                split(&candidates, needed(whole.load), max)
                     .or_else(|| self.merge_if_worthwhile(&candidates, needed(peak_load), max))
             };
         ranges.inspect(|_| self.samples_since_scale = 0)

@@ -118,6 +118,18 @@ fn hot_keys_that_move_on_leave_no_trail_of_splits() {
 }
 
 #[test]
+fn load_that_keeps_moving_counts_in_full() {
+    let goal = Autoscale { min_segments: 2, react_s: 5, ..GOAL };
+    let keys = |second: usize| {
+        let mut rng = fastrand::Rng::with_seed(second as u64 / 2);
+        (0..3).map(|_| rng.u64(..KeyRange::ALL.end())).collect()
+    };
+    let load = |second: usize| 2000.0 + 2000.0 * second.saturating_sub(8).min(4) as f64;
+    let parts = |second| (load(second) * 0.2, load(second) * 0.8);
+    assert_follows(goal, &run_from(8, goal, 60, parts, keys), load);
+}
+
+#[test]
 fn sudden_rise_is_followed_within_seconds() {
     let history = run(GOAL, 60, |second| (if second < 30 { 3000.0 } else { 45_000.0 }, 0.0));
     println!("{:?}", steps(&history));
