@@ -17,6 +17,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::Errno;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::blocks::{Block, Blocks, PAGE_BYTES};
@@ -25,12 +26,18 @@ use super::{Draft, Shelf};
 /// No object's name starts with this.
 const DRAFT_PREFIX: &str = ".draft-";
 
+/// A journal may share the disk, and its syncs wait behind all that has been handed to that. These few keep it busy.
+const READS_AT_ONCE: usize = 3;
+const WRITES_AT_ONCE: usize = 2;
+
 pub struct DiskShelf(Arc<Folder>);
 
 struct Folder {
     path: PathBuf,
     blocks: Blocks,
     drafts_begun: AtomicU64,
+    reads: Arc<Semaphore>,
+    writes: Arc<Semaphore>,
     _lock: RealDisk,
 }
 
@@ -41,8 +48,14 @@ impl DiskShelf {
         for draft in file_names(path, DRAFT_PREFIX)? {
             fs::remove_file(path.join(draft))?;
         }
-        let folder =
-            Folder { path: path.into(), blocks: Blocks::default(), drafts_begun: 0.into(), _lock: lock };
+        let folder = Folder {
+            path: path.into(),
+            blocks: Blocks::default(),
+            drafts_begun: 0.into(),
+            reads: Semaphore::new(READS_AT_ONCE).into(),
+            writes: Semaphore::new(WRITES_AT_ONCE).into(),
+            _lock: lock,
+        };
         Ok(Self(Arc::new(folder)))
     }
 
@@ -70,8 +83,10 @@ impl Shelf for DiskShelf {
     }
 
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let turn = turn(&self.0.reads).await;
         let (path, mut block) = (self.path_of(name), self.0.blocks.take());
         let read = move || {
+            let _turn = turn;
             let file = direct(File::open(path)?)?;
             let end = range.end.min(file.metadata()?.len());
             if range.start >= end {
@@ -142,9 +157,11 @@ impl Draft for DiskDraft {
         let Some(block) = self.filling.take() else { return Ok(()) };
         let offset = self.pushed_bytes.next_multiple_of(BLOCK_BYTES as u64) - BLOCK_BYTES as u64;
         let padded_bytes = ((self.pushed_bytes - offset) as usize).next_multiple_of(PAGE_BYTES);
-        let unpublished = self.unpublished.clone();
-        self.writing =
-            Some(spawn_blocking(move || unpublished.file.write_all_at(&block[..padded_bytes], offset)));
+        let (unpublished, turn) = (self.unpublished.clone(), turn(&self.unpublished.folder.writes).await);
+        self.writing = Some(spawn_blocking(move || {
+            let _turn = turn;
+            unpublished.file.write_all_at(&block[..padded_bytes], offset)
+        }));
         Ok(())
     }
 
@@ -173,6 +190,10 @@ impl Drop for Unpublished {
         // After a rename there is nothing to remove, and after a failure the next start will.
         fs::remove_file(&self.path).ok();
     }
+}
+
+async fn turn(turns: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    turns.clone().acquire_owned().await.expect("it is never closed")
 }
 
 fn direct(file: File) -> io::Result<File> {
