@@ -1,7 +1,10 @@
 //! Reads frames from a socket, with a buffer that suits the traffic: small for a terminal, large for a log.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use anabranch_model::Error;
 use bytes::{Bytes, BytesMut};
@@ -12,6 +15,7 @@ use super::frame::{Decoded, Frame};
 
 const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
+const KEPT_BYTES: usize = 16 << 10;
 /// A buffer this small is part of what any connection costs.
 const UNCOUNTED_BYTES: usize = 8 << 10;
 
@@ -80,27 +84,45 @@ impl Inbox {
             self.bytes_since_yield = 0;
             tokio::task::yield_now().await;
         }
-        // Making room moves what has arrived of the frame, so it is made once, for all of it.
-        let spare_bytes = self.buffer.capacity() - self.buffer.len();
-        if self.buffer.is_empty() {
-            self.buffer.reserve(self.read_bytes);
-        } else if spare_bytes < missing_bytes {
-            self.count(self.buffer.len() + missing_bytes);
-            // Connections that are closed to make room must have let go of it first.
-            if self.seat.as_ref().is_some_and(|seat| seat.buffers_are_scarce()) {
-                tokio::task::yield_now().await;
-            }
-            self.buffer.reserve(missing_bytes + MIN_READ_BYTES);
+        if !self.buffer.is_empty() {
+            self.make_room_for_rest(missing_bytes).await;
         }
-        let has_grown = self.buffer.capacity() - self.buffer.len() > spare_bytes;
-        self.count(if has_grown { self.buffer.capacity() } else { self.buffer_bytes });
-        let read = self.reader.read_buf(&mut self.buffer).await?;
+        let read = poll_fn(|cx| self.poll_read(cx)).await?;
         if read == 0 {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "closed by the other end"));
         }
         self.bytes_since_yield += read;
         self.read_bytes = (2 * read).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         Ok(())
+    }
+
+    /// Making room moves what has arrived of a frame, so it is made once, for all of it.
+    async fn make_room_for_rest(&mut self, missing_bytes: usize) {
+        if self.buffer.capacity() - self.buffer.len() < missing_bytes {
+            self.count(self.buffer.len() + missing_bytes);
+            // Connections that are closed to make room must have let go of it first.
+            if self.seat.as_ref().is_some_and(|seat| seat.buffers_are_scarce()) {
+                tokio::task::yield_now().await;
+            }
+            self.buffer.reserve(missing_bytes + MIN_READ_BYTES);
+            self.count(self.buffer.capacity());
+        }
+    }
+
+    /// No large buffer is kept between frames. Thousands of connections then take turns with a few, which are warm.
+    fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        if self.buffer.is_empty() && self.buffer.capacity() < self.read_bytes {
+            self.buffer.reserve(self.read_bytes);
+            self.count(self.buffer.capacity());
+        }
+        let read = pin!(self.reader.read_buf(&mut self.buffer)).poll(cx);
+        if read.is_ready() {
+            self.count(self.buffer_bytes);
+        } else if self.buffer.is_empty() && self.buffer_bytes > KEPT_BYTES {
+            self.buffer = BytesMut::new();
+            self.count(0);
+        }
+        read
     }
 
     fn count(&mut self, buffer_bytes: usize) {

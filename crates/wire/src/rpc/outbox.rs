@@ -18,8 +18,8 @@ use super::frame::{HEADER_BYTES, Header, Kind, check_sizes};
 const COPY_BELOW_BYTES: usize = 2048;
 const MAX_PARTS_PER_WRITE: usize = 256;
 const MAX_BYTES_BEFORE_YIELD: usize = 512 << 10;
-/// A buffer that a backlog has grown beyond this is not kept for use again.
-const MAX_KEPT_BYTES: usize = 512 << 10;
+/// A buffer that has grown beyond this is not kept for use again, since there may be thousands of them.
+const MAX_KEPT_BYTES: usize = 16 << 10;
 
 /// What a frame says ahead of its body.
 pub(super) trait Head {
@@ -58,7 +58,7 @@ struct Queue {
 
 impl Queue {
     fn cut(&mut self) {
-        if self.gathered.len() > MAX_KEPT_BYTES {
+        if !self.gathered.is_empty() && self.gathered.capacity() > MAX_KEPT_BYTES {
             self.parts.push_back(std::mem::take(&mut self.gathered).freeze());
         } else if !self.gathered.is_empty() {
             self.parts.push_back(self.gathered.split().freeze());
