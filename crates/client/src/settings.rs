@@ -42,7 +42,7 @@ impl Default for Settings {
             transaction_linger: Duration::from_secs(2),
             transaction_window_bytes: 2 << 20,
             transaction_leisure: Duration::from_secs(2),
-            leisurely_call_bytes: 64 << 10,
+            leisurely_call_bytes: 16 << 10,
         }
     }
 }

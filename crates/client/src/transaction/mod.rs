@@ -52,12 +52,20 @@ impl Transaction {
         // Participants that began together must not all send together.
         let linger = hosts.settings.transaction_linger / 1024 * (512 + (hosts.env.random() % 512) as u32);
         let window_bytes = hosts.settings.transaction_window_bytes as usize;
+        let leisurely_call_bytes = hosts.settings.leisurely_call_bytes as usize;
         let Settings { transaction_leisure, write_deadline, .. } = hosts.settings;
         let longest_leisure = transaction_leisure.min(write_deadline.unwrap_or(Duration::MAX) / 4);
         Self {
             hosts: hosts.clone(),
             who,
-            pacing: Pacing { linger, longest_leisure, window_bytes, flush_at: None, is_in_crowd: false },
+            pacing: Pacing {
+                linger,
+                longest_leisure,
+                leisurely_call_bytes,
+                window_bytes,
+                flush_at: None,
+                is_in_crowd: false,
+            },
             streams: BTreeMap::new(),
             scratch: BytesMut::new(),
             advances: Vec::new(),

@@ -5,6 +5,10 @@ use std::time::{Duration, Instant};
 /// So little is gathered in this time that it can wait for the flush.
 const LAST_STRETCH: Duration = Duration::from_millis(300);
 const FIRST_SCOUT_AFTER: Duration = Duration::from_millis(250);
+/// What is sent this long before the flush still has time to go straight into an object, with others' events.
+const LAST_CALL_BEFORE: Duration = Duration::from_millis(1100);
+/// A scout's answer, and the stream's new map, take no longer than this.
+pub const SCOUTING_TIME: Duration = Duration::from_millis(150);
 /// Leisure ends this long before the flush, which leaves time for the log.
 const LEISURE_ENDS_BEFORE: Duration = Duration::from_millis(100);
 /// Appends at leisure delay no one, but are long in flight.
@@ -14,6 +18,8 @@ const WINDOWS_AT_LEISURE: usize = 16;
 pub struct Pacing {
     pub linger: Duration,
     pub longest_leisure: Duration,
+    /// A smaller call than this is never at leisure.
+    pub leisurely_call_bytes: usize,
     pub window_bytes: usize,
     /// When the flush is expected, if that is known.
     pub flush_at: Option<Instant>,
@@ -25,9 +31,18 @@ impl Pacing {
     /// Gathering gets shorter as the flush comes near, so that the flush has little left to send.
     pub fn gather_until(self, now: Instant) -> Instant {
         match self.flush_at.map(|at| at.saturating_duration_since(now)) {
+            Some(left) if left > LAST_CALL_BEFORE => now + self.linger.min(left - LAST_CALL_BEFORE),
             Some(left) if left > LAST_STRETCH => now + self.linger.min(left * 3 / 4),
             _ => now + self.linger,
         }
+    }
+
+    /// Whether `bytes` for each container, if kept any longer, would lose their chance to bypass the log.
+    pub fn is_last_call(self, now: Instant, bytes: usize) -> bool {
+        let left = self.flush_at.map(|at| at.saturating_duration_since(now)).unwrap_or_default();
+        (LAST_CALL_BEFORE - SCOUTING_TIME..=LAST_CALL_BEFORE).contains(&left)
+            && bytes >= self.leisurely_call_bytes
+            && !self.longest_leisure.is_zero()
     }
 
     /// Whether a gathering that begins now is the last to end before the flush.

@@ -13,7 +13,7 @@ use anabranch_wire::calls::control::Enlisted;
 use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome, Source};
 use bytes::Bytes;
 
-use super::pacing::Pacing;
+use super::pacing::{Pacing, SCOUTING_TIME};
 use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, Ticket, smaller_append_bytes};
 
 /// Beyond this, the fuller half of what is being gathered is sent.
@@ -24,7 +24,7 @@ const MAX_UNSENT_BYTES: usize = 6 << 20;
 const MAX_HELD_UP: Duration = Duration::from_millis(100);
 /// Every append costs the store about the same, so many small ones go on gathering when their time is up.
 const FEW_APPENDS: usize = 4;
-const SMALL_APPEND_BYTES: usize = 8 << 10;
+const SMALL_APPEND_BYTES: usize = 32 << 10;
 const MOST_EXTENSIONS: u8 = 15;
 /// What goes on gathering may be left for the flush, and a crowd's flushes add up.
 const MOST_EXTENDED_IN_CROWD_BYTES: usize = 128 << 10;
@@ -170,6 +170,23 @@ impl Shadows {
         *self = Self { lanes, halt, ..Self::new(self.who, self.map.clone(), self.pacing) };
     }
 
+    /// Sends what has been gathered, unless that is spread thinly and can wait.
+    fn end_gathering(&mut self, now: Instant) {
+        if self.extensions >= MOST_EXTENSIONS || !self.is_spread_thin() {
+            return self.stop_gathering(now);
+        }
+        let gathering = self.lanes.values().filter(|lane| !lane.gathered.is_empty());
+        let containers: BTreeSet<_> = gathering.map(|lane| lane.container).collect();
+        if self.pacing.is_last_call(now, self.gathered_bytes / containers.len()) {
+            (self.gathering_until, self.extensions) = (Some(now + SCOUTING_TIME), MOST_EXTENSIONS);
+            return self.send_scout(now);
+        }
+        (self.gathering_until, self.extensions) = (Some(self.pacing.gather_until(now)), self.extensions + 1);
+        if self.pacing.is_last_gathering(now) {
+            self.send_scout(now);
+        }
+    }
+
     fn is_spread_thin(&self) -> bool {
         let appends = self.lanes.values().filter(|lane| !lane.gathered.is_empty()).count();
         let is_too_much = self.pacing.is_in_crowd && self.gathered_bytes > MOST_EXTENDED_IN_CROWD_BYTES;
@@ -241,15 +258,7 @@ impl Appender for Shadows {
 
     fn take(&mut self, now: Instant) -> Vec<Parcel> {
         if self.gathering_until.is_some_and(|until| until <= now) {
-            if self.extensions < MOST_EXTENSIONS && self.is_spread_thin() {
-                self.extensions += 1;
-                self.gathering_until = Some(self.pacing.gather_until(now));
-                if self.pacing.is_last_gathering(now) {
-                    self.send_scout(now);
-                }
-            } else {
-                self.stop_gathering(now);
-            }
+            self.end_gathering(now);
         }
         if self.scout_at.take_if(|at| *at <= now).is_some() {
             self.send_scout(now);

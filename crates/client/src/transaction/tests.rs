@@ -15,6 +15,7 @@ use crate::testing::{Epochs, KEYS, SECOND, by_key, event, padded_event, some_ins
 const PACING: Pacing = Pacing {
     linger: Duration::from_secs(2),
     longest_leisure: Duration::from_secs(2),
+    leisurely_call_bytes: 16 << 10,
     window_bytes: 2 << 20,
     flush_at: None,
     is_in_crowd: false,
@@ -142,7 +143,7 @@ fn gathering_gets_shorter_as_the_flush_comes_near() {
         sent_at_ms.extend(store.serve(now, &mut shadows).iter().map(|_| ms));
         shadows.push(now, &event(0, ms));
     }
-    assert_eq!(sent_at_ms, [2000, 4000, 5500, 5875]);
+    assert_eq!(sent_at_ms, [2000, 4000, 4900, 5725]);
 }
 
 #[test]
@@ -153,7 +154,7 @@ fn appends_are_at_leisure_only_until_shortly_before_the_flush() {
         shadows.push(start + Duration::from_millis(ms), &event(0, ms));
         shadows.take(shadows.due().unwrap())[0].leisure.as_millis()
     });
-    assert_eq!(leisure_ms, [2000, 1900, 400, 25]);
+    assert_eq!(leisure_ms, [2000, 1900, 1000, 25]);
 }
 
 #[test]
@@ -185,7 +186,7 @@ fn a_window_that_is_full_of_appends_at_leisure_is_soon_hurried() {
 fn events_spread_thinly_over_many_segments_wait_until_their_appends_are_worth_sending() {
     let (mut now, (mut store, mut shadows)) = (some_instant(), Store::new(&Vec::from_iter(1..KEYS), PACING));
     let appends_sent = [(); 3].map(|()| {
-        (0..KEYS).for_each(|key| shadows.push(now, &padded_event(key, 0, 3000)));
+        (0..KEYS).for_each(|key| shadows.push(now, &padded_event(key, 0, 12_000)));
         now += PACING.linger;
         store.serve(now, &mut shadows).len() as u64
     });
@@ -207,6 +208,23 @@ fn events_that_wait_for_the_flush_go_straight_to_successors_but_for_one_append()
     shadows.adopt(now, Layout::new(store.epochs.latest(), vec![]));
     shadows.flush(now);
     assert_eq!(store.serve(now, &mut shadows), [(KEYS as usize - 1) * event(0, 0).encoded().len()]);
+}
+
+#[test]
+fn thinly_spread_events_leave_in_time_to_bypass_the_log_if_they_fill_a_call() {
+    let sends = |padding_bytes| {
+        let start = some_instant();
+        let pacing = Pacing { flush_at: Some(start + SECOND * 10), ..PACING };
+        let (_, mut shadows) = Store::new(&Vec::from_iter(1..KEYS), pacing);
+        (0..KEYS).for_each(|key| shadows.push(start, &padded_event(key, 0, padding_bytes)));
+        let send = |ms| {
+            let parcels = shadows.take(start + Duration::from_millis(ms));
+            Some((ms, parcels.len() as u64, parcels.first()?.leisure.as_millis()))
+        };
+        (0..10_000).filter_map(send).collect::<Vec<_>>()
+    };
+    assert_eq!(sends(20_000), [(8900, 1, 1000), (9050, KEYS - 1, 850)]);
+    assert_eq!(sends(100), [(8900, 1, 1000)]);
 }
 
 #[test]

@@ -80,7 +80,7 @@ pub(crate) struct Container {
     core: Mutex<Core>,
     /// Tells the driver that there may be something to do.
     work: Notify,
-    /// Tells tiering that appends are waiting to bypass the log.
+    /// Tells tiering that appends have begun to wait to bypass the log.
     held: Notify,
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
@@ -165,9 +165,11 @@ impl Container {
 
     pub fn submit(&self, pending: Pending, leisure: Duration) {
         let mut core = self.core.lock();
-        let Some(pending) = core.hold(pending, leisure) else { return self.held.notify_one() };
-        if core.submit(pending) {
-            self.work.notify_one();
+        let was_holding = core.bypass.held_bytes() > 0;
+        match core.hold(pending, leisure).map(|pending| core.submit(pending)) {
+            Some(true) => self.work.notify_one(),
+            None if !was_holding => self.held.notify_one(),
+            _ => {}
         }
     }
 
