@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_ledger::Progress;
 use anabranch_model::{Lsn, Result, StreamId};
-use anabranch_platform::{Backoff, Task};
+use anabranch_platform::{Backoff, Env, Task};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -25,10 +25,10 @@ use crate::state::{ObjectNumber, Plan, State, Tiered};
 const LOOKS_PER_WAIT: u32 = 200;
 const LONGEST_BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 /// Appends that would make an object of less than this part of the usual size take the log instead.
-const SMALLEST_OBJECT_SHARE: u64 = 8;
+const SMALLEST_OBJECT_SHARE: u64 = 16;
+const MOST_EARLINESS: f64 = 0.4;
 
 /// How far one stream's uploads have been planned.
-#[derive(Default)]
 struct Cursor {
     /// The next entry and object to plan.
     next: (Lsn, ObjectNumber),
@@ -36,6 +36,15 @@ struct Cursor {
     is_paging: bool,
     /// When it was first seen to have anything to plan.
     waiting_since: Option<Instant>,
+    /// By what share the next object comes sooner than it must. Hosts with like loads would otherwise upload together.
+    earliness: f64,
+}
+
+impl Cursor {
+    fn at(next: (Lsn, ObjectNumber), env: &Env) -> Self {
+        let earliness = MOST_EARLINESS * env.random() as f64 / u64::MAX as f64;
+        Self { next, is_paging: false, waiting_since: None, earliness }
+    }
 }
 
 /// All that goes into one object.
@@ -103,7 +112,7 @@ fn plan_next(
     let held = core.bypass.place(stream, object, held_at, settings.object_bytes * 3 / 2);
     let next_object = ObjectNumber(object.0 + u64::from(plan.record.object.is_some()));
     let is_paging = cursor.is_paging || plan.record.has_pages();
-    *cursor = Cursor { next: (entries.end, next_object), is_paging, waiting_since: None };
+    *cursor = Cursor { is_paging, ..Cursor::at((entries.end, next_object), &container.env) };
     Some(Cargo { plan, held })
 }
 
@@ -122,18 +131,23 @@ fn due(
     state.shelves().iter().filter_map(move |(&stream, shelf)| {
         let cursor = cursors
             .entry(stream)
-            .or_insert_with(|| Cursor { next: (Lsn(0), shelf.next_object()), ..Cursor::default() });
+            .or_insert_with(|| Cursor::at((Lsn(0), shelf.next_object()), &container.env));
         let held = core.bypass.waiting(stream, now);
         let logged = shelf.next_batch(cursor.next.0..log.acknowledged, settings.object_bytes);
         let is_pressing = logged.as_ref().is_some_and(|(entries, _)| {
-            let is_old = now >= *cursor.waiting_since.get_or_insert(now) + settings.tier_after;
+            let is_old = now
+                >= *cursor.waiting_since.get_or_insert(now)
+                    + settings.tier_after.mul_f64(1.0 - cursor.earliness);
             // A small object is worth making early only if it is what holds the log back.
             let blocks_the_log = (index_is_crowded || Some(entries.start) < pinned_before)
                 && Some(entries.start) == state.oldest_body();
             is_old || blocks_the_log
         });
         let (entries, logged_bytes) = logged.unwrap_or((log.acknowledged..log.acknowledged, 0));
-        let enough_bytes = settings.object_bytes / if held.is_ripe { SMALLEST_OBJECT_SHARE } else { 1 };
+        let enough_bytes = match held.is_ripe {
+            true => settings.object_bytes / SMALLEST_OBJECT_SHARE,
+            false => (settings.object_bytes as f64 * (1.0 - cursor.earliness)) as u64,
+        };
         (is_pressing || logged_bytes + held.bytes >= enough_bytes.max(1)).then_some((entries, stream))
     })
 }
