@@ -257,9 +257,8 @@ impl Core {
             self.env.count(if outcome == Outcome::Stale { "append_stale" } else { "append_not_stored" });
             self.machine.barrier_at(Urgency::Data)
         };
-        let is_direct = matches!(append.source, Source::Writer(_));
-        self.gathering.add(!is_direct);
-        if is_direct {
+        self.gathering.add(matches!(append.source, Source::Carried { .. }));
+        if matches!(append.source, Source::Writer(_)) {
             self.reveal(append.segment, lsn);
         }
         self.waiters.push_back((lsn, Waiter::Append(slot, outcome)));
