@@ -58,3 +58,27 @@ not say which was last, so the longest waits are unexplained. The log is now thr
 **A second false alarm.** Seeds 700 and 702 each failed `Progress` once: a writer with no deadline was refused. Their marks last 3 s, and the records show
 events that had been in doubt for 6 and 7 s. Those failed as unknown and stopped the writer, as the guarantees say. The writer that never rests was refused its next
 event before it had heard that, and the audit judged only the first error that it heard. It now judges every answer in flight, and excuses only that refusal.
+
+## HTTP, Python, rights, retention and the runbook
+
+A second independent check listed the promises afresh from the documents, and added the clients and faults that the audit lacked.
+Python's processes only relay: the load tells them what to write and records what they say, so one checker judges every client.
+`node wait` does say when repair is done, so every disk can now be wiped in turn.
+
+**A control that passed.** With a `node wait` that always said yes, all five disks were wiped within a second, and the audit found
+nothing. The owners were alive and never read their logs again. Now long-term storage fails during the wipes, and every host and
+controller is killed after them. The same control then stalled, and the real command passed.
+
+**A wrong guess.** A reader group that is behind was taken to hold back the stream's head, and seeds 810 and 811 broke `KeptToTheLimit`.
+The head moves on, and only positions last longer. Judged by that, both records pass. The guarantees now say so.
+
+**Results.** Seeds 800 to 807, 810, 811 and 815 to 817, at e1de877 and at cc784fa, while the audit grew: 366 faults, 18.8 million events in the final reads,
+and 51,661 refusals of what a client had no right to. No event was lost, repeated, reordered or let through. Without seed 815, every actor
+had progressed 6.9 s after a healing at the median, and 19.8 s at most.
+
+**Seed 815 failed `Progress`, and that is not mended.** After a few minutes, healings took up to 97 s, though the actors that never give up needed
+26 s at most. The last was always the archiving stage's mortal worker. Once it was behind, each of its lives took about 15,000 events, some 20 MB, into a
+transaction in under a second, since appends at leisure get sixteen windows. The throttled log seldom took that before the worker was killed, mostly within 4 s. It came back under
+the same name, kept its 23 keys, and began again. They fell six minutes behind, and 120 s after the load had stopped the stage had copied 556,432 of 603,145
+events. `StagesExactlyOnce` reported those 23 lanes as unfinished, and nothing as repeated or skipped. The 59.7 s above may have had this cause, but
+its record is gone. Bounding a worker's first transactions should mend it, and has not been tried.
