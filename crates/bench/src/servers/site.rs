@@ -26,8 +26,9 @@ pub enum Registry {
 /// Where the servers of a run on many machines are.
 #[derive(Args, Clone)]
 pub struct Machines {
-    /// The storage machines' names or addresses, one for each host, in the same order everywhere
-    #[arg(long, value_delimiter = ',', required = true, value_name = "NAME,...")]
+    /// The storage machines' names or addresses, one for each host, in the same order everywhere. To put several
+    /// hosts on one, name it as often, each time with a first port of its own
+    #[arg(long, value_delimiter = ',', required = true, value_name = "NAME[:PORT],...")]
     machines: Vec<String>,
 
     /// The first of the six ports that each storage machine uses
@@ -78,17 +79,21 @@ impl Site {
         ensure!(hosts.len() == workload.hosts as usize, "--machines must name {} machines", workload.hosts);
         ensure!(index < hosts.len(), "--index must be below {}", hosts.len());
         let isolates = workload.faults.iter().any(|fault| fault.action == Action::Isolate);
-        let spared_port = machines.port(Role::FileStore);
+        ensure!(
+            !isolates || hosts.iter().all(|it| !it.contains(':')),
+            "isolate needs the same ports on every machine"
+        );
+        let spared_port = machines.port + place(Role::FileStore);
         let firewall =
             isolates.then(|| Firewall::new(folder, &hosts[index], hosts, spared_port)).transpose()?;
 
-        let registries = machines.all(machines.port(Role::Registry))?;
+        let registries = machines.all(place(Role::Registry))?;
         let (mut etcd, mut roles) = (None, vec![Role::FileStore, Role::LogServer, Role::Host]);
         roles.extend((index < CONTROLLERS as usize).then_some(Role::Controller));
         match registry {
             Registry::Embedded if index == 0 => roles.insert(0, Role::Registry),
             Registry::Etcd if index < Etcd::MEMBERS => {
-                let peers = &machines.all(machines.port(Role::Registry) + 1)?[..Etcd::MEMBERS];
+                let peers = &machines.all(place(Role::Registry) + 1)?[..Etcd::MEMBERS];
                 etcd = Some(Etcd::start_member(&folder.join("etcd"), index, &registries[index], peers)?);
             }
             Registry::Embedded | Registry::Etcd => {}
@@ -102,10 +107,10 @@ impl Site {
                 Registry::Embedded => registries[0].to_string(),
                 Registry::Etcd => format!("etcd://{}", list(&registries[..Etcd::MEMBERS])),
             },
-            long_term: format!("file-store://{}", list(&machines.all(spared_port)?)),
+            long_term: format!("file-store://{}", list(&machines.all(place(Role::FileStore))?)),
             flags,
         };
-        let start = |role| launcher.start(role, index, machines.all(machines.port(role))?.swap_remove(index));
+        let start = |role| launcher.start(role, index, machines.all(place(role))?.swap_remove(index));
         let mut nodes = roles.into_iter().map(start).collect::<Result<Vec<_>>>()?;
         nodes.iter_mut().try_for_each(Node::wait_until_serving)?;
         let members = etcd.iter().map(|process| (format!("etcd-{index}"), process.id())).collect();
@@ -130,14 +135,22 @@ impl Site {
 }
 
 impl Machines {
-    fn port(&self, role: Role) -> u16 {
-        let roles = [Role::Host, Role::LogServer, Role::Controller, Role::FileStore, Role::Registry];
-        self.port + roles.iter().position(|other| *other == role).expect("every role is there") as u16
+    fn all(&self, place: u16) -> Result<Vec<Address>> {
+        let address = |machine: &String| {
+            let (name, first) = match machine.split_once(':') {
+                Some((name, port)) => (name, port.parse()?),
+                None => (machine.as_str(), self.port),
+            };
+            Ok(format!("{name}:{}", u32::from(first) + u32::from(place)).parse()?)
+        };
+        self.machines.iter().map(address).collect()
     }
+}
 
-    fn all(&self, port: u16) -> Result<Vec<Address>> {
-        self.machines.iter().map(|machine| Ok(format!("{machine}:{port}").parse()?)).collect()
-    }
+/// Among a machine's ports.
+fn place(role: Role) -> u16 {
+    let roles = [Role::Host, Role::LogServer, Role::Controller, Role::FileStore, Role::Registry];
+    roles.iter().position(|other| *other == role).expect("every role is there") as u16
 }
 
 /// The store's settings are its defaults, apart from these.
