@@ -9,6 +9,7 @@
 mod adviser;
 mod retry;
 mod routing;
+mod wariness;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use crate::append::StoreClock;
 use adviser::Adviser;
 pub use retry::{Trouble, retry};
 use routing::{Owner, Routing};
+use wariness::Wariness;
 
 /// Nothing else would tell a terminal of a new host.
 const RELAYED_CALLS_PER_LOOK: u64 = 128;
@@ -47,6 +49,7 @@ struct State {
     asked_at: Instant,
     trouble: Option<Trouble>,
     adviser: Adviser,
+    wariness: Wariness,
 }
 
 /// What a request is for.
@@ -96,6 +99,7 @@ impl Hosts {
             asked_at: now,
             trouble: None,
             adviser: Adviser::default(),
+            wariness: Wariness::default(),
         };
         let hosts = Arc::new(Self { env: env.clone(), settings, state: Mutex::new(state) });
         hosts.fetch_routes().await?;
@@ -198,6 +202,15 @@ impl Hosts {
         wait: Wait,
         reply: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        let sent = self.env.now();
+        route.peer.stretch_patience(self.state.lock().wariness.stretch(sent));
+        let reply = async {
+            let result = reply.await;
+            if wait == Wait::Suspicious || result.is_err() {
+                self.note_delay(&route.peer, sent, result.as_ref().err());
+            }
+            result
+        };
         // A relaying host notices a lost owner by itself.
         if route.is_relayed() && wait == Wait::Suspicious {
             return reply.await.inspect_err(|error| self.note_error(route, error));
@@ -217,6 +230,16 @@ impl Hosts {
         result.inspect_err(|error| self.note_error(route, error))
     }
 
+    fn note_delay(&self, peer: &Peer, sent: Instant, error: Option<&Error>) {
+        let now = self.env.now();
+        if now - sent > self.settings.patience / 2 {
+            let mut state = self.state.lock();
+            let is_new =
+                error.is_some_and(|error| is_loss_of(peer, error)) && state.routing.relies_on(peer.address());
+            state.wariness.note_slow_call(sent, now, is_new);
+        }
+    }
+
     /// Notes that an append has failed, in a call that was answered. Being throttled says nothing against a route.
     pub fn note_failed_append(self: &Arc<Self>, route: &Route, error: &Error) {
         if route.direct || !matches!(error, Error::Unavailable(_) | Error::NoRoom { .. }) {
@@ -232,11 +255,9 @@ impl Hosts {
         }
         tracing::debug!(%error, host = %route.peer.address(), "a request failed");
         match (error, route.container) {
-            (Error::Unreachable { address, .. } | Error::ConnectionLost { address, .. }, _)
-                if address == route.peer.address() =>
-            {
+            _ if is_loss_of(&route.peer, error) => {
                 self.env.count("client_lost_host");
-                state.routing.note_failure(address, now);
+                state.routing.note_failure(route.peer.address(), now);
             }
             (Error::NotOwner(_), Some(container)) if route.direct => state.routing.disown(container),
             _ => {
@@ -276,13 +297,17 @@ impl Hosts {
             let new = routing.choose(|host| apart(host) && Some(host) != last.as_ref(), dice);
             new.or(last.filter(apart)).map(|host| self.peer(&host))
         };
-        if let Some(peer) = adviser.take(route.peer.address()).map_or_else(another, Some) {
+        if let Some(peer) = adviser.take(route.peer.address()).map_or_else(another, Some)
+            && adviser.begin_question()
+        {
             self.env.spawn(self.clone().consult(peer)).detach();
         }
     }
 
     async fn consult(self: Arc<Self>, peer: Peer) {
-        if !self.learn_from(&peer).await {
+        let has_answered = self.learn_from(&peer).await;
+        self.state.lock().adviser.end_question();
+        if !has_answered {
             return;
         }
         let (env, hosts, answered) = (self.env.clone(), Arc::downgrade(&self), self.env.now());
@@ -313,7 +338,11 @@ impl Hosts {
 
     /// Gives whether it answered.
     async fn learn_from(&self, peer: &Peer) -> bool {
-        let answer = self.env.timeout(2 * self.settings.patience, peer.call(&GetRoutes)).await;
+        let sent = self.env.now();
+        let stretch = self.state.lock().wariness.stretch(sent);
+        peer.stretch_patience(stretch);
+        let answer = self.env.timeout(2 * stretch * self.settings.patience, peer.call(&GetRoutes)).await;
+        self.note_delay(peer, sent, answer.as_ref().and_then(|answer| answer.as_ref().err()));
         match &answer {
             Some(Ok(routes)) => {
                 self.state.lock().routing.note_answer(peer.address());
@@ -337,6 +366,7 @@ impl Hosts {
             }
         }
         for host in state.routing.learn(routes) {
+            state.wariness = Wariness::default();
             state.routing.note_failure(&host, now);
             if let Some(peer) = state.peers.remove(&host) {
                 peer.disconnect();
@@ -351,4 +381,8 @@ impl Hosts {
             PeerSettings { cluster: None, patience: self.settings.patience },
         )
     }
+}
+
+fn is_loss_of(peer: &Peer, error: &Error) -> bool {
+    matches!(error, Error::Unreachable { address, .. } | Error::ConnectionLost { address, .. } if address == peer.address())
 }

@@ -180,6 +180,11 @@ impl Routing {
         self.failed.remove(host);
     }
 
+    /// Whether its failure would be news. The home may have failed before, if all have.
+    pub fn relies_on(&self, host: &Address) -> bool {
+        !self.has_failed(host) || self.home.as_ref() == Some(host)
+    }
+
     fn has_failed(&self, host: &Address) -> bool {
         self.failed.contains_key(host)
     }

@@ -143,6 +143,28 @@ fn a_terminal_that_gets_only_errors_opens_less_than_a_connection_a_second_and_en
 }
 
 #[test]
+fn a_terminal_on_a_congested_network_grows_patient_enough_to_connect_and_is_impatient_again_afterwards() {
+    run_on(8, 3, async |cluster| {
+        cluster.stream("events", 8).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let client = cluster.client_on(&env, Settings::default()).await;
+        let (stream, before) = (client.stream("events").await.unwrap(), meter.connections());
+        meter.slow_connecting_by(SECOND * 3);
+        client.disconnect_for(MILLISECOND);
+        let got_through = env.timeout(SECOND * 15, write(&stream, 0..20)).await;
+        println!("{} connections", meter.connections() - before);
+        assert!(got_through.is_some() && meter.connections() - before < 10);
+
+        meter.slow_connecting_by(Duration::ZERO);
+        env.sleep(SECOND * 15).await;
+        let lost = cluster.world.count("client_lost_host");
+        cluster.hosts.iter().for_each(|host| host.pause());
+        assert!(env.timeout(SECOND * 3 / 2, write(&stream, 20..21)).await.is_none());
+        assert!(cluster.world.count("client_lost_host") > lost);
+    });
+}
+
+#[test]
 fn terminals_leave_a_home_that_is_cut_off_within_two_seconds() {
     run_on(8, 3, async |cluster| {
         cluster.stream("events", 8).await;

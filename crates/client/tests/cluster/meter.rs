@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_client::{Address, Timestamp};
 use anabranch_platform::{Env, Listener, Platform, Socket};
@@ -19,6 +19,7 @@ pub struct Meter {
     sockets: AtomicUsize,
     connections: AtomicUsize,
     received_bytes: AtomicUsize,
+    connect_ms: AtomicUsize,
 }
 
 impl Meter {
@@ -37,9 +38,14 @@ impl Meter {
         self.sockets.load(Relaxed)
     }
 
-    /// Ever made.
+    /// Ever tried.
     pub fn connections(&self) -> usize {
         self.connections.load(Relaxed)
+    }
+
+    /// As on a network that is losing packets.
+    pub fn slow_connecting_by(&self, span: Duration) {
+        self.connect_ms.store(span.as_millis() as usize, Relaxed);
     }
 
     pub fn received_bytes(&self) -> usize {
@@ -77,9 +83,10 @@ impl Platform for Metered {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
+        self.1.connections.fetch_add(1, Relaxed);
+        self.0.sleep(Duration::from_millis(self.1.connect_ms.load(Relaxed) as u64)).await;
         let Socket { reader, writer, .. } = self.0.connect(address).await?;
         self.1.sockets.fetch_add(1, Relaxed);
-        self.1.connections.fetch_add(1, Relaxed);
         Ok(Socket::new(Incoming(reader, self.1.clone()), writer))
     }
 

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_model::{Address, Error, Result, codec};
@@ -41,6 +41,8 @@ pub(super) struct Connection {
     calls: Mutex<Calls>,
     called: Notify,
     heard: AtomicBool,
+    /// How many patiences of silence it puts up with.
+    stretch: Arc<AtomicU32>,
 }
 
 #[derive(Default)]
@@ -52,13 +54,19 @@ struct Calls {
 
 impl Connection {
     /// Calls may be started at once. The connection lasts no longer than the task.
-    pub fn open(env: &Env, address: Address, settings: PeerSettings) -> (Arc<Self>, Task) {
+    pub fn open(
+        env: &Env,
+        address: Address,
+        settings: PeerSettings,
+        stretch: Arc<AtomicU32>,
+    ) -> (Arc<Self>, Task) {
         let hello = Hello { heartbeat: settings.patience / TICKS_PER_PATIENCE, cluster: settings.cluster };
         let connection = Arc::new(Self {
             outbox: Outbox::starting_with(&hello.encode(), None),
             calls: Mutex::default(),
             called: Notify::new(),
             heard: AtomicBool::new(false),
+            stretch,
         });
         let task = env.spawn(connection.clone().run(env.clone(), address, settings));
         (connection, task)
@@ -106,7 +114,7 @@ impl Connection {
                 Broken::Io(error) => error.to_string(),
                 Broken::Protocol(error) => return self.close(&error),
             },
-            () = self.fall_silent(&env, settings.patience) => format!("silent for {:?}", settings.patience),
+            span = self.fall_silent(&env, settings.patience) => format!("silent for {span:?}"),
         };
         self.close(&match connected.load(Relaxed) {
             true => Error::ConnectionLost { address, reason },
@@ -163,10 +171,10 @@ impl Connection {
         }
     }
 
-    /// Returns when calls have waited for `patience` without a byte from the server.
-    async fn fall_silent(&self, env: &Env, patience: Duration) {
+    /// Returns when calls have waited too long without a byte from the server, and gives how long.
+    async fn fall_silent(&self, env: &Env, patience: Duration) -> Duration {
         let mut silent_ticks = 0;
-        while silent_ticks < TICKS_PER_PATIENCE {
+        while silent_ticks < TICKS_PER_PATIENCE * self.stretch.load(Relaxed) {
             while self.calls.lock().waiting.is_empty() {
                 silent_ticks = 0;
                 self.called.notified().await;
@@ -175,6 +183,7 @@ impl Connection {
             let excused = self.heard.swap(false, Relaxed) || self.calls.lock().waiting.is_empty();
             silent_ticks = if excused { 0 } else { silent_ticks + 1 };
         }
+        patience / TICKS_PER_PATIENCE * silent_ticks
     }
 
     pub fn close(&self, error: &Error) {

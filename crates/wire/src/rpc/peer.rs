@@ -4,6 +4,7 @@
 //! call, since only the caller knows whether that is safe. The caller also bounds how much it has outstanding.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_model::{Address, ClusterId, Error, Result};
@@ -36,12 +37,19 @@ struct PeerState {
     env: Env,
     address: Address,
     settings: PeerSettings,
+    stretch: Arc<AtomicU32>,
     connection: Mutex<Option<(Arc<Connection>, Task)>>,
 }
 
 impl Peer {
     pub fn new(env: &Env, address: Address, settings: PeerSettings) -> Self {
-        Self(Arc::new(PeerState { env: env.clone(), address, settings, connection: Mutex::default() }))
+        let (stretch, connection) = (Arc::new(AtomicU32::new(1)), Mutex::default());
+        Self(Arc::new(PeerState { env: env.clone(), address, settings, stretch, connection }))
+    }
+
+    /// From now on, for calls in flight too, the server may be silent for this many patiences.
+    pub fn stretch_patience(&self, times: u32) {
+        self.0.stretch.store(times.max(1), Relaxed);
     }
 
     pub fn address(&self) -> &Address {
@@ -91,10 +99,11 @@ impl Peer {
         body: &[Bytes],
         waiter: Waiter,
     ) -> (Arc<Connection>, CallId) {
-        let PeerState { env, address, settings, connection } = &*self.0;
+        let PeerState { env, address, settings, stretch, connection } = &*self.0;
         let mut slot = connection.lock();
         slot.take_if(|(connection, _)| connection.is_closed());
-        let (connection, _) = slot.get_or_insert_with(|| Connection::open(env, address.clone(), *settings));
+        let (connection, _) =
+            slot.get_or_insert_with(|| Connection::open(env, address.clone(), *settings, stretch.clone()));
         (connection.clone(), connection.start(method, credit_bytes, head, body, waiter))
     }
 }
