@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anabranch_model::Lsn;
 use anabranch_registry::records::LogRecord;
@@ -15,6 +16,8 @@ use crate::window::{Follower, Health};
 
 /// The registry is told of one part in this many more than a snapshot needs, so that it is seldom told again.
 const HEADROOM_SHARE: u64 = 8;
+/// A write to the registry costs as much as hundreds of appends, so truncations wait while the room is sure to last.
+const FASTEST_FILLING_BYTES_PER_S: f64 = 3e9;
 
 /// Servers hear of a truncation only once the registry has it, since a takeover goes by the registry.
 pub(crate) async fn write_truncations(log: &Shared) -> Result<Infallible, Stopped> {
@@ -29,6 +32,11 @@ pub(crate) async fn write_truncations(log: &Shared) -> Result<Infallible, Stoppe
                 record.snapshot_bytes = snapshot_bytes + snapshot_bytes / HEADROOM_SHARE;
             };
             log.update(&mut *log.ownership.lock().await, change).await?;
+            let room_lasts = log.progress.borrow().room.free_bytes as f64 / FASTEST_FILLING_BYTES_PER_S;
+            log.client
+                .env
+                .sleep(Duration::from_secs_f64(room_lasts).min(log.client.settings.upkeep_interval))
+                .await;
         }
         log.client.env.timeout(log.client.settings.upkeep_interval, wanted.changed()).await;
     }
