@@ -7,6 +7,7 @@
 mod member;
 mod options;
 mod ration;
+mod trial;
 
 use std::time::Instant;
 
@@ -21,6 +22,7 @@ use member::Member;
 pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
 use ration::Ration;
+use trial::Trial;
 
 pub enum Step {
     /// At least one event, all from one segment.
@@ -53,6 +55,7 @@ pub struct Worker {
     committed: Option<Position>,
     work: Option<Work>,
     ration: Ration,
+    trial: Trial,
     idle_commit_at: Instant,
     scratch: BytesMut,
 }
@@ -102,6 +105,7 @@ impl Worker {
             committed: Some(position),
             work: None,
             ration: Ration::default(),
+            trial: Trial::new(),
             idle_commit_at: hosts.env.now() + options.idle_commit_every,
             scratch: BytesMut::new(),
             options,
@@ -154,6 +158,12 @@ impl Worker {
             if self.follow_share().await? {
                 continue;
             }
+            if self.trial.wants_flush(env.now()) {
+                // Whatever has gone wrong, the commit will tell.
+                self.flush().await.ok();
+                self.trial.note_flushed(env.now());
+                continue;
+            }
             let wake_at = self.work.as_ref().map_or(self.idle_commit_at, |work| work.tick.due);
             let left_bytes = self.ration.left_bytes();
             let events = tokio::select! {
@@ -163,7 +173,9 @@ impl Worker {
                 () = async { env.sleep_until(wake_at).await } => continue,
             };
             self.work().tick.events += events.len() as u64;
-            self.ration.take(events.iter().map(|event| event.encoded().len()).sum());
+            let bytes = events.iter().map(|event| event.encoded().len()).sum();
+            self.ration.take(bytes);
+            self.trial.take(bytes);
             return Ok(Step::Events(events));
         }
     }
@@ -298,6 +310,7 @@ impl Worker {
     fn end_work(&mut self) {
         self.work = None;
         self.ration.start_again();
+        self.trial.start_again();
         self.idle_commit_at = self.source.hosts().env.now() + self.options.idle_commit_every;
     }
 

@@ -1,0 +1,74 @@
+//! How much a new worker reads before it has seen the store take its output.
+//!
+//! A worker with a backlog could take in tens of megabytes at once, and need many seconds to flush them to a throttled
+//! store. One that keeps being killed sooner than that would never commit. So at first it flushes after each portion,
+//! and the next portion is what the store would take in a second. On a healthy store, one such flush ends the trial.
+
+use std::time::{Duration, Instant};
+
+const LEAST_PORTION_BYTES: usize = 512 << 10;
+const PORTION_TAKES: Duration = Duration::from_secs(1);
+const PASSING_PORTION_BYTES: usize = 8 << 20;
+
+pub struct Trial {
+    /// `None` once the trial is over.
+    portion_bytes: Option<usize>,
+    taken_bytes: usize,
+    flushing_since: Option<Instant>,
+}
+
+impl Trial {
+    pub fn new() -> Self {
+        Self { portion_bytes: Some(LEAST_PORTION_BYTES), taken_bytes: 0, flushing_since: None }
+    }
+
+    pub fn take(&mut self, bytes: usize) {
+        self.taken_bytes += bytes;
+    }
+
+    pub fn wants_flush(&mut self, now: Instant) -> bool {
+        if self.portion_bytes.is_some_and(|bytes| self.taken_bytes >= bytes) {
+            self.flushing_since.get_or_insert(now);
+        }
+        self.flushing_since.is_some()
+    }
+
+    pub fn note_flushed(&mut self, now: Instant) {
+        let took = now - self.flushing_since.expect("a flush was wanted");
+        let bytes = (self.taken_bytes as f64 * PORTION_TAKES.div_duration_f64(took)) as usize;
+        self.portion_bytes = (bytes < PASSING_PORTION_BYTES).then(|| bytes.max(LEAST_PORTION_BYTES));
+        self.start_again();
+    }
+
+    pub fn start_again(&mut self) {
+        (self.taken_bytes, self.flushing_since) = (0, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::some_instant;
+
+    /// The sizes in KiB of the first few flushes, if 100 MiB are read and the store takes so many KiB a second.
+    fn flushes_at(kib_per_s: u32) -> Vec<u32> {
+        let (mut trial, mut now, mut unflushed_kib) = (Trial::new(), some_instant(), 0);
+        let read = |_| {
+            trial.take(1 << 10);
+            unflushed_kib += 1;
+            trial.wants_flush(now).then(|| {
+                now += Duration::from_secs(unflushed_kib.into()) / kib_per_s;
+                trial.note_flushed(now);
+                std::mem::take(&mut unflushed_kib)
+            })
+        };
+        (0..100 << 10).filter_map(read).take(3).collect()
+    }
+
+    #[test]
+    fn a_slow_store_gets_a_second_of_work_at_a_time_and_a_fast_one_is_tried_once() {
+        assert_eq!(flushes_at(2048), [512, 2048, 2048]);
+        assert_eq!(flushes_at(64), [512, 512, 512]);
+        assert_eq!(flushes_at(32_768), [512]);
+    }
+}
