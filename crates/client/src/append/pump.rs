@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Epoch, Error, Result, WriterId};
 use anabranch_wire::calls::events::{Outcome, Source, Write, Written};
+use anabranch_wire::rpc::Peer;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -148,7 +149,8 @@ impl<A: Appender> Pump<A> {
             let leisure_ms = if is_large { leisure.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
             let sent = hosts.route(need(container, tickets[0], bytes)).map(|route| {
                 let appends = tickets.iter().map(|ticket| ticket.append).collect();
-                (route.peer.call_with(&Write { relayed: route.direct, leisure_ms, appends }, &body), route)
+                let call = if leisure_ms > 0 { Peer::call_at_leisure } else { Peer::call_with };
+                (call(&route.peer, &Write { relayed: route.direct, leisure_ms, appends }, &body), route)
             });
             let reply = async move {
                 let (reply, route) = sent?;

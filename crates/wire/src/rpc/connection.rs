@@ -9,14 +9,14 @@ use anabranch_model::{Address, Error, Result, codec};
 use anabranch_platform::{Env, Task};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use super::frame::{CallId, Frame, Header, Kind};
+use super::PeerSettings;
+use super::frame::{CallId, Frame, Header, Kind, LEISURE_SLOWS_BY};
 use super::hello::Hello;
 use super::inbox::{Broken, Inbox};
 use super::outbox::{Head, Outbox};
-use super::{Method, PeerSettings};
 
 /// Silence is counted in ticks that this process saw, so waking from a pause condemns no one.
 const TICKS_PER_PATIENCE: u32 = 4;
@@ -49,6 +49,7 @@ pub(super) struct Connection {
 struct Calls {
     last_id: CallId,
     waiting: FxHashMap<CallId, Waiter>,
+    at_leisure: FxHashSet<CallId>,
     closed: Option<Error>,
 }
 
@@ -76,19 +77,15 @@ impl Connection {
         self.calls.lock().closed.is_some()
     }
 
-    pub fn start(
-        &self,
-        method: Method,
-        credit_bytes: u32,
-        head: impl Head,
-        body: &[Bytes],
-        waiter: Waiter,
-    ) -> CallId {
+    pub fn start(&self, request: Header, head: impl Head, body: &[Bytes], waiter: Waiter) -> CallId {
         let mut calls = self.calls.lock();
         calls.last_id += 1;
-        let header = Header { kind: Kind::Request, method, id: calls.last_id, credit_bytes };
+        let header = Header { id: calls.last_id, ..request };
         match calls.closed.clone().map_or_else(|| self.outbox.push(header, head, body), Err) {
-            Ok(_) => drop(calls.waiting.insert(header.id, waiter)),
+            Ok(_) => {
+                calls.waiting.insert(header.id, waiter);
+                calls.at_leisure.extend(header.is_at_leisure.then_some(header.id));
+            }
             Err(error) => waiter.finish(Err(error)),
         }
         self.called.notify_one();
@@ -166,6 +163,7 @@ impl Connection {
                 }
             };
             if let Some(waiter) = calls.waiting.remove(&id) {
+                calls.at_leisure.remove(&id);
                 waiter.finish(last);
             }
         }
@@ -173,17 +171,19 @@ impl Connection {
 
     /// Returns when calls have waited too long without a byte from the server, and gives how long.
     async fn fall_silent(&self, env: &Env, patience: Duration) -> Duration {
-        let mut silent_ticks = 0;
-        while silent_ticks < TICKS_PER_PATIENCE * self.stretch.load(Relaxed) {
+        let mut silence = 0;
+        while silence < TICKS_PER_PATIENCE * LEISURE_SLOWS_BY * self.stretch.load(Relaxed) {
             while self.calls.lock().waiting.is_empty() {
-                silent_ticks = 0;
+                silence = 0;
                 self.called.notified().await;
             }
             env.sleep(patience / TICKS_PER_PATIENCE).await;
-            let excused = self.heard.swap(false, Relaxed) || self.calls.lock().waiting.is_empty();
-            silent_ticks = if excused { 0 } else { silent_ticks + 1 };
+            let Calls { waiting, at_leisure, .. } = &*self.calls.lock();
+            let excused = self.heard.swap(false, Relaxed) || waiting.is_empty();
+            let tick = if at_leisure.len() == waiting.len() { 1 } else { LEISURE_SLOWS_BY };
+            silence = if excused { 0 } else { silence + tick };
         }
-        patience / TICKS_PER_PATIENCE * silent_ticks
+        patience / TICKS_PER_PATIENCE * (silence / LEISURE_SLOWS_BY)
     }
 
     pub fn close(&self, error: &Error) {

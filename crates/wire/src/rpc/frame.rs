@@ -1,7 +1,7 @@
 //! One message on a connection.
 //!
 //! ```text
-//! checksum u32 | kind u8 | service u8 | call u8 | 0 u8 | id u64 | credit u32
+//! checksum u32 | kind u8 | service u8 | call u8 | at leisure u8 | id u64 | credit u32
 //! head bytes u32 | body bytes u32 | head's checksum u32 | head | body
 //! ```
 //!
@@ -16,6 +16,7 @@ use super::Method;
 pub const MAX_HEAD_BYTES: usize = 32 << 20;
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 pub(super) const HEADER_BYTES: usize = 32;
+pub(super) const LEISURE_SLOWS_BY: u32 = 8;
 const CHECKSUM_BYTES: usize = 4;
 
 /// Chosen by the caller. Each is above 0, and above all earlier ones on its connection.
@@ -59,18 +60,25 @@ pub(super) struct Header {
     pub method: Method,
     pub id: CallId,
     pub credit_bytes: u32,
+    /// The caller expects a long wait. While all its calls say so, heartbeats are [`LEISURE_SLOWS_BY`] times as rare.
+    pub is_at_leisure: bool,
 }
 
 impl Header {
     pub fn new(kind: Kind, id: CallId) -> Self {
-        Self { kind, method: Method::default(), id, credit_bytes: 0 }
+        Self { kind, method: Method::default(), id, credit_bytes: 0, is_at_leisure: false }
     }
 
     /// Fills in the first [`HEADER_BYTES`] of `frame`, the rest of which is the head.
     pub fn write(&self, frame: &mut [u8], body_bytes: usize) {
         let (header, head) = frame.split_at_mut(HEADER_BYTES);
         let mut fields = &mut header[CHECKSUM_BYTES..];
-        fields.put_slice(&[self.kind as u8, self.method.service, self.method.call, 0]);
+        fields.put_slice(&[
+            self.kind as u8,
+            self.method.service,
+            self.method.call,
+            self.is_at_leisure.into(),
+        ]);
         fields.put_u64_le(self.id);
         fields.put_u32_le(self.credit_bytes);
         fields.put_u32_le(head.len() as u32);
@@ -101,12 +109,18 @@ impl Frame {
         };
         let checksum = Checksum(fields.get_u32_le());
         check(fields, checksum)?;
-        let [kind, service, call, _] = fields.get_u32_le().to_le_bytes();
+        let [kind, service, call, leisure] = fields.get_u32_le().to_le_bytes();
         let kind = *Kind::ALL
             .get(usize::from(kind))
             .ok_or_else(|| Error::Malformed(format!("a frame of kind {kind}")))?;
         let method = Method { service, call };
-        let header = Header { kind, method, id: fields.get_u64_le(), credit_bytes: fields.get_u32_le() };
+        let header = Header {
+            kind,
+            method,
+            id: fields.get_u64_le(),
+            credit_bytes: fields.get_u32_le(),
+            is_at_leisure: leisure != 0,
+        };
         let (head_bytes, body_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
         check_sizes(head_bytes, body_bytes)?;
 

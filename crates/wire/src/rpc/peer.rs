@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 
 use super::connection::{Connection, Waiter};
-use super::frame::CallId;
+use super::frame::{CallId, Header, Kind};
 use super::outbox::Head;
 use super::replies::{Replies, Reply, ReplyFrame};
 use super::{Call, Method};
@@ -69,11 +69,22 @@ impl Peer {
         Reply::new(self.call_unparsed(C::METHOD, request, body))
     }
 
+    /// For a call that the server may keep for seconds. That costs few heartbeats, and a silent server is noticed
+    /// late, unless another call is waiting too.
+    pub fn call_at_leisure<C: Call>(&self, request: &C, body: &[Bytes]) -> Reply<C> {
+        Reply::new(self.call_once(Header { is_at_leisure: true, ..request_for(C::METHOD) }, request, body))
+    }
+
     /// Asks for a stream of replies. The server sends another only while fewer than `window_bytes` are unread.
     pub fn subscribe<C: Call>(&self, request: &C, window_bytes: u32) -> Replies<C> {
         let window_bytes = window_bytes.max(1);
         let (sender, frames) = mpsc::unbounded_channel();
-        let (connection, id) = self.start(C::METHOD, window_bytes, request, &[], Waiter::Stream(sender));
+        let (connection, id) = self.start(
+            Header { credit_bytes: window_bytes, ..request_for(C::METHOD) },
+            request,
+            &[],
+            Waiter::Stream(sender),
+        );
         Replies::new(self.clone(), connection, id, frames, window_bytes)
     }
 
@@ -86,15 +97,18 @@ impl Peer {
     }
 
     pub(super) fn call_unparsed(&self, method: Method, head: impl Head, body: &[Bytes]) -> ReplyFrame {
+        self.call_once(request_for(method), head, body)
+    }
+
+    fn call_once(&self, request: Header, head: impl Head, body: &[Bytes]) -> ReplyFrame {
         let (sender, frame) = oneshot::channel();
-        self.start(method, 0, head, body, Waiter::Once(sender));
+        self.start(request, head, body, Waiter::Once(sender));
         ReplyFrame::new(self.clone(), frame)
     }
 
     fn start(
         &self,
-        method: Method,
-        credit_bytes: u32,
+        request: Header,
         head: impl Head,
         body: &[Bytes],
         waiter: Waiter,
@@ -104,8 +118,13 @@ impl Peer {
         slot.take_if(|(connection, _)| connection.is_closed());
         let (connection, _) =
             slot.get_or_insert_with(|| Connection::open(env, address.clone(), *settings, stretch.clone()));
-        (connection.clone(), connection.start(method, credit_bytes, head, body, waiter))
+        (connection.clone(), connection.start(request, head, body, waiter))
     }
+}
+
+/// The connection gives it its id.
+fn request_for(method: Method) -> Header {
+    Header { method, ..Header::new(Kind::Request, 0) }
 }
 
 /// One [`Peer`] for each address.

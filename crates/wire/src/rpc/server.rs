@@ -228,9 +228,9 @@ impl Server {
         let mut last_id = 0;
         loop {
             session.room_for_request().await;
-            let frame = inbox.next(|| session.note_heard()).await?;
+            let frame = inbox.next(|| session.note_bytes()).await?;
             session.note_frame();
-            let Header { kind, method, id, credit_bytes } = frame.header;
+            let Header { kind, method, id, credit_bytes, .. } = frame.header;
             match kind {
                 Kind::Request if id <= last_id => {
                     return Err(Error::Malformed(format!("call {id} follows call {last_id}")).into());

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 
 use super::crowd::Seat;
-use super::frame::{CallId, Frame};
+use super::frame::{CallId, Frame, LEISURE_SLOWS_BY};
 use super::outbox::Outbox;
 
 /// With this much unanswered, or unsent, a connection's further requests stay in the socket.
@@ -31,13 +31,18 @@ const LULL_AFTER_CALLS: u32 = 48;
 pub(super) struct Cost {
     bytes: usize,
     at_worst_bytes: usize,
+    is_at_leisure: bool,
 }
 
 impl Cost {
     pub fn of(frame: &Frame) -> Self {
         let bytes = frame.bytes() + CALL_OVERHEAD_BYTES;
         let stream_bytes = if frame.header.credit_bytes > 0 { STREAM_OVERHEAD_BYTES } else { 0 };
-        Self { bytes, at_worst_bytes: bytes + stream_bytes + HEAD_GROWTH * frame.head.len() }
+        Self {
+            bytes,
+            at_worst_bytes: bytes + stream_bytes + HEAD_GROWTH * frame.head.len(),
+            is_at_leisure: frame.header.is_at_leisure,
+        }
     }
 }
 
@@ -54,6 +59,8 @@ pub(super) struct Session {
     debts: Mutex<Debts>,
     answered: Notify,
     heard: Notify,
+    /// Part of a frame has come.
+    is_receiving: AtomicBool,
     wrote: AtomicBool,
 }
 
@@ -66,6 +73,7 @@ struct Streak {
 #[derive(Default)]
 struct Debts {
     unanswered_bytes: usize,
+    calls_not_at_leisure: usize,
     streams: FxHashMap<CallId, Credit>,
 }
 
@@ -80,6 +88,7 @@ impl Session {
             debts: Mutex::default(),
             answered: Notify::new(),
             heard: Notify::new(),
+            is_receiving: false.into(),
             wrote: false.into(),
         }
     }
@@ -89,6 +98,7 @@ impl Session {
         self.seat.iter().for_each(|seat| seat.begin_call(cost.at_worst_bytes));
         let mut debts = self.debts.lock();
         debts.unanswered_bytes += cost.bytes;
+        debts.calls_not_at_leisure += usize::from(!cost.is_at_leisure);
         let credit = (credit_bytes > 0).then(|| Arc::new(watch::Sender::new(Some(credit_bytes.into()))))?;
         debts.streams.insert(id, credit.clone());
         Some(credit)
@@ -98,6 +108,7 @@ impl Session {
         self.seat.iter().for_each(|seat| seat.end_call(cost.at_worst_bytes));
         let mut debts = self.debts.lock();
         debts.unanswered_bytes -= cost.bytes;
+        debts.calls_not_at_leisure -= usize::from(!cost.is_at_leisure);
         debts.streams.remove(&id);
         self.answered.notify_one();
     }
@@ -134,7 +145,13 @@ impl Session {
         }
     }
 
+    pub fn note_bytes(&self) {
+        self.is_receiving.store(true, Relaxed);
+        self.note_heard();
+    }
+
     pub fn note_frame(&self) {
+        self.is_receiving.store(false, Relaxed);
         let streak = &mut *self.lulls.lock();
         streak.frames = if std::mem::take(&mut streak.goes_on) { streak.frames.saturating_add(1) } else { 0 };
         self.damper.set(None);
@@ -156,14 +173,25 @@ impl Session {
         self.wrote.store(true, Relaxed);
     }
 
+    /// Whether the caller is sure to be waiting for nothing but calls at leisure.
+    fn is_at_leisure(&self) -> bool {
+        let debts = self.debts.lock();
+        (1..=MAX_UNANSWERED_BYTES).contains(&debts.unanswered_bytes)
+            && debts.calls_not_at_leisure == 0
+            && !self.is_receiving.load(Relaxed)
+    }
+
     /// Fills silences while the caller may be waiting. An idle connection has no timer.
     pub async fn send_heartbeats(&self, env: &Env, interval: Duration) -> Infallible {
+        let mut silent_intervals = 0;
         loop {
             if self.debts.lock().unanswered_bytes == 0 {
                 self.heard.notified().await;
             }
             env.sleep(interval).await;
-            if !self.wrote.swap(false, Relaxed) {
+            silent_intervals = if self.wrote.swap(false, Relaxed) { 0 } else { silent_intervals + 1 };
+            if silent_intervals >= if self.is_at_leisure() { LEISURE_SLOWS_BY } else { 1 } {
+                silent_intervals = 0;
                 self.outbox.push_heartbeat();
                 self.outbox.drained_to(0).await;
                 self.wrote.store(false, Relaxed);

@@ -60,6 +60,24 @@ fn a_slow_answer_is_waited_for_even_through_a_short_freeze() {
 }
 
 #[test]
+fn a_call_at_leisure_is_waited_for_and_a_freeze_is_found_out_late_unless_another_call_waits_too() {
+    for (is_alone, patiences) in [(true, 6.0..8.5), (false, 0.5..1.3)] {
+        Rig::run(async |rig| {
+            let mut reply = rig.peer.call_at_leisure(&Ask(1), &[]);
+            let _owed = rig.next_asked().await;
+            rig.world.sleep(PATIENCE.mul_f64(30.0 + 2.0 * rig.world.rng().f64())).await;
+            let _other = (!is_alone).then(|| rig.peer.call(&Ask(2)));
+            assert!(rig.world.env().timeout(5 * PATIENCE, &mut reply).await.is_none());
+            rig.server.pause();
+            let struck = rig.world.elapsed();
+            assert!(matches!(reply.await, Err(Error::ConnectionLost { .. })));
+            let took = (rig.world.elapsed() - struck).div_duration_f64(PATIENCE);
+            assert!(patiences.contains(&took), "{took}");
+        });
+    }
+}
+
+#[test]
 fn a_large_call_on_a_slow_link_is_waited_for() {
     Rig::run(async |rig| {
         rig.world.set_conditions(Conditions {
