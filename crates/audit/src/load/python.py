@@ -2,7 +2,10 @@
 
 import asyncio
 import json
+import os
 import sys
+import threading
+import time
 
 import anabranch
 from anabranch import aio
@@ -10,6 +13,13 @@ from anabranch import aio
 
 class Mishap(Exception):
     """What an application's own bug would raise."""
+
+
+def end_with(parent):
+    """A load that is killed cannot kill this, and its client would go on retrying for ever."""
+    while os.getppid() == parent:
+        time.sleep(1)
+    os._exit(1)
 
 
 def tell(report):
@@ -71,6 +81,7 @@ async def read(hosts, stream, start):
             tell([shown(reading.result()), reader.position()])
 
 
+threading.Thread(target=end_with, args=[os.getppid()], daemon=True).start()
 role, hosts, deadline, *arguments = sys.argv[1:]
 try:
     if role == "read":
