@@ -82,3 +82,4 @@ transaction in under a second, since appends at leisure get sixteen windows. The
 the same name, kept its 23 keys, and began again. They fell six minutes behind, and 120 s after the load had stopped the stage had copied 556,432 of 603,145
 events. `StagesExactlyOnce` reported those 23 lanes as unfinished, and nothing as repeated or skipped. The 59.7 s above may have had this cause, but
 its record is gone. Bounding a worker's first transactions should mend it, and has not been tried.
+Seed 818 then passed. Seed 820, on a debug build of 1702feb, stalled with the same worker last, while the others had progressed in 3.9 s. Its record was not judged.
