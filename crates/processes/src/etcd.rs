@@ -108,7 +108,8 @@ impl Etcd {
         // Without the first, history fills etcd's quota. Without the second, a returning member forces an election.
         command.args(["--auto-compaction-retention=10m", "--pre-vote=true"]);
         // Its requests are few and small, and more threads would only spend CPU on waking each other.
-        command.env("GOMAXPROCS", "1");
+        // Its log is synced for each, and the database behind that need not be.
+        command.env("GOMAXPROCS", "1").arg("--backend-batch-interval=1s");
         command.stdout(output.try_clone()?).stderr(output);
         Ok(command)
     }
