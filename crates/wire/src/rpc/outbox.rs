@@ -52,6 +52,8 @@ struct Queue {
     parts: VecDeque<Bytes>,
     /// Small things that follow `parts`, gathered into one.
     gathered: BytesMut,
+    /// How much the last buffer held that was not kept. The next begins as large, and need not grow.
+    expected_bytes: usize,
     unsent_bytes: usize,
     closed: bool,
 }
@@ -59,6 +61,7 @@ struct Queue {
 impl Queue {
     fn cut(&mut self) {
         if !self.gathered.is_empty() && self.gathered.capacity() > MAX_KEPT_BYTES {
+            self.expected_bytes = self.gathered.len().min(MAX_BYTES_BEFORE_YIELD);
             self.parts.push_back(std::mem::take(&mut self.gathered).freeze());
         } else if !self.gathered.is_empty() {
             self.parts.push_back(self.gathered.split().freeze());
@@ -80,6 +83,8 @@ impl Outbox {
         if queue.closed {
             return Ok(0);
         }
+        let expected_bytes = std::mem::take(&mut queue.expected_bytes);
+        queue.gathered.reserve(expected_bytes);
         let start = queue.gathered.len();
         queue.gathered.put_bytes(0, HEADER_BYTES);
         head.put(&mut queue.gathered);
