@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_client::{CommitMode, Step, WorkerOptions};
+use anabranch_client::{CommitMode, ReadOptions, Step, WorkerOptions};
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_storage::file_store::Conditions;
 use anabranch_wire::calls::events::MAX_APPEND_BYTES;
@@ -77,6 +77,44 @@ fn a_worker_whose_backlog_cannot_be_stored_within_one_transactions_time_takes_it
             assert!(world.count("transaction_timed_out") > 0);
         });
     }
+}
+
+/// The store needs many lives for the whole backlog, which the worker could read in a moment.
+#[test]
+fn a_worker_that_is_replaced_every_few_seconds_gets_through_its_backlog_on_a_throttled_log() {
+    const BACKLOG: u32 = 5000;
+    const LIFE: Duration = Duration::from_secs(3);
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (4 << 20, 64 << 10);
+        tuning.host.object_bytes = 256 << 10;
+        let rig = Rig::start(&world, tuning, 4).await;
+        rig.deployment.finish("writing", rig.write(BACKLOG, FILLER_BYTES)).await;
+        let sink = rig.client.create_stream("scored", 4, Default::default()).await.unwrap();
+        let write_bytes_per_s = Some(1 << 20);
+        rig.deployment.set_storage(Conditions { write_bytes_per_s, ..Conditions::default() }).await;
+        let options = WorkerOptions { name: Some("only".into()), commit_every: SECOND, ..Default::default() };
+        let live = async || {
+            let mut worker = rig.stream.worker("scoring", options.clone()).await.unwrap();
+            loop {
+                for event in worker.next_batch().await.unwrap() {
+                    worker.write_event(&sink, &event).await.unwrap();
+                }
+            }
+        };
+        let has_copied_all = async || {
+            world.env().timeout(LIFE, live()).await;
+            let until = Some(sink.tail().await.unwrap());
+            let mut reader = sink.reader(ReadOptions { until, ..ReadOptions::default() }).await.unwrap();
+            let mut copies = 0;
+            while let Some(batch) = reader.next_batch().await.unwrap() {
+                copies += batch.len() as u32;
+            }
+            (copies == BACKLOG).then_some(()).ok_or(format!("{copies} copies"))
+        };
+        rig.deployment.require("the end of the backlog", has_copied_all).await;
+        assert!(world.count("throttle_engaged") > 0);
+    });
 }
 
 /// The network carries the backlog in seconds, and would take many minutes to carry what follows each entry too.
