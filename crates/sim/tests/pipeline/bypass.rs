@@ -1,5 +1,7 @@
 //! A transaction's appends wait to go straight into an object, and something gets in their way.
 
+use std::time::Duration;
+
 use anabranch_client::{Event, Transaction};
 use anabranch_model::{Offset, Participant, Segment, ShadowId};
 use anabranch_sim::pipeline::{Draft, Tuning};
@@ -7,7 +9,7 @@ use anabranch_storage::file_store::Conditions;
 use anabranch_wire::calls::events::{Append, Outcome, Source, Write};
 use anabranch_wire::calls::orders::Verify;
 use anabranch_wire::rpc::{Peer, PeerSettings};
-use anabranch_world::World;
+use anabranch_world::{Node, World};
 use bytes::BytesMut;
 
 use crate::rig::{AGES, Rig, SECOND};
@@ -104,6 +106,44 @@ fn held_events_are_stored_once_whenever_the_power_fails() {
             assert_eq!(rig.audit().await, 2 * EVENTS as usize);
         });
     }
+}
+
+/// Held appends get few heartbeats, so they alone would take eight patiences to find a host silent.
+#[test]
+fn a_commit_waits_under_three_seconds_for_a_host_that_fell_silent_while_it_held_events() {
+    for (victim, tenths) in (0..3).flat_map(|victim| (5..60).step_by(6).map(move |tenths| (victim, tenths))) {
+        let freeze = wait_for_commit(victim, tenths * SECOND / 10, |_, host| host.pause());
+        let cut = wait_for_commit(victim, tenths * SECOND / 10, |world, host| {
+            world.cut(&world.node("world"), host)
+        });
+        assert!(freeze.max(cut) < 3 * SECOND, "host {victim} at {tenths}: {freeze:?}, {cut:?}");
+    }
+}
+
+/// A transaction is written for six seconds, and one of three hosts is struck meanwhile.
+fn wait_for_commit(victim: usize, strike_after: Duration, strike: fn(&World, &Node)) -> Duration {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 6).await;
+        let (mut transaction, host) = (rig.begin_filled(AGES, 0).await, &rig.deployment.hosts()[victim].node);
+        transaction.expect_flush_in(6 * SECOND);
+        let write = async {
+            for _ in 0..12 {
+                add(&rig, &mut transaction).await;
+                world.sleep(SECOND / 2).await;
+            }
+        };
+        futures::join!(write, async {
+            world.sleep(strike_after).await;
+            strike(&world, host);
+        });
+        let asked = world.elapsed();
+        rig.deployment.finish("a commit", rig.commit(&mut transaction)).await;
+        let waited = world.elapsed() - asked;
+        host.resume();
+        world.heal();
+        assert_eq!(rig.audit().await, 12 * EVENTS as usize);
+        waited
+    })
 }
 
 /// A client may hand in its receipt without waiting for the answer, and the commit would then rest on this alone.
