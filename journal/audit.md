@@ -70,16 +70,34 @@ nothing. The owners were alive and never read their logs again. Now long-term st
 controller is killed after them. The same control then stalled, and the real command passed.
 
 **A wrong guess.** A reader group that is behind was taken to hold back the stream's head, and seeds 810 and 811 broke `KeptToTheLimit`.
-The head moves on, and only positions last longer. Judged by that, both records pass. The guarantees now say so.
+The head moves on, and only positions last longer. Judged by that, both records pass. The guarantees now say so. As a control, a store that waits for no group broke `KeptToTheLimit` ten times in a run of five faults.
 
 **Results.** Seeds 800 to 807, 810, 811 and 815 to 817, at e1de877 and at cc784fa, while the audit grew: 366 faults, 18.8 million events in the final reads,
 and 51,661 refusals of what a client had no right to. No event was lost, repeated, reordered or let through. Without seed 815, every actor
 had progressed 6.9 s after a healing at the median, and 19.8 s at most.
 
-**Seed 815 failed `Progress`, and that is not mended.** After a few minutes, healings took up to 97 s, though the actors that never give up needed
+## The worker that stayed behind
+
+**Seed 815 failed `Progress`.** After a few minutes, healings took up to 97 s, though the actors that never give up needed
 26 s at most. The last was always the archiving stage's mortal worker. Once it was behind, each of its lives took about 15,000 events, some 20 MB, into a
 transaction in under a second, since appends at leisure get sixteen windows. The throttled log seldom took that before the worker was killed, mostly within 4 s. It came back under
 the same name, kept its 23 keys, and began again. They fell six minutes behind, and 120 s after the load had stopped the stage had copied 556,432 of 603,145
 events. `StagesExactlyOnce` reported those 23 lanes as unfinished, and nothing as repeated or skipped. The 59.7 s above may have had this cause, but
-its record is gone. Bounding a worker's first transactions should mend it, and has not been tried.
+its record is gone.
 Seed 818 then passed. Seed 820, on a debug build of 1702feb, stalled with the same worker last, while the others had progressed in 3.9 s. Its record was not judged.
+
+**The cure.** A new worker now flushes after 512 KB, and then after what the store would take in a second, until that is 8 MB
+([the trial](../crates/client/src/worker/trial.rs)). Both seeds were run again with `--faults 40`, once each and side by side, on release builds of 7c608e1. Both passed.
+
+| seed | 815 | 820 |
+| --- | --- | --- |
+| events in the final read | 1,554,919 | 1,762,805 |
+| looks that found the log throttled | 532 of 682 | 524 of 652 |
+| until every actor had progressed, median and longest | 6.3 and 9.9 s | 7.0 and 16.6 s |
+
+The mortal worker was never the last. Two runs prove little, and the ones that failed had a debug build of the load, so the simulator has the case too:
+20 MB of backlog, a log of 4 MB, storage that takes 1 MB/s, and a worker that lives for 3 s. It copies all 5,000 events in about 50 s. Without the trial it copies none in 150 s.
+
+**What is left.** The trial takes room for speed. With 3 s more between two lives the log has drained a little, so a first flush can be quick and end the trial.
+The same test then copied 3,628 events in 150 s. With 1 s more it finished. Keeping portions small until the first commit should mend that, but would cost every
+new worker its first transaction's bypass, and has not been tried.

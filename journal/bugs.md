@@ -68,3 +68,4 @@ What it was, what found it, and why earlier tests had not.
 - A connection that a server had ended stayed open until its last call was answered, since the session's damper owned the socket too. So an evicted or revoked client kept its descriptor, and heard silence in place of a close. Found by an independent review; `a_damper_that_is_kept_does_not_keep_its_socket_open`. The simulator's damper does not own its socket, and the real test dropped all of it at once.
 - A host touched 93 MB ahead as soon as anything had made it grow, even requests that it was shedding. Found by `huge_and_stalled_requests_are_shed_within_bounded_memory`, which had not been run before the change landed.
 - A host stopped on an assertion, by reading a log entry that was not yet acknowledged. While a shadow was being carried ahead, its commit merged it, a late copy of its append made another of the same name, and the carry's next step read that one. Nothing was lost. Found by the `pipeline` scenario (seeds 66969 and 75668); `a_carry_does_not_read_a_shadow_that_a_late_append_has_made_again_after_its_merge`. Until carrying began before the seals, no shadow that was being carried could be merged. It came in 2 seeds of 82,000, and a change is usually tried on 1,000.
+- A worker with a backlog took some 20 MB into each transaction, more than a throttled log could take in its life, so one that kept being killed seldom committed. Nothing was lost or repeated. Found by the audit (seeds 815 and 820); `a_worker_that_is_replaced_every_few_seconds_gets_through_its_backlog_on_a_throttled_log`. A worker cut its transactions down only after it had seen two fail, and the earlier test's worker lived to see that.

@@ -84,3 +84,16 @@ The first tests of failover passed with orders sent before their record was dura
 leader at 80 moments of a commit never lost a record that had been proposed, or else the client's retry made the same decision again.
 And the deposed leader had been sent a commit, whose record held its answers back by accident. Each now has a test that arranges
 exactly that case, and a mutant in `make mutants`.
+
+## The price of a stretched patience
+
+A client that finds one host after another silent [doubles its patience](../crates/client/src/hosts/wariness.rs), up to eight times, until 5 s have passed with no slow call.
+A relayed append asks for no second opinion, so a home that really freezes in that time is found out late. In the simulator, a terminal was cut off from all three hosts
+for a while, and one of them froze after the healing. These are its longest stalls from the freeze on, over the three choices of host:
+
+| cut off for | 0 s | 1.5 s | 2.5 s | 4 s | 8 s |
+| --- | --- | --- | --- | --- | --- |
+| frozen 3 s after the healing | 1.2 s | 2.1 s | 2.1 s | 4.2 s | 8.2 s |
+| frozen 6 s after | 1.1 s | 1.2 s | 1.2 s | 1.1 s | 1.2 s |
+
+That is not mended. Asking another host meanwhile would shorten it, but would open the very connections that the stretch is there to spare.
