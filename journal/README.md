@@ -54,6 +54,9 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [fresh-memory](fresh-memory.md): page faults and other stalls of a host's thread.
 - [small-hosts](small-hosts.md): where a small host's memory went, and why it has no huge pages.
 - [separate-machines](separate-machines.md): what latency and relaying really cost over a network, and four cures that were not.
+- [relay-timing](relay-timing.md): a relay that needs no agreeing clocks, and a window that follows the distance to the log.
+- [terminals-in-trouble](terminals-in-trouble.md): leaving a home that is cut off, without a storm of connections.
+- [eighty-machines](eighty-machines.md): why Fenwick's evening missed its limits at full size.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
 
 ## Checking it

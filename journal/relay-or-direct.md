@@ -35,7 +35,7 @@ These were compared by reasoning. Each call holds one container's appends, so a 
 A host that is cut off from the cluster, but not from clients, is never silent, and its own routes are stale. So a request
 that fails or is slow makes the client ask a *different* host for routes. That opens a second socket for a moment, even
 for a terminal. It does not help if the home has lost only its link to one owner, since the routes are then right. The
-first version missed that case. Now a home that gives errors for two patiences on end is left.
+first version missed that case. Now a home that gives errors for two patiences on end is left. Asking was later [made rarer](terminals-in-trouble.md).
 
 The longest wait for an acknowledgement in the simulator, with default settings, over 10 clients and 3 seeds, from
 `cargo test -p anabranch-client --test cluster connections -- --nocapture`:

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Fenwick's load for each host, on [5 and 20 virtual machines](../docs/scale.md), verified every event but missed the acknowledgement limit of
+Fenwick's load for each host, on 5 and 20 virtual machines at 7f1db8b, verified every event but missed the acknowledgement limit of
 50 ms at p99. It also scored 17% less on 20 than on 5. The guess had been that small messages would use up the hosts' one thread.
 They did not: a host used 0.35 cores, and its profile was flat. The machine as a whole used 1.8, most of it to move packets.
 
@@ -32,19 +32,19 @@ The first four share their machines, and so do the last two.
 - **Keeping each stream on a quarter of the hosts** would make every message larger. It was not tried: the streams peak at different times, and
   Fenwick's commits are to span 60 hosts.
 
-So the fall in the score with size is not cured.
+So the fall in the score with size is not cured. [eighty-machines](eighty-machines.md) has the full size.
 
 ## What else the machines showed
 
 - **Clocks differed** by 1 to 3 ms, and one by 12. So a relay's beat does not fall just before the owner's, as it does on one machine, and the two waits
   can add up. The beat has since gone from 4 to 10 ms. On five machines at 298bb05, relaying every 1 ms in its place gave a p50 of 24 ms against 31, a p99 of 76 against 128,
-  and the same score. That is one pair of runs, the second with a little more CPU withheld, so the default stays. It is the first thing to try again.
+  and the same score. That is one pair of runs, the second with a little more CPU withheld, so it was [tried again](relay-timing.md).
 - **A worker's appends are too small for the bypass,** from 20 hosts on, at about 25 KB a call. The logs took 12.6 bytes for each byte there, and 5.9 on five machines at 298bb05.
 - **A terminal stalled for 3.5 s** when one of five hosts froze, though the container was served again after 1.3 s. Every terminal that got an error
   opened a connection to ask another host for routes, and there was only one client machine. A terminal now does so only after half a second of errors. With that and
   much else changed, the run stalled for 1.9 s. But the wait also held back terminals whose home was cut off, and an isolation then stalled them for 3.09 s.
   So it now ends as soon as a second container fails. The next run was lost, and the one after that overloaded its client machine and
-  stalled for 15 s, so whether this helps is not known. Terminals that reconnect to a network that is dropping packets need a brake, and have none.
+  stalled for 15 s, so whether this helps is not known. Terminals that reconnect to a network that is dropping packets need a brake, which [came later](terminals-in-trouble.md).
 
 ## Hosts that join
 
