@@ -43,3 +43,9 @@ missed its latency limits, on a machine with a load average of about 75.
 
 Steps are smaller than was hoped: on a ramp, each only doubles the stream. Extrapolating the trend would save two or three scales. It
 has not been tried.
+
+## Hot keys that keep moving
+
+A stream's load was the sum of what had *lasted* in each of its ranges. Hot keys that move every few seconds last in none, so in `hot-keys` a stream had 23 segments
+where the workload's bound was 23.1, and the load asked for 50. The stream's load is now weighed as a whole. Lowering the mean load for each segment, from 1.5 targets to 1.3,
+was tried too, and split a stream with one hot key needlessly.

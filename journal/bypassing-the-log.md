@@ -27,7 +27,7 @@ One new record says that a stretch of a shadow lies in an object, and is judged 
 Anything that is wrong by then, be it a repeat, an ended transaction or a throttled log, takes the old way and gets the old answer.
 
 The client says how long an append may wait: until 100 ms before its expected flush, and 2 s at most. The host falls back on the log if an object
-would be under 2 MB or late, so slow long-term storage never delays a commit. A flush that comes early sends one append again to each container,
+would be under 1 MB or late, so slow long-term storage never delays a commit. A flush that comes early sends one append again to each container,
 which ends the wait for all the others.
 
 ## What it gave
@@ -41,7 +41,23 @@ which ends the wait for all the others.
 Most of their cost was for each sync and not for each byte. That showed what to do [next](gather-time.md), and the room on the disk is what
 lets that longer beat keep to the limit of 20 ms.
 
-It does nothing for transactions that are short, or spread so thinly that a call is under 64 KB. Keeping such a call waiting costs more in heartbeats than
-the log does. Fenwick's 3,000 workers on 80 hosts are of that kind.
-
 An independent review found that a held append kept its connection's whole read buffer alive ([bugs](bugs.md)), so it is now copied.
+
+## Thin transactions
+
+At first it did nothing for a transaction that is spread over so many segments that it waits in the client until the flush. Fenwick's 3,000 workers are of that kind, and
+`commit-crash-scale` logged 13.4 bytes for each.
+
+| option | |
+| --- | --- |
+| send every two seconds, as heavy workers do | five times the appends and calls, which are what such a transaction costs. Not built |
+| stop reading a second before the tick, so that the flush has nothing left | adds to the time from end to end, and a worker is to read as fast as it can. Not built |
+| **send once, a second before the flush, and the last tenth with it** | one more call to each host. Kept |
+
+That took it to 7.4, of which 3.2 are the terminals' own. **It saved no CPU on one machine** (7,662 against 7,547 and 7,878): the second set of appends costs
+what the bytes did. It is kept for [the disk](shared-disk.md), and for the network. Objects then hold one second of a stream, which is 3 to 5 MB there, and not 16.
+
+A held call used to cost a heartbeat every 250 ms, which is why calls under 64 KB were never held. Such a call now says that it expects to wait, and a connection that has only those
+gets one every 2 s. A frozen host is still noticed a second after the flush. So calls of 16 KB are worth holding.
+
+It still does nothing for transactions of about a second or less.

@@ -64,5 +64,5 @@ The stall in `commit-crash-scale` is a commit just after the scale from 256 segm
 then about 200,000 shadows of 5 KB, the seals had run out of patience, and the busiest host's thread was full. One cause was
 bookkeeping: every batch of orders looked through every carried shadow. With that fixed, and a limit on how often shadows are
 looked through, a small copy of that scale on a busy machine stalled for 0.4 s instead of 3.3 s. That is one run each, and the
-machine was busier in the first. The workload itself was not run again. A step for each shadow is still the cost there, and copying
-many in one step is the thing to try next.
+machine was busier in the first. The workload itself was not run again. We took the step for each shadow to be the cost there, and
+[were wrong](shared-disk.md).

@@ -27,8 +27,9 @@ On a busy machine, at 335cd1c. Its noise is taken out by dividing the servers' C
 | none | 10 ms | 19.6 | 7.5 | 8.6 |
 | none, and sockets are read once a beat (34b415a) | 10 ms | 18.0, 18.3 | 6.5, 7.4 | 9.5, 10.3 |
 
-A client now lingers only if it sends over 4,000 events a second. A container writes on the half beat too if a commit may be waiting, and at once for
-a caller that is alone, so a program that writes and waits is not held to 100 events a second.
+A client now lingers only if it sends over 4,000 events a second. A container writes on the half beat too for the controller's orders and for carrying, and at once for
+a caller that is alone, so a program that writes and waits is not held to 100 events a second. Flushes had the half beat as well, but with hundreds of workers one is always waiting.
+Without it, log servers took 89 CPU seconds in `commit-crash-scale` where they had taken 97, in one run each.
 
 ## Waiting in the socket
 

@@ -60,3 +60,7 @@ Three members on a RAM disk, one run each, side by side:
 Under the pipeline it went from 7.9% of a core (one run) to 5.9 and 7.0 (two). We then ask it 29 things a second, of which 7 are writes, and open 5 watches. Those seem to come from
 the controller's log being truncated about once a second, which makes everyone who follows the leader read its record again. That was left as it is.
 With no load, all of our own processes take 3.2% of a core together, and etcd 4.6.
+
+Every object also truncated its log, which was most of etcd's 25 to 30 writes a second in the pipeline. A log with room to spare now truncates once a second.
+Three members, idle and at 6 writes a second, in ms of CPU a second and one run each: 38 and 72 by default, 29 and 58 with `--backend-batch-interval=1s`, and 26 and 52 with
+heartbeats of 200 ms as well. The last was left, since it makes elections coarser.
