@@ -28,7 +28,7 @@ the disk's queue, a sync waits behind it. So the cures are fewer bytes, and no b
 - **A small carry.** Hosts copied every shadow that appeared between a scale's plan and its seals, though most committed milliseconds later, to the predecessors. That doubled
   the writes, and they never caught up. Now the seals go at once if under 8 MB is left. The first version went by size alone, and two fault tests failed: with slow long-term
   storage, commits then waited for it. So it must also be in the cache.
-- **Reads.** Readers that catch up had 96 blocks at the disk. That did not matter here, but it took the p99 in those seconds of `catch-up` from 41 to 72 ms down to 16.
+- **Reads.** Readers that catch up had 96 blocks at the disk. That did not matter here, but in `catch-up` the worst such second's p99 fell to 16 ms, from 72 and 41.
 - **Uploads in step.** Hosts with equal loads fill their objects together: eight uploads of 16 MB are 100 ms of the disk. Each object now comes up to 40% early, at random.
   In the first 24 s of the workload, the events that took over 20 ms went from 10,900 to 1,400 and 5,200, together with the easy pace.
 
@@ -38,4 +38,4 @@ the disk's queue, a sync waits behind it. So the cures are fewer bytes, and no b
   Bursts are spread at random, which probably puts them out of step again. With 17 workers on a segment, filtering is a tenth of a host's time. One index for all of them is the next thing to try.
 - **Idle connections' buffers.** Each worker's connection kept up to 512 KB. Giving them back took a host from about 980 MB to 850, where more was expected. Only 360 MB of
   that is in use, mostly cached blocks. The rest is the allocator's, and [headroom](fresh-memory.md).
-- All hosts take their first snapshot at about 7 s, and that second's p99 is 17 to 42 ms. A container that goes home stops for 150 to 400 ms. Together they are about a fifth of the 1% that may be late.
+- All hosts take their first snapshot at about 7 s, and that second's p99 is 17 to 42 ms. A container that goes home stops for 150 to 400 ms. Neither makes many events late.

@@ -105,11 +105,12 @@ impl Bypass {
     /// Takes out what is still held of an object that has become durable.
     pub fn take_stored(&mut self, stream: StreamId, object: ObjectNumber) -> Vec<Held> {
         let mut stored = Vec::new();
-        self.parties.retain(|(of, ..), all| {
-            let is_in_it = |held: &mut Held| *of == stream && held.place.is_some_and(|(it, _)| it == object);
+        let is_in_it = |held: &mut Held| held.place.is_some_and(|(it, _)| it == object);
+        let emptied = self.parties.extract_if(parties_of(stream), |_, all| {
             stored.extend(std::iter::from_fn(|| all.pop_front_if(is_in_it)));
-            !all.is_empty()
+            all.is_empty()
         });
+        emptied.for_each(drop);
         self.held_bytes -= stored.iter().map(|held| held.pending.held_bytes()).sum::<u64>();
         stored
     }

@@ -48,7 +48,7 @@ impl Cursor {
 }
 
 /// All that goes into one object.
-struct Cargo {
+struct Ingredients {
     plan: Plan,
     /// Events that bypass the log.
     held: Vec<Bytes>,
@@ -63,9 +63,9 @@ pub(super) async fn tier(container: Arc<Container>) {
     loop {
         let log = progress.borrow_and_update().clone();
         while uploads.len() < settings.uploads
-            && let Some(cargo) = plan_next(&container, &log, &mut cursors)
+            && let Some(ingredients) = plan_next(&container, &log, &mut cursors)
         {
-            uploads.push_back(env.spawn(upload(container.clone(), cargo)));
+            uploads.push_back(env.spawn(upload(container.clone(), ingredients)));
             began.push_back(env.now());
         }
         let is_holding = divert_overdue(&container, began.front().copied());
@@ -101,7 +101,7 @@ fn plan_next(
     container: &Container,
     log: &Progress,
     cursors: &mut BTreeMap<StreamId, Cursor>,
-) -> Option<Cargo> {
+) -> Option<Ingredients> {
     let mut core = container.core.lock();
     let (entries, stream) = due(container, &core, log, cursors).min_by_key(|(entries, _)| entries.start)?;
     let (settings, cursor) = (&container.settings, cursors.get_mut(&stream)?);
@@ -113,7 +113,7 @@ fn plan_next(
     let next_object = ObjectNumber(object.0 + u64::from(plan.record.object.is_some()));
     let is_paging = cursor.is_paging || plan.record.has_pages();
     *cursor = Cursor { is_paging, ..Cursor::at((entries.end, next_object), &container.env) };
-    Some(Cargo { plan, held })
+    Some(Ingredients { plan, held })
 }
 
 /// The streams that should have an object made now, each with the entries that it would take.
@@ -153,7 +153,10 @@ fn due(
 }
 
 /// Tries until the object is durable, or its stream is gone. Gives its record and its blocks.
-async fn upload(container: Arc<Container>, Cargo { mut plan, mut held }: Cargo) -> (Tiered, Vec<Bytes>) {
+async fn upload(
+    container: Arc<Container>,
+    Ingredients { mut plan, mut held }: Ingredients,
+) -> (Tiered, Vec<Bytes>) {
     let stream = plan.record.stream;
     let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new()) };
     let name = ObjectName { container: container.id, stream, number, maker };

@@ -3,9 +3,11 @@
 //! Every answer waits for an entry that was sent after its request arrived, even "not stored". So an owner that
 //! has been replaced, and does not know it, can say nothing at all.
 
+mod bypassing;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anabranch_ledger::{Progress, Replicated, Urgency};
 use anabranch_model::{ContainerId, Error, Lsn, SegmentId};
@@ -17,7 +19,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::admission::{Admission, Lane};
-use super::bypass::{Bypass, Held, Party};
+use super::bypass::Bypass;
 use super::cache::Cache;
 use super::gathering::Gathering;
 use super::load::Load;
@@ -25,7 +27,7 @@ use super::tails::Tails;
 use super::throttle::Throttle;
 use super::window::Window;
 use crate::Settings;
-use crate::state::{Record, State, Tiered, Verdict};
+use crate::state::{Record, State, Verdict};
 use crate::write::{Pending, Slot};
 
 pub(super) struct Core {
@@ -139,63 +141,6 @@ impl Core {
         receiver
     }
 
-    /// Keeps an append for an object, or gives it back if it should take the log.
-    pub fn hold(&mut self, pending: Pending, leisure: Duration) -> Option<Pending> {
-        let Some(party) = self.party(&pending).filter(|_| !leisure.is_zero()) else { return Some(pending) };
-        let now = self.env.now();
-        let has_time = self.bypass.holds(party) || !self.bypass.is_ripe(now + leisure, now);
-        let has_room =
-            !self.throttle.is_limiting() && self.bypass.held_bytes() < self.settings.bypass_bytes();
-        // The answer is how a participant hears of a seal.
-        let is_open = self.state().segment(pending.append.segment).is_ok_and(|segment| !segment.is_sealed());
-        let may_wait = self.is_serving() && is_open && has_time && has_room;
-        let Some(keys) = may_wait.then(|| self.state().keys(&pending.append, &pending.events)).flatten()
-        else {
-            return Some(pending);
-        };
-        self.bypass.hold(party, Held { pending, keys, due: now + leisure, place: None });
-        None
-    }
-
-    fn party(&self, Pending { append, .. }: &Pending) -> Option<Party> {
-        let Source::Shadow { txn, participant, .. } = append.source else { return None };
-        Some((self.state().segment(append.segment).ok()?.stream, txn, participant))
-    }
-
-    /// Sends what a party has held through the log. Gives whether there was anything.
-    pub fn divert(&mut self, party: Party) -> bool {
-        let was_held = self.bypass.holds(party);
-        if was_held {
-            self.env.count("bypass_given_up");
-            self.bypass.release(party).for_each(|pending| _ = self.take_in(pending));
-        }
-        was_held
-    }
-
-    /// Records an object that has become durable, and the held appends that are in it.
-    pub fn note_tiered(&mut self, tiered: Tiered) {
-        let stored = tiered.object.map(|(object, _)| self.bypass.take_stored(tiered.stream, object));
-        self.propose(Record::Tiered(tiered), Urgency::Relief);
-        for Held { pending, keys, place, .. } in stored.into_iter().flatten() {
-            let place = place.expect("it is in the object");
-            let verdict = self.state().judge_bypassing(&pending.append, place);
-            let Some(Verdict { record: Some(record), outcome }) =
-                verdict.filter(|_| !self.throttle.is_limiting())
-            else {
-                self.take_in(pending);
-                continue;
-            };
-            self.env.count("log_bypassed");
-            if matches!(outcome, Outcome::Shadow { sealed: false, .. }) {
-                let load = self.loads.entry(pending.append.segment).or_default();
-                keys.into_iter().for_each(|key| load.note_event(key));
-                load.note_bytes(pending.append.bytes);
-            }
-            let lsn = self.propose(record, Urgency::Data);
-            self.waiters.push_back((lsn, Waiter::Append(pending.slot, outcome)));
-        }
-    }
-
     /// Takes an append, now or when there is room. Gives whether [`Core::step`] has anything new to think about.
     pub fn submit(&mut self, pending: Pending) -> bool {
         let has_diverted = self.party(&pending).is_some_and(|party| self.divert(party));
@@ -212,7 +157,7 @@ impl Core {
         match lane {
             Ok(lane)
                 if !self.admission.is_waiting(lane)
-                    && is_open(&self.machine, &self.throttle, &self.window, lane) =>
+                    && has_room_for(&self.machine, &self.throttle, &self.window, lane) =>
             {
                 self.admit(pending);
                 self.write_at() != was_due
@@ -278,7 +223,7 @@ impl Core {
             self.env.count("throttle_engaged");
         }
         while let Some((lane, pending)) =
-            self.admission.pop(|lane| is_open(&self.machine, &self.throttle, &self.window, lane))
+            self.admission.pop(|lane| has_room_for(&self.machine, &self.throttle, &self.window, lane))
         {
             let stored_bytes = self.admit(pending);
             self.admission.charge(lane, stored_bytes);
@@ -353,8 +298,7 @@ impl Core {
     }
 }
 
-/// Whether it may be this lane's turn.
-fn is_open(machine: &Replicated<State>, throttle: &Throttle, window: &Window, lane: Lane) -> bool {
+fn has_room_for(machine: &Replicated<State>, throttle: &Throttle, window: &Window, lane: Lane) -> bool {
     let window_bytes = if lane.is_direct { window.direct_bytes() } else { window.bytes() };
     throttle.allows()
         && machine.allowance().is_some()

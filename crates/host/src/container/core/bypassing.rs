@@ -1,0 +1,71 @@
+//! The path of an append that bypasses the log: held, put in an object, and only then judged, applied and answered.
+
+use std::time::Duration;
+
+use anabranch_ledger::Urgency;
+use anabranch_wire::calls::events::{Outcome, Source};
+
+use super::{Core, Waiter};
+use crate::container::bypass::{Held, Party};
+use crate::state::{Record, Tiered, Verdict};
+use crate::write::Pending;
+
+impl Core {
+    /// Keeps an append for an object, or gives it back if it should take the log.
+    pub fn hold(&mut self, pending: Pending, leisure: Duration) -> Option<Pending> {
+        let Some(party) = self.party(&pending).filter(|_| !leisure.is_zero()) else { return Some(pending) };
+        let now = self.env.now();
+        let has_time = self.bypass.holds(party) || !self.bypass.is_ripe(now + leisure, now);
+        let has_room =
+            !self.throttle.is_limiting() && self.bypass.held_bytes() < self.settings.bypass_bytes();
+        // The answer is how a participant hears of a seal.
+        let is_unsealed =
+            self.state().segment(pending.append.segment).is_ok_and(|segment| !segment.is_sealed());
+        let may_wait = self.is_serving() && is_unsealed && has_time && has_room;
+        let Some(keys) = may_wait.then(|| self.state().keys(&pending.append, &pending.events)).flatten()
+        else {
+            return Some(pending);
+        };
+        self.bypass.hold(party, Held { pending, keys, due: now + leisure, place: None });
+        None
+    }
+
+    pub(super) fn party(&self, Pending { append, .. }: &Pending) -> Option<Party> {
+        let Source::Shadow { txn, participant, .. } = append.source else { return None };
+        Some((self.state().segment(append.segment).ok()?.stream, txn, participant))
+    }
+
+    /// Sends what a party has held through the log. Gives whether there was anything.
+    pub fn divert(&mut self, party: Party) -> bool {
+        let was_held = self.bypass.holds(party);
+        if was_held {
+            self.env.count("bypass_given_up");
+            self.bypass.release(party).for_each(|pending| _ = self.take_in(pending));
+        }
+        was_held
+    }
+
+    /// Records an object that has become durable, and the held appends that are in it.
+    pub fn note_tiered(&mut self, tiered: Tiered) {
+        let stored = tiered.object.map(|(object, _)| self.bypass.take_stored(tiered.stream, object));
+        self.propose(Record::Tiered(tiered), Urgency::Relief);
+        for Held { pending, keys, place, .. } in stored.into_iter().flatten() {
+            let place = place.expect("it is in the object");
+            let verdict = self.state().judge_bypassing(&pending.append, place);
+            let Some(Verdict { record: Some(record), outcome }) =
+                verdict.filter(|_| !self.throttle.is_limiting())
+            else {
+                self.take_in(pending);
+                continue;
+            };
+            self.env.count("log_bypassed");
+            if matches!(outcome, Outcome::Shadow { sealed: false, .. }) {
+                let load = self.loads.entry(pending.append.segment).or_default();
+                keys.into_iter().for_each(|key| load.note_event(key));
+                load.note_bytes(pending.append.bytes);
+            }
+            let lsn = self.propose(record, Urgency::Data);
+            self.waiters.push_back((lsn, Waiter::Append(pending.slot, outcome)));
+        }
+    }
+}
