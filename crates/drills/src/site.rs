@@ -73,13 +73,15 @@ impl Site {
         )
     }
 
-    /// The long-term objects' files, with their sizes.
+    /// The files of containers' long-term objects, with their sizes.
     pub fn objects(&self) -> Result<Vec<(PathBuf, u64)>> {
         let mut objects = Vec::new();
         for store in self.nodes(Role::FileStore) {
             objects.extend(Self::files(&store.folder)?);
         }
-        objects.retain(|(path, _)| path.file_name().is_some_and(|name| name.as_encoded_bytes()[0] != b'.'));
+        objects.retain(|(path, _)| {
+            path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"container-"))
+        });
         objects.sort();
         Ok(objects)
     }

@@ -24,7 +24,7 @@ pub fn blocks_and_pages(mut dice: Dice) {
             deployment.finish("a write", write).await;
             world.sleep(SECOND / 2).await;
         }
-        let (names, objects): (Vec<_>, Vec<_>) = deployment.shelf.objects().into_iter().unzip();
+        let (names, objects): (Vec<_>, Vec<_>) = deployment.objects().into_iter().unzip();
         for _ in 0..dice.below(3) {
             deployment.shelf.damage(&dice.pick(&names), |bytes| match dice.below(5) {
                 0 => bytes.truncate(dice.below(bytes.len())),

@@ -1,6 +1,7 @@
 //! Starts a host, and hands each call to the part that answers it.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anabranch_ledger::{LogClient, Node};
@@ -13,11 +14,13 @@ use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::{EventsCall, ForgetWriter, GetMarks};
 use anabranch_wire::calls::orders::{Obey, OrdersCall};
 use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server, ServerLimits};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::Settings;
 use crate::access::Access;
+use crate::badge::Badged;
 use crate::carry::Carries;
 use crate::carry_ahead::Ahead;
 use crate::checkup::checkup;
@@ -42,7 +45,7 @@ pub(crate) struct Host {
     forwarder: Arc<Forwarder>,
 }
 
-/// Serves until the process ends. Fails only if the registry refuses it.
+/// Serves until the process ends. Fails only if the registry refuses it, or `storage` is not the cluster's.
 pub async fn run(
     env: &Env,
     node: Node,
@@ -52,6 +55,10 @@ pub async fn run(
     settings: Settings,
 ) -> Result<Infallible> {
     let cluster = registry.cluster().await?;
+    let storage = Arc::new(Badged::new(storage));
+    let mut badge_found = pin!(storage.find_badge(env, &registry).fuse());
+    // A host should not join only to stop, but it is needed most when storage is down.
+    env.timeout(settings.patience / 4, &mut badge_found).await.transpose()?;
     let Node { name, machine, address } = node.clone();
     let (boot, containers) = (BootId(env.random()), settings.containers);
     let record = HostRecord { name, machine, address, boot, containers, draining: false };
@@ -66,7 +73,7 @@ pub async fn run(
         surroundings: Surroundings {
             env: env.clone(),
             settings: settings.clone(),
-            storage,
+            storage: storage.clone(),
             cache_bytes: Arc::default(),
             turns: Arc::new(Turns::new(env)),
             rounds: Arc::new(Rounds::new(env, settings.gather)),
@@ -97,6 +104,7 @@ pub async fn run(
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     tokio::select! {
         biased;
+        Err(error) = badge_found => Err(error),
         never = server.run(listener) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, peers) => Ok(never),
     }

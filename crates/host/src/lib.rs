@@ -4,6 +4,7 @@
 //! long-term storage. The files here route each request to the container that it is for, wherever that is.
 
 mod access;
+mod badge;
 mod beat;
 mod burst;
 mod carry;

@@ -25,6 +25,20 @@ impl Record for Cluster {
     type Key = str;
 }
 
+/// Names the objects by which a host knows the cluster's long-term storage. They exist before this does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Badge(pub u64);
+
+impl Badge {
+    pub const KEY: &str = "badge";
+}
+
+impl Record for Badge {
+    const FOLDER: &str = "long-term/";
+    const VERSION: u8 = 1;
+    type Key = str;
+}
+
 /// Written by a log server each time that it starts, before it answers anyone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogServerRecord {

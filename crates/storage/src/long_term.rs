@@ -32,6 +32,12 @@ pub trait LongTerm: Send + Sync + 'static {
 
     /// Succeeds also if there is no such object.
     async fn delete(&self, name: &str) -> Result<()>;
+
+    /// Names that begin with `stem`, one for each of the places among which objects are divided. With other
+    /// places, or the same in another order, some would be different or be looked for elsewhere.
+    fn name_in_each_place(&self, stem: &str) -> Vec<String> {
+        vec![stem.into()]
+    }
 }
 
 /// A name that passes cannot lead out of a folder.

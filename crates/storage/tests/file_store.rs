@@ -225,3 +225,20 @@ async fn drafts_are_never_listed_and_leave_no_files() {
     assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
     assert!(DiskShelf::open(folder.path()).is_err(), "the folder is in use");
 }
+
+#[test]
+fn no_other_list_of_instances_finds_an_object_in_each_place() {
+    Rig::run(3, async |rig| {
+        try_join_all(rig.store.name_in_each_place("badge").into_iter().map(|name| rig.put(name, 1)))
+            .await
+            .unwrap();
+        let lists: [&[usize]; 6] = [&[0, 1, 2], &[0, 2, 1], &[1, 0, 2], &[0, 1], &[0, 1, 2, 2], &[0, 1, 1]];
+        for list in lists {
+            let addresses = Vec::from_iter(list.iter().map(|&index| rig.instances[index].0.address(1)));
+            let store = FileStore::new(&rig.world.env(), &addresses);
+            let names = store.name_in_each_place("badge");
+            let found = try_join_all(names.iter().map(|name| store.get(name, 0..1))).await;
+            assert_eq!(matches!(found, Err(Error::NotFound(_))), list != [0, 1, 2], "{list:?}");
+        }
+    });
+}

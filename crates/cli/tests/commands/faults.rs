@@ -42,3 +42,24 @@ fn a_damaged_long_term_object_is_reported_and_never_printed() {
     shell.node(Role::Host, 0).restart().unwrap();
     shell.fails("", "read s", "damaged");
 }
+
+#[test]
+fn a_host_that_is_given_other_long_term_storage_stops_and_leaves_nothing_there() {
+    let mut shell = Shell::with_plan(&["s"], |plan| plan.flag(Role::Host, "--tier-after=100ms"));
+    shell.pipe(numbers(0..100), "write s");
+    let [registry, store] = [Role::Registry, Role::FileStore].map(|role| shell.node(role, 0).address.clone());
+    let store_folder = shell.node(Role::FileStore, 0).folder.clone();
+    let is_an_object = |file: fs::DirEntry| file.file_name().to_string_lossy().starts_with("container-");
+    wait_for("tiering", || Ok(fs::read_dir(&store_folder)?.flatten().any(is_an_object).then_some(())))
+        .unwrap();
+
+    let folder = tempfile::TempDir::new().unwrap();
+    for other in [folder.path().display().to_string(), format!("file-store://{store},{store}")] {
+        let host = format!("host --name stray --registry {registry} --long-term {other}");
+        let output = shell.command(&host).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("not the cluster's long-term storage"), "{said}");
+    }
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+    assert_eq!(shell.run("read s"), numbers(0..100).trim_end());
+}

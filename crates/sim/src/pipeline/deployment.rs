@@ -1,5 +1,6 @@
 //! Every real server on a simulated machine of its own: a [`Cluster`], with controllers, hosts and a file store.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use anabranch_platform::{Env, Listener};
 use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
 use anabranch_wire::calls::orders::Phase;
 use anabranch_world::World;
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::Tuning;
@@ -61,6 +63,11 @@ impl Deployment {
 
     pub fn hosts(&self) -> Vec<Arc<Process>> {
         self.hosts.lock().clone()
+    }
+
+    /// All that containers have in long-term storage.
+    pub fn objects(&self) -> BTreeMap<String, Bytes> {
+        self.shelf.objects().into_iter().filter(|(name, _)| !name.starts_with("badge-")).collect()
     }
 
     pub fn host_addresses(&self) -> Vec<Address> {

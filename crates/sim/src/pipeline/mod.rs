@@ -193,7 +193,7 @@ impl Trial {
         }
         let is_empty = async || {
             let open = deployment.finish("listing transactions", self.client.transactions()).await;
-            let objects = Vec::from_iter(deployment.shelf.objects().into_keys());
+            let objects = Vec::from_iter(deployment.objects().into_keys());
             (open.is_empty() && objects.is_empty())
                 .then_some(())
                 .ok_or(format!("{open:?} and {objects:?} remain"))

@@ -90,17 +90,14 @@ async fn freeze_the_owner(world: World, unreachable: &[&str]) {
             world.cut(&process.node, &owner.node);
         }
     }
-    let objects = rig.deployment.shelf.objects();
+    let objects = rig.deployment.objects();
     assert!(objects.keys().any(|name| name.ends_with("-2")), "the new owner has made no object");
     owner.node.resume();
     let late = env.timeout(FREEZE, late).await.flatten().expect("the old owner answers");
     assert!(matches!(late.outcomes[..], [Outcome::Failed(_)]), "the old owner answered {late:?}");
     rig.deployment.finish("the last round", send_round(&rig, &mut writers).await).await;
     world.sleep(FREEZE).await;
-    assert!(
-        objects.keys().all(|name| rig.deployment.shelf.objects().contains_key(name)),
-        "an object is gone"
-    );
+    assert!(objects.keys().all(|name| rig.deployment.objects().contains_key(name)), "an object is gone");
 
     world.heal();
     for host in rig.deployment.hosts() {

@@ -53,7 +53,7 @@ fn two_replaced_owners_whose_objects_land_late_overwrite_and_delete_nothing() {
         }
         rig.write(50, 100).await.unwrap();
         world.sleep(3 * SECOND).await;
-        let objects = rig.deployment.shelf.objects();
+        let objects = rig.deployment.objects();
         assert!(!objects.is_empty());
 
         // They can reach long-term storage, and nothing that could tell them that they have been replaced.
@@ -65,9 +65,9 @@ fn two_replaced_owners_whose_objects_land_late_overwrite_and_delete_nothing() {
                 .for_each(|node| world.cut(&owner.node, &node));
             owner.node.resume();
         }
-        until(&rig, "the late objects", || rig.deployment.shelf.objects().len() >= objects.len() + 2).await;
+        until(&rig, "the late objects", || rig.deployment.objects().len() >= objects.len() + 2).await;
         world.sleep(30 * SECOND).await;
-        let now = rig.deployment.shelf.objects();
+        let now = rig.deployment.objects();
         assert!(objects.iter().all(|(name, bytes)| now.get(name) == Some(bytes)));
         world.heal();
         assert_eq!(audit_after_a_power_cut(&rig).await, 152);
@@ -128,9 +128,9 @@ fn the_log_keeps_events_until_their_object_is_durable() {
             rig.write(20, 500).await.unwrap();
             world.sleep(SECOND / 2).await;
         }
-        assert!(world.count("snapshot_taken") > 0 && rig.deployment.shelf.objects().is_empty());
+        assert!(world.count("snapshot_taken") > 0 && rig.deployment.objects().is_empty());
         assert_eq!(audit_after_a_power_cut(&rig).await, 800);
-        assert!(rig.deployment.shelf.objects().is_empty());
+        assert!(rig.deployment.objects().is_empty());
     });
 }
 

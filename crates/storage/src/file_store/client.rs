@@ -62,7 +62,11 @@ impl FileStore {
     }
 
     fn holder(&self, name: &str) -> &Instance {
-        &self.instances[(xxh3_64(name.as_bytes()) % self.instances.len() as u64) as usize]
+        &self.instances[self.place_of(name)]
+    }
+
+    fn place_of(&self, name: &str) -> usize {
+        (xxh3_64(name.as_bytes()) % self.instances.len() as u64) as usize
     }
 }
 
@@ -93,6 +97,12 @@ impl Instance {
 
 #[async_trait]
 impl LongTerm for FileStore {
+    fn name_in_each_place(&self, stem: &str) -> Vec<String> {
+        let places = self.instances.len();
+        let names = || (0..).map(|number| format!("{stem}-in-{places}-{number}"));
+        (0..places).filter_map(|place| names().find(|name| self.place_of(name) == place)).collect()
+    }
+
     async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
         self.put_with_checksums(name, parts, &[]).await
     }
