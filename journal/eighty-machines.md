@@ -41,4 +41,4 @@ its own name in the registry, which had cost etcd a probe a second for each. Tha
 ## A slip that found a hazard
 
 Two benchmark runs were once started on overlapping machines, and hosts of one joined the other's registry, with a longer list of file store instances. They were accepted, took over containers, and
-could not find their objects, so workers failed with "the long-term object does not exist". That run was thrown away. Nothing checks that a host's long-term storage is its cluster's, and that is still so.
+could not find their objects, so workers failed with "the long-term object does not exist". That run was thrown away. Nothing checked that a host's long-term storage is its cluster's. [That is fixed](bugs.md).
