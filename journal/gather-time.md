@@ -1,7 +1,8 @@
 # How long to gather a batch, and where to wait
 
 A busy container writes to its log on a beat. A longer beat means fewer syncs and wake-ups, and a longer wait for each append. The limit of 20 ms leaves about
-10 for waiting, and the question is how to spend them. All runs are single ones of the [short pipeline](../docs/performance.md#short-variants), and differ by about 5% when repeated.
+10 for waiting, and the question is how to spend them. All runs are of the [short pipeline](../docs/performance.md#short-variants).
+Except where they are [repeated](#repeated-10-ms-against-4), they are single ones, and runs of one build can differ by 5 to 18%.
 
 ## First answer: 5 ms in the client, and 4 at the host
 
@@ -50,6 +51,28 @@ and polling fell from 6% of a host to 5%. Fat LTO bought nothing for a build tha
 
 **It broke one workload.** With 500 clients on five hosts, a client's connection to its home carried both direct calls and ones to be relayed. Those waited a beat in
 the socket and another in the relay, and the p99 was 25 ms in every second. A connection is now left unread only after 48 direct calls in a row, and that p99 is 17.
+
+## Repeated: 10 ms against 4
+
+At 7c608e1, on an otherwise idle machine, in the order shown. The setting moves the relay's beat too. Every run passed.
+
+```
+for i in 1 2 3; do $B run short.toml; ANABRANCH_GATHER=4ms $B run short.toml; ANABRANCH_CONTAINERS=2 $B run short.toml; done
+```
+
+The third of each round is in [logs a host](logs-per-host.md). Latencies are in milliseconds.
+
+| gather | score | log servers' CPU s | hosts' CPU s | ack p50 | ack p99 | ack p99.9 | commit p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 ms | 22,958 | 6.3 | 29.4 | 8.5 | 14.4 | 16.5 | 34 |
+| 4 ms | 21,143 | 9.6 | 29.4 | 4.5 | 8.3 | 10.7 | 24 |
+| 10 ms | 23,311 | 6.4 | 28.3 | 8.9 | 14.9 | 17.3 | 36 |
+| 4 ms | 18,576 | 10.8 | 33.7 | 4.9 | 9.2 | 12.6 | 31 |
+| 10 ms, the worst | 21,463 | 7.0 | 30.8 | 9.5 | 16.1 | 20.2 | 41 |
+| 4 ms, the worst | 17,852 | 11.2 | 34.8 | 5.1 | 10.1 | 14.9 | 30 |
+
+The default stays at 10 ms: its worst score is above the best of 4 ms, and its median is 24% higher. But 4 ms takes 6 ms off the p99,
+so it is the setting for anyone who would give a fifth of the score for that.
 
 ## What is left
 
