@@ -21,3 +21,5 @@ The files were a waste anyway. A log is now asked to truncate once it keeps 32 t
 At 6c59006 the p99 was 36 to 99 ms in each second from 92 s until the power cut, and for some seconds after the restart. So it does not follow the controller's pause,
 and it outlives every server process. Both times it began when about 40 GB had been written in that run, which points at the machine's disk, but that is only a coincidence of two.
 The next run, at 298bb05, had a probe that timed a small synced write every 20 ms. It passed, so the probe showed nothing.
+
+Three runs at 7c608e1 passed, with no such spell. The file store had by then been given [a short queue at the disk](shared-disk.md), which may be why.
