@@ -101,3 +101,7 @@ The mortal worker was never the last. Two runs prove little, and the ones that f
 **What is left.** The trial takes room for speed. With 3 s more between two lives the log has drained a little, so a first flush can be quick and end the trial.
 The same test then copied 3,628 events in 150 s. With 1 s more it finished. Keeping portions small until the first commit should mend that, but would cost every
 new worker its first transaction's bypass, and has not been tried.
+
+## After the work on the disk's queue and on large clusters
+
+At bc20119, `run --clusters 4 --faults 40 --seed 900` made 160 faults over 6.8 million stored events. Every promise was kept, with progress after every healing.

@@ -173,3 +173,5 @@ Wrong turns:
 
 With three that the controller's tests catch, that makes 29, and all were caught on the servers' code of 298bb05. It took two runs. The first stopped at
 "a merge applied twice", which no longer compiled since a field had been added. `make test` checks that a mutant's text still fits, but not that it compiles.
+
+At bc20119, `pipeline` seeds 200,000 to 214,999 and `ledger` seeds 200,000 to 202,999 all passed.
