@@ -40,7 +40,7 @@ impl Badged {
                          other hosts have it, or see \"Other long-term storage\" in the runbook"
                     )));
                 }
-                Err(error) => tracing::debug!(%error, "cannot look for the badge yet"),
+                Err(error) => tracing::warn!(%error, "cannot look for the storage's badge yet"),
             }
             backoff.wait(env).await;
         }
