@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anabranch_ledger::Urgency;
-use anabranch_wire::calls::events::{Outcome, Source};
+use anabranch_wire::calls::events::Source;
 
-use super::{Core, Waiter};
+use super::{Core, Waiter, load_of};
 use crate::container::bypass::{Held, Party};
 use crate::state::{Record, Tiered, Verdict};
 use crate::write::Pending;
@@ -59,8 +59,7 @@ impl Core {
                 continue;
             };
             self.env.count("log_bypassed");
-            if matches!(outcome, Outcome::Shadow { sealed: false, .. }) {
-                let load = self.loads.entry(pending.append.segment).or_default();
+            if let Some(load) = load_of(&mut self.loads, self.machine.state(), &pending.append) {
                 keys.into_iter().for_each(|key| load.note_event(key));
                 load.note_bytes(pending.append.bytes);
             }

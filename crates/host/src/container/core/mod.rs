@@ -12,7 +12,7 @@ use std::time::Instant;
 use anabranch_ledger::{Progress, Replicated, Urgency};
 use anabranch_model::{ContainerId, Error, Lsn, SegmentId};
 use anabranch_platform::Env;
-use anabranch_wire::calls::events::{Outcome, Source};
+use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::{Appended, SegmentReport};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -180,9 +180,7 @@ impl Core {
             return 0;
         }
         let state = self.machine.state();
-        let counts = !matches!(append.source, Source::Carried { .. })
-            && state.segment(append.segment).is_ok_and(|segment| !segment.is_sealed());
-        let mut load = counts.then(|| self.loads.entry(append.segment).or_default());
+        let mut load = load_of(&mut self.loads, state, &append);
         let saw = |key| load.iter_mut().for_each(|load| load.note_event(key));
         let Verdict { record, outcome } = match state.judge(&append, &events, self.settings.max_writers, saw)
         {
@@ -296,6 +294,17 @@ impl Core {
         untouched.for_each(|pending| pending.slot.fail(Error::NotOwner(self.id)));
         self.tails.wake_all();
     }
+}
+
+/// What an append counts towards: nothing if it is only being carried, or if its segment is sealed.
+fn load_of<'a>(
+    loads: &'a mut FxHashMap<SegmentId, Load>,
+    state: &State,
+    append: &Append,
+) -> Option<&'a mut Load> {
+    let counts = !matches!(append.source, Source::Carried { .. })
+        && state.segment(append.segment).is_ok_and(|segment| !segment.is_sealed());
+    counts.then(|| loads.entry(append.segment).or_default())
 }
 
 fn has_room_for(machine: &Replicated<State>, throttle: &Throttle, window: &Window, lane: Lane) -> bool {
