@@ -42,7 +42,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use self::cache::Cache;
-use self::core::Core;
+use self::core::{Core, News};
 use self::fetch::Fetches;
 pub(crate) use self::read::Origin;
 pub(crate) use self::select::{Events, Selection};
@@ -164,12 +164,10 @@ impl Container {
     }
 
     pub fn submit(&self, pending: Pending, leisure: Duration) {
-        let mut core = self.core.lock();
-        let was_holding = core.bypass.held_bytes() > 0;
-        match core.hold(pending, leisure).map(|pending| core.submit(pending)) {
-            Some(true) => self.work.notify_one(),
-            None if !was_holding => self.held.notify_one(),
-            _ => {}
+        match self.core.lock().submit(pending, leisure) {
+            Some(News::Work) => self.work.notify_one(),
+            Some(News::Held) => self.held.notify_one(),
+            None => {}
         }
     }
 

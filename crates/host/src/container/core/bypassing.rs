@@ -12,8 +12,10 @@ use crate::write::Pending;
 
 impl Core {
     /// Keeps an append for an object, or gives it back if it should take the log.
-    pub fn hold(&mut self, pending: Pending, leisure: Duration) -> Option<Pending> {
-        let Some(party) = self.party(&pending).filter(|_| !leisure.is_zero()) else { return Some(pending) };
+    pub(super) fn hold(&mut self, party: Party, pending: Pending, leisure: Duration) -> Option<Pending> {
+        if leisure.is_zero() {
+            return Some(pending);
+        }
         let now = self.env.now();
         let has_time = self.bypass.holds(party) || !self.bypass.is_ripe(now + leisure, now);
         let has_room =

@@ -7,7 +7,7 @@ mod bypassing;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Progress, Replicated, Urgency};
 use anabranch_model::{ContainerId, Error, Lsn, SegmentId};
@@ -57,6 +57,14 @@ enum Standing {
     /// Too few log servers answer. Clients are sent away, because the container may be alive elsewhere.
     WithoutQuorum,
     Closed,
+}
+
+/// Why an append should wake one of the container's tasks.
+pub(super) enum News {
+    /// [`Core::step`] has something new to think about.
+    Work,
+    /// It is the first to be held for an object.
+    Held,
 }
 
 enum Waiter {
@@ -141,24 +149,29 @@ impl Core {
         receiver
     }
 
-    /// Takes an append, now or when there is room. Gives whether [`Core::step`] has anything new to think about.
-    pub fn submit(&mut self, pending: Pending) -> bool {
-        let has_diverted = self.party(&pending).is_some_and(|party| self.divert(party));
-        self.take_in(pending) || has_diverted
+    /// Takes an append: into the log, now or when there is room, or into an object if it has the `leisure` for that.
+    pub fn submit(&mut self, pending: Pending, leisure: Duration) -> Option<News> {
+        let Some(party) = self.party(&pending) else { return self.take_in(pending).then_some(News::Work) };
+        let was_holding = self.bypass.held_bytes() > 0;
+        match self.hold(party, pending, leisure) {
+            Some(pending) => (self.divert(party) | self.take_in(pending)).then_some(News::Work),
+            None => (!was_holding).then_some(News::Held),
+        }
     }
 
+    /// Gives whether [`Core::step`] has anything new to think about.
     fn take_in(&mut self, pending: Pending) -> bool {
         let segment = self.state().segment(pending.append.segment);
         let lane = match segment {
             _ if !self.is_serving() => Err(Error::NotOwner(self.id)),
             segment => segment.map(|segment| Lane::of(segment.stream, &pending.append)),
         };
-        let was_due = self.write_at();
         match lane {
             Ok(lane)
                 if !self.admission.is_waiting(lane)
                     && has_room_for(&self.machine, &self.throttle, &self.window, lane) =>
             {
+                let was_due = self.write_at();
                 self.admit(pending);
                 self.write_at() != was_due
             }
