@@ -114,8 +114,7 @@ impl Host {
 
     /// Only commits come in bursts.
     async fn spread(&self, burst: &mut Burst, events: &Events, length: Offset) {
-        let (Range { start, end }, chance) =
-            (events.range.clone(), self.env.random() as f64 / u64::MAX as f64);
+        let (Range { start, end }, chance) = (events.range.clone(), self.env.random_fraction());
         let pause =
             events.has_commit().then(|| burst.pause(self.env.now(), end - start, length - start, chance));
         if let Some(pause) = pause.filter(|pause| *pause >= SHORTEST_PAUSE) {

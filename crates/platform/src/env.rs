@@ -104,6 +104,11 @@ impl Env {
         self.platform.random()
     }
 
+    /// Anything from 0 to 1, evenly.
+    pub fn random_fraction(&self) -> f64 {
+        self.random() as f64 / u64::MAX as f64
+    }
+
     /// Counts an uncommon event, such as `"ledger_rolled"`. The simulator uses these to see which paths it reached,
     /// and each is a metric.
     pub fn count(&self, event: &'static str) {

@@ -42,7 +42,7 @@ struct Cursor {
 
 impl Cursor {
     fn at(next: (Lsn, ObjectNumber), env: &Env) -> Self {
-        let earliness = MOST_EARLINESS * env.random() as f64 / u64::MAX as f64;
+        let earliness = MOST_EARLINESS * env.random_fraction();
         Self { next, is_paging: false, waiting_since: None, earliness }
     }
 }
