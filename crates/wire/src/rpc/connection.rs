@@ -9,7 +9,7 @@ use anabranch_model::{Address, Error, Result, codec};
 use anabranch_platform::{Env, Task};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::PeerSettings;
@@ -48,9 +48,13 @@ pub(super) struct Connection {
 #[derive(Default)]
 struct Calls {
     last_id: CallId,
-    waiting: FxHashMap<CallId, Waiter>,
-    at_leisure: FxHashSet<CallId>,
+    waiting: FxHashMap<CallId, Waiting>,
     closed: Option<Error>,
+}
+
+struct Waiting {
+    waiter: Waiter,
+    is_at_leisure: bool,
 }
 
 impl Connection {
@@ -83,8 +87,7 @@ impl Connection {
         let header = Header { id: calls.last_id, ..request };
         match calls.closed.clone().map_or_else(|| self.outbox.push(header, head, body), Err) {
             Ok(_) => {
-                calls.waiting.insert(header.id, waiter);
-                calls.at_leisure.extend(header.is_at_leisure.then_some(header.id));
+                drop(calls.waiting.insert(header.id, Waiting { waiter, is_at_leisure: header.is_at_leisure }))
             }
             Err(error) => waiter.finish(Err(error)),
         }
@@ -149,7 +152,7 @@ impl Connection {
             let frame = inbox.next(|| self.heard.store(true, Relaxed)).await?;
             let Header { kind, id, .. } = frame.header;
             let mut calls = self.calls.lock();
-            let last = match (kind, calls.waiting.get(&id)) {
+            let last = match (kind, calls.waiting.get(&id).map(|call| &call.waiter)) {
                 (Kind::Heartbeat, _) => continue,
                 (Kind::Reply, Some(Waiter::Stream(stream))) => {
                     drop(stream.send(Ok(frame)));
@@ -162,9 +165,8 @@ impl Connection {
                     return Err(Error::Malformed(format!("a {kind:?} frame from a server")).into());
                 }
             };
-            if let Some(waiter) = calls.waiting.remove(&id) {
-                calls.at_leisure.remove(&id);
-                waiter.finish(last);
+            if let Some(call) = calls.waiting.remove(&id) {
+                call.waiter.finish(last);
             }
         }
     }
@@ -178,9 +180,9 @@ impl Connection {
                 self.called.notified().await;
             }
             env.sleep(patience / TICKS_PER_PATIENCE).await;
-            let Calls { waiting, at_leisure, .. } = &*self.calls.lock();
+            let waiting = &self.calls.lock().waiting;
             let excused = self.heard.swap(false, Relaxed) || waiting.is_empty();
-            let tick = if at_leisure.len() == waiting.len() { 1 } else { LEISURE_SLOWS_BY };
+            let tick = if waiting.values().all(|call| call.is_at_leisure) { 1 } else { LEISURE_SLOWS_BY };
             silence = if excused { 0 } else { silence + tick };
         }
         patience / TICKS_PER_PATIENCE * (silence / LEISURE_SLOWS_BY)
@@ -190,6 +192,6 @@ impl Connection {
         let mut calls = self.calls.lock();
         calls.closed = Some(error.clone());
         self.outbox.close();
-        calls.waiting.drain().for_each(|(_, waiter)| waiter.finish(Err(error.clone())));
+        calls.waiting.drain().for_each(|(_, call)| call.waiter.finish(Err(error.clone())));
     }
 }
