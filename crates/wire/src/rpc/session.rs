@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_platform::{Damper, Env, Lull};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
@@ -181,16 +182,25 @@ impl Session {
             && !self.is_receiving.load(Relaxed)
     }
 
+    fn may_be_awaited(&self) -> bool {
+        self.debts.lock().unanswered_bytes > 0 || self.is_receiving.load(Relaxed)
+    }
+
     /// Fills silences while the caller may be waiting. An idle connection has no timer.
     pub async fn send_heartbeats(&self, env: &Env, interval: Duration) -> Infallible {
         let mut silent_intervals = 0;
         loop {
+            if !self.may_be_awaited() {
+                // All that was heard has been answered.
+                self.heard.notified().now_or_never();
+            }
             if self.debts.lock().unanswered_bytes == 0 {
                 self.heard.notified().await;
             }
             env.sleep(interval).await;
             silent_intervals = if self.wrote.swap(false, Relaxed) { 0 } else { silent_intervals + 1 };
-            if silent_intervals >= if self.is_at_leisure() { LEISURE_SLOWS_BY } else { 1 } {
+            let longest_silence = if self.is_at_leisure() { LEISURE_SLOWS_BY } else { 1 };
+            if silent_intervals >= longest_silence && self.may_be_awaited() {
                 silent_intervals = 0;
                 self.outbox.push_heartbeat();
                 self.outbox.drained_to(0).await;

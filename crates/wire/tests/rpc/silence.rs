@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Error, ErrorKind};
+use anabranch_model::{Error, ErrorKind, codec};
+use anabranch_wire::rpc::PROTOCOL_VERSION;
 use anabranch_world::Conditions;
 use bytes::Bytes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::rig::{AGES, Ask, Echo, PATIENCE, Rig};
+use crate::raw::{HEADER_BYTES, HELLO_BYTES, REQUEST, frame, hello};
+use crate::rig::{AGES, Ask, CLUSTER, Echo, PATIENCE, Rig};
 
 const LATENCY: Duration = Duration::from_millis(1);
 
@@ -118,5 +121,22 @@ fn an_idle_connection_wakes_no_one() {
         rig.world.sleep(AGES).await;
         assert_eq!(rig.world.polls(), polls + 1, "only this test's own");
         rig.assert_serving().await;
+    });
+}
+
+#[test]
+fn no_heartbeat_follows_the_last_answer() {
+    Rig::run(async |rig| {
+        let mut socket = rig.world.env().connect(&rig.address).await.unwrap();
+        socket.writer.write_all(&hello(PROTOCOL_VERSION, CLUSTER)).await.unwrap();
+        let (one, mut heard) = (codec::encode(&1_u32), Vec::new());
+        for id in 1..=3 {
+            socket.writer.write_all(&frame(REQUEST, id, &one, 0)).await.unwrap();
+            rig.next_asked().await.responder.reply(&1);
+            rig.world.sleep(AGES).await;
+        }
+        socket.writer.shutdown().await.unwrap();
+        socket.reader.read_to_end(&mut heard).await.unwrap();
+        assert_eq!(heard.len(), HELLO_BYTES + 3 * (HEADER_BYTES + one.len()));
     });
 }
