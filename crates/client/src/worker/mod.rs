@@ -203,6 +203,7 @@ impl Worker {
         match &outcome {
             Ok(_) => {
                 self.ration.note_commit();
+                self.trial.end();
                 self.committed = self.committed.take().map(|_| self.reader.position());
                 self.end_work();
             }

@@ -2,7 +2,8 @@
 //!
 //! A worker with a backlog could take in tens of megabytes at once, and need many seconds to flush them to a throttled
 //! store. One that keeps being killed sooner than that would never commit. So at first it flushes after each portion,
-//! and the next portion is what the store would take in a second. On a healthy store, one such flush ends the trial.
+//! and the next portion is what the store would take in a second. One quick flush ends the trial, and so does the first
+//! commit: a store that is wide, or far away, is slow to take even a little, and more flushes would only slow it further.
 
 use std::time::{Duration, Instant};
 
@@ -38,6 +39,10 @@ impl Trial {
         let bytes = (self.taken_bytes as f64 * PORTION_TAKES.div_duration_f64(took)) as usize;
         self.portion_bytes = (bytes < PASSING_PORTION_BYTES).then(|| bytes.max(LEAST_PORTION_BYTES));
         self.start_again();
+    }
+
+    pub fn end(&mut self) {
+        self.portion_bytes = None;
     }
 
     pub fn start_again(&mut self) {
