@@ -78,7 +78,6 @@ impl Leader {
     }
 
     pub(super) fn note_verified(&mut self, request: &Verify, false_receipts: &[TxnId]) {
-        self.couriers.note_verified(request.container);
         false_receipts.iter().for_each(|&txn| self.refuse(txn));
         for shadows in request.shadows.chunk_by(|a, b| a.0.txn == b.0.txn) {
             self.note_done(shadows[0].0.txn, shadows.len());

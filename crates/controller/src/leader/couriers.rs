@@ -1,7 +1,7 @@
 //! Takes orders, verifications and carries to containers.
 //!
-//! A container has one batch of each kind out at a time, so batches grow with load and a dead host holds up only
-//! its own. A call follows its container: it is given up and made again as soon as that moves. Only what is
+//! A container has few batches of each kind out at a time (`Sorties`), so batches grow with load and a dead host holds
+//! up only its own. A call follows its container: it is given up and made again as soon as that moves. Only what is
 //! durable in the controller's log is sent.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,9 +15,10 @@ use anabranch_wire::rpc::{Call, Peer};
 use tokio::sync::watch;
 
 use super::journal::Journal;
+use super::sorties::{Sortie, Sorties};
 use super::{Event, Events, Surroundings};
 use crate::policy::Pace;
-use crate::state::{Progress, State};
+use crate::state::{Progress, Queue, State};
 
 /// The host of a container, if it has one that is up.
 type Route = Option<(Peer, OwnerEpoch)>;
@@ -47,11 +48,14 @@ struct Courier {
     route: watch::Sender<Route>,
     durable: OrderNumber,
     logged: OrderNumber,
-    obeying: Option<Task>,
+    obeying: Sorties,
+    /// The last order in the latest call, and whether that call was too full to take all that was durable.
+    sent: OrderNumber,
+    was_full: bool,
     /// The last answer brought no progress, so the next call should not follow at once.
     was_in_vain: bool,
     unverified: VecDeque<(ShadowId, Offset)>,
-    verifying: Option<Task>,
+    verifying: Sorties,
 }
 
 impl Couriers {
@@ -150,65 +154,81 @@ impl Couriers {
         &mut self,
         state: &State,
         container: ContainerId,
+        sortie: Sortie,
         answer: &Obeyed,
     ) -> Option<Progress> {
         let courier = self.couriers.get_mut(&container)?;
         let progress = state.queues.admit_progress(container, answer, courier.durable);
-        (courier.obeying, courier.was_in_vain) = (None, progress.is_none());
+        courier.obeying.end(sortie);
+        courier.was_in_vain = progress.is_none() && state.queues.obeyed(container) < courier.sent;
         progress
     }
 
-    pub fn note_verified(&mut self, container: ContainerId) {
-        self.couriers.entry(container).or_default().verifying = None;
+    pub fn note_verified(&mut self, container: ContainerId, sortie: Sortie) {
+        self.couriers.entry(container).or_default().verifying.end(sortie);
     }
 
-    /// Sends all that is ready, or says when it will.
+    /// Sends all that is ready, and says when more will be.
     pub fn dispatch(&mut self, state: &State, now: Instant) -> Option<Instant> {
         let (wait, weight) = (self.pace.wait_until(now), self.around.settings.limits.batch_weight);
+        let mut later = None;
         for (container, queue) in state.queues.iter() {
             let Some(courier) = self.couriers.get_mut(&container) else { continue };
-            let has_orders = courier.obeying.is_none() && queue.obeyed() < courier.durable;
-            let has_shadows = courier.verifying.is_none() && !courier.unverified.is_empty();
+            let due = [courier.orders_due(queue, now), courier.shadows_due(now)];
+            later = due.into_iter().flatten().filter(|at| *at > now).chain(later).min();
+            let [has_orders, has_shadows] = due.map(|due| due.is_some_and(|at| at <= now));
             if wait.is_some() && (has_orders || has_shadows) {
                 return wait;
             }
             if has_orders {
                 let (first, orders) = (queue.obeyed().next(), queue.batch(courier.durable, weight));
-                courier.obey(
-                    &self.around,
-                    &self.events,
-                    Obey { container, first, orders, logged: courier.logged },
-                );
+                let request = Obey { container, first, orders, logged: courier.logged };
+                courier.obey(&self.around, &self.events, request, now);
             }
             if has_shadows {
                 let shadows = courier.unverified.drain(..weight.clamp(1, courier.unverified.len())).collect();
-                courier.verify(&self.around, &self.events, Verify { container, shadows });
+                courier.verify(&self.around, &self.events, Verify { container, shadows }, now);
             }
             self.pace.spend(u32::from(has_orders) + u32::from(has_shadows), now);
         }
-        None
+        later
     }
 }
 
 impl Courier {
-    fn obey(&mut self, around: &Surroundings, events: &Events, request: Obey) {
+    /// Each call repeats the orders that are not known to be obeyed, so calls may arrive in any order.
+    fn orders_due(&self, queue: &Queue, now: Instant) -> Option<Instant> {
+        let has_news = match self.obeying.is_empty() {
+            true => queue.obeyed() < self.durable,
+            false => self.sent.max(queue.obeyed()) < self.durable && !self.was_full,
+        };
+        self.obeying.next_at(now).filter(|_| has_news)
+    }
+
+    fn shadows_due(&self, now: Instant) -> Option<Instant> {
+        self.verifying.next_at(now).filter(|_| !self.unverified.is_empty())
+    }
+
+    fn obey(&mut self, around: &Surroundings, events: &Events, request: Obey, now: Instant) {
         let (env, events, route) = (around.env.clone(), events.clone(), self.route.subscribe());
-        let pause = self.was_in_vain.then_some(around.settings.tick);
-        self.obeying = Some(around.env.spawn(async move {
+        let pause = (self.was_in_vain && self.obeying.is_empty()).then_some(around.settings.tick);
+        self.sent = OrderNumber(request.first.0 + request.orders.len() as u64 - 1);
+        self.was_full = self.sent < self.durable;
+        self.obeying.begin(&around.env, now, |sortie| async move {
             if let Some(pause) = pause {
                 env.count("orders_sent_in_vain");
                 env.sleep(pause).await;
             }
-            events.send(Event::Obeyed(request.container, insist(&env, route, &request).await)).ok();
-        }));
+            events.send(Event::Obeyed(request.container, sortie, insist(&env, route, &request).await)).ok();
+        });
     }
 
-    fn verify(&mut self, around: &Surroundings, events: &Events, request: Verify) {
+    fn verify(&mut self, around: &Surroundings, events: &Events, request: Verify, now: Instant) {
         let (env, events, route) = (around.env.clone(), events.clone(), self.route.subscribe());
-        self.verifying = Some(around.env.spawn(async move {
+        self.verifying.begin(&around.env, now, |sortie| async move {
             let false_receipts = insist(&env, route, &request).await;
-            events.send(Event::Verified(Arc::new(request), false_receipts)).ok();
-        }));
+            events.send(Event::Verified(Arc::new(request), sortie, false_receipts)).ok();
+        });
     }
 }
 

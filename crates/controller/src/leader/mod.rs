@@ -14,6 +14,7 @@ mod journal;
 mod monitor;
 mod nodes;
 mod scales;
+mod sorties;
 mod status;
 mod streams;
 mod transactions;
@@ -34,6 +35,7 @@ use anabranch_wire::rpc::Peers;
 use tokio::sync::{Mutex, mpsc, watch};
 
 use self::journal::Journal;
+use self::sorties::Sortie;
 use crate::Settings;
 use crate::state::{Change, Clock, Record, State, Uptime};
 
@@ -66,8 +68,8 @@ enum Event {
     Missed(NodeName, Instant),
     /// Another host answered after that.
     Witnessed(NodeName),
-    Obeyed(ContainerId, Obeyed),
-    Verified(Arc<Verify>, Vec<TxnId>),
+    Obeyed(ContainerId, Sortie, Obeyed),
+    Verified(Arc<Verify>, Sortie, Vec<TxnId>),
     Carried(TxnId, Arc<Carry>, Result<Result<Vec<Piece>, FalseReceipt>>),
     CarriedAhead(StreamId, ContainerId),
 }
@@ -225,11 +227,14 @@ impl Leader {
             Event::Broke(host) => self.hosts.roster.note_break(&host, self.now),
             Event::Missed(host, asked) => self.call_witnesses(host, asked),
             Event::Witnessed(host) => self.condemn(host),
-            Event::Obeyed(container, answer) => {
-                let progress = self.couriers.note_obeyed(self.journal.state(), container, &answer);
+            Event::Obeyed(container, sortie, answer) => {
+                let progress = self.couriers.note_obeyed(self.journal.state(), container, sortie, &answer);
                 self.propose_any(progress.map(Record::Progress));
             }
-            Event::Verified(request, false_receipts) => self.note_verified(&request, &false_receipts),
+            Event::Verified(request, sortie, false_receipts) => {
+                self.couriers.note_verified(request.container, sortie);
+                self.note_verified(&request, &false_receipts);
+            }
             Event::Carried(txn, request, answer) => {
                 self.note_carried(txn, Arc::unwrap_or_clone(request), answer)
             }

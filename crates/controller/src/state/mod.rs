@@ -34,7 +34,7 @@ pub use commit::{Carried, Step};
 pub use cuts::CutId;
 pub use owners::Owned;
 pub use placement::{Placement, PlacementChange, Seat};
-pub use queues::Progress;
+pub use queues::{Progress, Queue};
 pub use scale::merge_cheapest;
 pub use streams::{Stream, Streams};
 

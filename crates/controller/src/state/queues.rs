@@ -76,6 +76,10 @@ impl Queues {
         self.0.iter().map(|(&container, queue)| (container, queue))
     }
 
+    pub fn obeyed(&self, container: ContainerId) -> OrderNumber {
+        self.0.get(&container).map(Queue::obeyed).unwrap_or_default()
+    }
+
     pub fn require_room(
         &self,
         containers: impl IntoIterator<Item = ContainerId>,

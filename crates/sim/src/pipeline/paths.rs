@@ -45,6 +45,7 @@ pub const UNCOMMON: &[&str] = &[
     "segments_moved",
     "shadow_carried",
     "shadows_carried_ahead",
+    "slow_call_followed",
     "snapshot_hurried",
     "snapshot_restored",
     "stream_autoscaled",

@@ -1,0 +1,49 @@
+//! The calls of one kind that are out to one container.
+//!
+//! A prompt host has one at a time, and what comes meanwhile goes in the next. But a wide commit waits for the slowest
+//! host, and would wait there for two round trips. So a call that is slow to be answered is followed by another.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anabranch_platform::{Env, Task};
+
+const FOLLOWED_AFTER: Duration = Duration::from_millis(25);
+const MOST_AT_ONCE: usize = 6;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sortie(u64);
+
+#[derive(Default)]
+pub struct Sorties {
+    latest: Sortie,
+    /// Each with the time at which it left.
+    out: BTreeMap<Sortie, (Instant, Task)>,
+}
+
+impl Sorties {
+    pub fn is_empty(&self) -> bool {
+        self.out.is_empty()
+    }
+
+    /// When another may leave, unless it must wait for an answer.
+    pub fn next_at(&self, now: Instant) -> Option<Instant> {
+        let at = self.out.last_key_value().map_or(now, |(_, (left, _))| *left + FOLLOWED_AFTER);
+        (self.out.len() < MOST_AT_ONCE).then_some(at)
+    }
+
+    pub fn begin<F>(&mut self, env: &Env, now: Instant, call: impl FnOnce(Sortie) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        if !self.is_empty() {
+            env.count("slow_call_followed");
+        }
+        self.latest.0 += 1;
+        self.out.insert(self.latest, (now, env.spawn(call(self.latest))));
+    }
+
+    pub fn end(&mut self, sortie: Sortie) {
+        self.out.remove(&sortie);
+    }
+}
