@@ -194,8 +194,13 @@ impl Shadows {
     }
 
     /// One append finds out whether the stream has scaled, while the rest can still go straight to the successors.
+    /// Participants choose different segments, or one host would get every scout.
     fn send_scout(&mut self, now: Instant) {
-        if let Some((&segment, lane)) = self.lanes.iter_mut().find(|(_, lane)| !lane.gathered.is_empty()) {
+        let mut gathering =
+            Vec::from_iter(self.lanes.iter_mut().filter(|(_, lane)| !lane.gathered.is_empty()));
+        if !gathering.is_empty() {
+            let turn = self.who.txn.0 as usize + self.who.participant.0 as usize;
+            let (&segment, lane) = gathering.swap_remove(turn % gathering.len());
             self.gathered_bytes -= lane.queue(segment, &mut self.queued);
             self.fill_window(now);
         }
