@@ -26,7 +26,7 @@ pub struct Settings {
     /// A stream is tiered when it has this much in the log, or has had anything there for `tier_after`.
     pub object_bytes: u64,
     pub tier_after: Duration,
-    /// How many objects a container uploads at once.
+    /// How many objects a container uploads at once, unless they are small.
     pub uploads: usize,
     /// A segment's index is paged out in pages of at least this many extents.
     pub page_extents: usize,

@@ -16,6 +16,10 @@ use crate::write::Pending;
 
 /// An upload begins this long before it is due, on top of twice what one takes.
 const SLACK: Duration = Duration::from_millis(100);
+/// An upload counts for one part in this many of what is usual, since each may go to another machine.
+const UPLOADS_AVERAGED: u32 = 4;
+/// An outage says nothing of the uploads that follow it.
+const LONGEST_COUNTED: Duration = Duration::from_secs(2);
 
 /// One participant's appends to one stream. They stay in order, so they take the log all together or not at all.
 pub(super) type Party = (StreamId, TxnId, Participant);
@@ -42,8 +46,7 @@ pub(super) struct Waiting {
 pub(super) struct Bypass {
     parties: BTreeMap<Party, VecDeque<Held>>,
     held_bytes: u64,
-    /// How long an upload is expected to take.
-    pub upload_time: Duration,
+    usual_upload_time: Duration,
 }
 
 impl Bypass {
@@ -57,7 +60,12 @@ impl Bypass {
 
     /// Whether an upload that began any later than about `now` might not be done by `due`.
     pub fn is_ripe(&self, due: Instant, now: Instant) -> bool {
-        due <= now + 2 * self.upload_time + SLACK
+        due <= now + 2 * self.usual_upload_time + SLACK
+    }
+
+    pub fn note_upload_time(&mut self, took: Duration) {
+        let earlier = self.usual_upload_time * (UPLOADS_AVERAGED - 1);
+        self.usual_upload_time = (earlier + took.min(LONGEST_COUNTED)) / UPLOADS_AVERAGED;
     }
 
     pub fn hold(&mut self, party: Party, mut held: Held) {

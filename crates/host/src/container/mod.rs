@@ -21,6 +21,7 @@ mod throttle;
 mod tiering;
 mod turns;
 mod unread;
+mod uploads;
 mod window;
 
 #[cfg(test)]

@@ -1,24 +1,23 @@
 //! Moves events from the log to long-term storage, shadows included, so that nothing pins the log.
 //!
 //! An object counts only when it is durable *and* a record names it. The log is truncated only when that record is
-//! durable too. Uploads overlap, and are recorded in the order in which they were planned.
+//! durable too. Uploads overlap, and each stream's are recorded in the order in which they were planned.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::Progress;
 use anabranch_model::{Lsn, Result, StreamId};
-use anabranch_platform::{Backoff, Env, Task};
+use anabranch_platform::{Backoff, Env};
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesOrdered;
 
 use super::Container;
 use super::cache::BlockId;
 use super::core::Core;
 use super::object::{BLOCK_BYTES, Draft, Object, ObjectName, contents};
+use super::uploads::Uploads;
 use crate::state::{ObjectNumber, Plan, State, Tiered};
 
 /// A backlog is looked at this many times in `tier_after`, and at least this often, since it may be growing fast.
@@ -54,27 +53,31 @@ struct Ingredients {
     held: Vec<Bytes>,
 }
 
+impl Ingredients {
+    fn bytes(&self) -> u64 {
+        self.plan.event_bytes + self.held.iter().map(|events| events.len() as u64).sum::<u64>()
+    }
+}
+
 pub(super) async fn tier(container: Arc<Container>) {
     let Container { env, settings, .. } = &*container;
     let mut progress = container.progress.clone();
     let mut cursors = BTreeMap::new();
-    let mut uploads: FuturesOrdered<Task<(Tiered, Vec<Bytes>)>> = FuturesOrdered::new();
-    let mut began = VecDeque::new();
+    let mut uploads = Uploads::new(env, settings);
     loop {
-        let log = progress.borrow_and_update().clone();
-        while uploads.len() < settings.uploads
+        let (log, now) = (progress.borrow_and_update().clone(), env.now());
+        while uploads.has_room()
             && let Some(ingredients) = plan_next(&container, &log, &mut cursors)
         {
-            uploads.push_back(env.spawn(upload(container.clone(), ingredients)));
-            began.push_back(env.now());
+            let (stream, bytes) = (ingredients.plan.record.stream, ingredients.bytes());
+            uploads.begin(stream, bytes, upload(container.clone(), ingredients));
         }
-        let is_holding = divert_overdue(&container, began.front().copied());
+        let is_holding = divert_overdue(&container, now);
         let is_idle = !is_holding && container.inspect(State::oldest_body).is_none();
         tokio::select! {
             biased;
-            Some((tiered, blocks)) = uploads.next() => {
+            ((tiered, blocks), took) = uploads.next() => {
                 cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.is_paging &= !tiered.has_pages());
-                let took = env.now() - began.pop_front().expect("each upload began");
                 record(&container, tiered, &blocks, took);
             }
             () = container.held.notified() => {}
@@ -85,10 +88,8 @@ pub(super) async fn tier(container: Arc<Container>) {
 }
 
 /// Sends through the log what no object will store in time. Gives whether anything is still held.
-fn divert_overdue(container: &Container, oldest_upload: Option<Instant>) -> bool {
-    let (mut core, now) = (container.core.lock(), container.env.now());
-    let so_far = oldest_upload.map(|began| now - began).unwrap_or_default();
-    core.bypass.upload_time = core.bypass.upload_time.max(so_far);
+fn divert_overdue(container: &Container, now: Instant) -> bool {
+    let mut core = container.core.lock();
     for party in core.bypass.overdue(now) {
         core.divert(party);
         container.work.notify_one();
@@ -233,7 +234,7 @@ fn record(container: &Container, tiered: Tiered, blocks: &[Bytes], took: Duratio
         }
     }
     let mut core = container.core.lock();
-    core.bypass.upload_time = took;
+    core.bypass.note_upload_time(took);
     core.note_tiered(tiered);
     container.work.notify_one();
 }
