@@ -50,7 +50,9 @@ impl Core {
     /// Records an object that has become durable, and the held appends that are in it.
     pub fn note_tiered(&mut self, tiered: Tiered) {
         let stored = tiered.object.map(|(object, _)| self.bypass.take_stored(tiered.stream, object));
-        self.propose(Record::Tiered(tiered), Urgency::Relief);
+        let lsn = self.propose(Record::Tiered(tiered), Urgency::Relief);
+        // The room must be freed by this entry alone, since the next may be waiting for it.
+        self.expect_oldest_body(lsn.next(), lsn);
         for Held { pending, keys, place, .. } in stored.into_iter().flatten() {
             let place = place.expect("it is in the object");
             let verdict = self.state().judge_bypassing(&pending.append, place);

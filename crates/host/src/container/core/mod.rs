@@ -270,12 +270,16 @@ impl Core {
         }
     }
 
+    /// Notes what the state needs once the log is durable up to `at`. No later record has a body before `or_else`.
+    fn expect_oldest_body(&mut self, at: Lsn, or_else: Lsn) {
+        self.later_oldest_bodies.pop_back_if(|(last, _)| *last == at);
+        self.later_oldest_bodies.push_back((at, self.state().oldest_body().unwrap_or(or_else)));
+    }
+
     fn compact(&mut self, durable: Lsn) {
         if !self.machine.has_open_batch() {
             let next = self.machine.log().next();
-            if self.later_oldest_bodies.back().is_none_or(|(at, _)| *at < next) {
-                self.later_oldest_bodies.push_back((next, self.state().oldest_body().unwrap_or(next)));
-            }
+            self.expect_oldest_body(next, next);
         }
         while let Some((_, oldest)) = self.later_oldest_bodies.pop_front_if(|(at, _)| *at <= durable) {
             self.oldest_body = oldest;
