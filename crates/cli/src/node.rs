@@ -31,7 +31,7 @@ pub struct NodeArgs {
     http: Option<Address>,
 
     /// This machine's folder from `anabranch certs`. With it, all traffic is TLS, and clients need tokens
-    #[arg(long, value_name = "FOLDER", value_parser = |folder: &str| NodeCerts::load(folder.as_ref()))]
+    #[arg(long, global = true, value_name = "FOLDER", value_parser = |folder: &str| NodeCerts::load(folder.as_ref()))]
     certs: Option<NodeCerts>,
 
     /// Listen beyond loopback without --certs. Whoever can reach the node can then do anything

@@ -144,8 +144,7 @@ impl Cluster {
         ensure!(self.nodes[store].state == State::Running, "the file store is not running");
         let [address, _] = &self.addresses[store];
         let mut command = self.command(store, &self.binary);
-        command.envs(self.certs.as_ref().map(|certs| ("ANABRANCH_CERTS", certs)));
-        succeed(command.args(["file-store", "set", address]).args(flags))
+        succeed(command.args(["file-store", "set", address]).args(self.certs_flag()).args(flags))
     }
 
     /// Restarts and records nodes that have ended by themselves, and measures the disks.

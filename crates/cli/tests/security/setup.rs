@@ -101,6 +101,20 @@ fn a_node_refuses_to_face_the_network_without_certs_unless_told_to() -> Result<(
 }
 
 #[test]
+fn a_secure_file_store_is_adjusted_only_with_certs() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    run(folder.path(), &[], "certs c 127.0.0.1")?;
+    let mut command = Command::new(BINARY);
+    command.args(["file-store", "--data-dir=f", "--certs=c/127.0.0.1"]);
+    command.current_dir(&folder).stderr(Stdio::null());
+    let mut store = Process::start_node(command)?;
+    let set = format!("file-store set {} --outage", store.listening()?);
+    assert!(run(folder.path(), &[], &set).is_err());
+    run(folder.path(), &[], &format!("{set} --certs c/127.0.0.1"))?;
+    run(folder.path(), &[("ANABRANCH_CERTS", "c/127.0.0.1")], &set).map(drop)
+}
+
+#[test]
 fn no_secret_is_in_a_log_the_registry_or_debug_output() -> Result<()> {
     let talkative =
         |plan| Role::ALL.into_iter().fold(plan, |plan: Plan, role| plan.flag(role, "--log=trace"));
