@@ -199,6 +199,18 @@ impl Life {
         self.record(Fact::Gave(Given { id, topic, key: id.key(), at: self.now(), txn, source: None }));
     }
 
+    /// For an event that a stage made `at` that time, from one that it had [recognized](Self::recognize).
+    pub fn derive(
+        &self,
+        id: EventId,
+        topic: Topic,
+        txn: Option<TxnId>,
+        (source, key): (EventId, Key),
+        at: Time,
+    ) {
+        self.record(Fact::Gave(Given { id, topic, key, at, txn, source: Some(source) }));
+    }
+
     /// `None`, and a fact that says so, if nobody wrote these bytes.
     pub fn recognize(&self, key: &[u8], payload: &[u8]) -> Option<(EventId, Key)> {
         let known = EventId::of(key, payload);

@@ -12,7 +12,7 @@ use tokio::process::{Child, ChildStdout, Command};
 use super::actor::{Actor, Life, Temper};
 use super::readers::open;
 use crate::event::{Author, EventId, Key, Topic};
-use crate::record::{Answer, Fact, Given, ReaderId, Request};
+use crate::record::{Answer, Fact, ReaderId, Request};
 
 /// Keys and data, in hexadecimal.
 type Shown = Vec<(String, String)>;
@@ -164,8 +164,7 @@ impl Actor for PythonWorker {
             let ids = EventId::first_of(life.shared.new_author()).onwards();
             let mut events = Vec::new();
             for (id, &(source, key)) in ids.zip(&sources[..sources.len() >> u8::from(mishap)]) {
-                let (topic, at) = (self.output, life.now());
-                life.record(Fact::Gave(Given { id, topic, key, at, txn: None, source: Some(source) }));
+                life.derive(id, self.output, None, (source, key), life.now());
                 events.push((id, key));
             }
             python.order(&events, mishap).await;

@@ -10,7 +10,7 @@ use anabranch_client::{CommitMode, Error, Result, Step, StoredEvent, Transaction
 use super::actor::{Actor, Life, Temper};
 use super::transactions::{abort, commit};
 use crate::event::{EventId, Topic};
-use crate::record::{Answer, Fact, Given, Request, Time};
+use crate::record::{Answer, Fact, Request, Time};
 
 pub struct Stage {
     pub input: Topic,
@@ -91,14 +91,7 @@ impl Stage {
         worker.write(&life.stream(self.output), key.bytes(), id.payload()).await?;
         // Without a transaction the event was dropped, and it is a violation if it appears.
         if let Some(txn) = worker.transaction().map(Transaction::id) {
-            life.record(Fact::Gave(Given {
-                id,
-                topic: self.output,
-                key,
-                at,
-                txn: Some(txn),
-                source: Some(source),
-            }));
+            life.derive(id, self.output, Some(txn), (source, key), at);
         }
         Ok(())
     }
