@@ -20,6 +20,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Its files suit the budget, and it does not accept a stale registry.
+    pub fn new(name: NodeName, machine: Machine, address: Address, budget_bytes: u64) -> Self {
+        Self { name, machine, address, budget_bytes, file_bytes: None, accepts_stale_registry: false }
+    }
+
     /// A quarter of what the folder could grow to, which leaves room for the machine's other roles.
     pub fn default_budget_bytes(available_bytes: u64) -> u64 {
         (available_bytes / 4).clamp(MIN_DEFAULT_BUDGET_BYTES, MAX_DEFAULT_BUDGET_BYTES)

@@ -133,13 +133,10 @@ async fn serve_registry(env: Env, store: MemoryStore, address: Address) {
 fn log_server(world: &World, number: usize, shape: &Shape, registry: &FlakyRegistry) -> Arc<Process> {
     let (name, registry) = (format!("log-{number}"), registry.clone());
     let node = world.node(&name);
+    let (own_name, machine) = (name.parse().expect("it is valid"), name.parse().expect("it is valid"));
     let settings = Settings {
-        name: name.parse().expect("it is a valid name"),
-        machine: name.parse().expect("it is a valid name"),
-        address: address_of(&node),
-        budget_bytes: shape.budget_bytes,
         file_bytes: Some(shape.file_bytes),
-        accepts_stale_registry: false,
+        ..Settings::new(own_name, machine, address_of(&node), shape.budget_bytes)
     };
     Process::new(world, &name, move |env| {
         let (disk, registry, settings) = (Arc::new(node.disk()), registry.connect(&env), settings.clone());

@@ -77,15 +77,8 @@ impl Cluster {
         self.serve(
             &name,
             |env, anabranch_ledger::Node { name, machine, address }, registry, listener| async move {
-                let (budget_bytes, file_bytes) = (1 << 30, Some(4 << 20));
-                let settings = anabranch_log_server::Settings {
-                    name,
-                    machine,
-                    address,
-                    budget_bytes,
-                    file_bytes,
-                    accepts_stale_registry: false,
-                };
+                let mut settings = anabranch_log_server::Settings::new(name, machine, address, 1 << 30);
+                settings.file_bytes = Some(4 << 20);
                 anabranch_log_server::run(&env, disk, registry, listener, settings).await;
             },
         );

@@ -63,15 +63,8 @@ async fn serve(world: &World, node: &Node, env: &Env, listener: Box<dyn Listener
             format!("{:?}", file_store::serve(env, shelf, Default::default(), listener).await)
         }
         "log" => {
-            let (budget_bytes, file_bytes) = (64 << 20, Some(1 << 20));
-            let settings = anabranch_log_server::Settings {
-                name,
-                machine,
-                address,
-                budget_bytes,
-                file_bytes,
-                accepts_stale_registry: false,
-            };
+            let mut settings = anabranch_log_server::Settings::new(name, machine, address, 64 << 20);
+            settings.file_bytes = Some(1 << 20);
             anabranch_log_server::run(env, Arc::new(node.disk()), registry, listener, settings)
                 .await
                 .to_string()

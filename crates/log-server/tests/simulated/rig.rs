@@ -93,12 +93,8 @@ impl Rig {
     pub fn new(world: &World, name: &str, registry: &str) -> Self {
         let node = world.node(name);
         let settings = Settings {
-            name: name.parse().unwrap(),
-            machine: name.parse().unwrap(),
-            address: node.address(PORT),
-            budget_bytes: BUDGET_BYTES,
             file_bytes: Some(FILE_BYTES),
-            accepts_stale_registry: false,
+            ..Settings::new(name.parse().unwrap(), name.parse().unwrap(), node.address(PORT), BUDGET_BYTES)
         };
         let patient = PeerSettings { cluster: None, patience: Duration::from_secs(5) };
         Self {
