@@ -1,8 +1,9 @@
-//! Keeps a host from changing long-term storage that is not its cluster's.
+//! Keeps a host from using long-term storage that is not its cluster's.
 //!
 //! A host that was given another folder, or the file stores in another order, would put objects where no other host
-//! looks, and then truncate the log. So the first host leaves a badge, which is a few small objects, and notes that in
-//! the registry. Until a host has found them it puts and deletes nothing, and if they are missing it stops.
+//! looks, and then truncate the log. It might even serve another cluster's events. So the first host leaves a badge,
+//! which is a small object in each of the storage's places, and notes that in the registry. A host puts, gets and
+//! deletes nothing in a place until it has found the badge there, and if any is missing it stops.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,58 +19,69 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::sync::SetOnce;
 
+const STEM: &str = "badge";
+
 pub(crate) struct Badged {
     storage: Arc<dyn LongTerm>,
-    is_found: SetOnce<()>,
+    /// By place, so that one which is down holds up no other.
+    is_found: Vec<SetOnce<()>>,
 }
 
 impl Badged {
     pub fn new(storage: Arc<dyn LongTerm>) -> Self {
-        Self { storage, is_found: SetOnce::new() }
+        let is_found = storage.name_in_each_place(STEM).iter().map(|_| SetOnce::new()).collect();
+        Self { storage, is_found }
     }
 
     /// Waits for the storage and the registry for as long as it takes.
     pub async fn find_badge(&self, env: &Env, registry: &Registry) -> Result<()> {
-        let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
-        loop {
-            match self.try_to_find(env, registry).await {
-                Ok(()) => break,
-                Err(Error::NotFound(what)) => {
-                    return Err(Error::Invalid(format!(
-                        "this is not the cluster's long-term storage, since it lacks {what}; give --long-term as the \
-                         other hosts have it, or see \"Other long-term storage\" in the runbook"
-                    )));
-                }
-                Err(error) => tracing::warn!(%error, "cannot look for the storage's badge yet"),
-            }
-            backoff.wait(env).await;
-        }
-        self.is_found.set(()).expect("it is looked for once");
-        Ok(())
-    }
-
-    async fn try_to_find(&self, env: &Env, registry: &Registry) -> Result<()> {
-        let badge = match registry.get::<Badge>(Badge::KEY).await? {
-            Some(found) => found.value,
-            None => self.leave_badge(env, registry).await?,
+        let own = Badge(env.random());
+        let badge = persist(env, || self.agree_on_badge(registry, own)).await?;
+        let find = async |name: &String| {
+            persist(env, || self.storage.get(name, 0..1)).await?;
+            self.is_found_beside(name).set(()).expect("it is looked for once");
+            Ok(())
         };
-        let look = async |name: &String| self.storage.get(name, 0..1).await;
-        try_join_all(self.objects_of(badge).iter().map(look)).await.map(drop)
+        try_join_all(self.objects_of(badge).iter().map(find)).await.map(drop)
     }
 
     /// Gives the badge that counts, which is another host's if that was first.
-    async fn leave_badge(&self, env: &Env, registry: &Registry) -> Result<Badge> {
-        let badge = Badge(env.random());
+    async fn agree_on_badge(&self, registry: &Registry, own: Badge) -> Result<Badge> {
+        if let Some(first) = registry.get::<Badge>(Badge::KEY).await? {
+            return Ok(first.value);
+        }
         let put = async |name: &String| self.storage.put(name, vec![Bytes::from_static(b"\n")]).await;
-        try_join_all(self.objects_of(badge).iter().map(put)).await?;
-        Ok(match registry.swap(Badge::KEY, None, &badge).await? {
+        try_join_all(self.objects_of(own).iter().map(put)).await?;
+        Ok(match registry.swap(Badge::KEY, None, &own).await? {
             Swap::Conflict(Some(first)) => first.value,
-            Swap::Written(_) | Swap::Conflict(None) => badge,
+            Swap::Written(_) | Swap::Conflict(None) => own,
         })
     }
 
     fn objects_of(&self, Badge(number): Badge) -> Vec<String> {
-        self.storage.name_in_each_place(&format!("badge-{number:016x}"))
+        self.storage.name_in_each_place(&format!("{STEM}-{number:016x}"))
+    }
+
+    fn is_found_beside(&self, name: &str) -> &SetOnce<()> {
+        &self.is_found[self.storage.place_of(name)]
+    }
+}
+
+/// Tries until there is an answer. "Not found" is one.
+async fn persist<T, F: Future<Output = Result<T>>>(env: &Env, attempt: impl Fn() -> F) -> Result<T> {
+    let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+    loop {
+        match attempt().await {
+            Ok(answer) => return Ok(answer),
+            Err(Error::NotFound(what)) => {
+                return Err(Error::Invalid(format!(
+                    "this is not the cluster's long-term storage, since it lacks {what}; give --long-term as the \
+                     other hosts have it, or see \"Other long-term storage\" in the runbook"
+                )));
+            }
+            Err(error) => tracing::warn!(%error, "cannot look for the storage's badge yet"),
+        }
+        backoff.wait(env).await;
     }
 }
 
@@ -80,11 +92,17 @@ impl LongTerm for Badged {
     }
 
     async fn put_with_checksums(&self, name: &str, parts: Vec<Bytes>, checksums: &[Checksum]) -> Result<()> {
-        self.is_found.wait().await;
+        self.is_found_beside(name).wait().await;
         self.storage.put_with_checksums(name, parts, checksums).await
     }
 
+    /// This does not wait, since a read holds a turn that reads from other places need.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        if !self.is_found_beside(name).initialized() {
+            return Err(Error::Unavailable(
+                "the host has not found its long-term storage's badge yet".into(),
+            ));
+        }
         self.storage.get(name, range).await
     }
 
@@ -93,7 +111,10 @@ impl LongTerm for Badged {
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
-        self.is_found.wait().await;
+        self.is_found_beside(name).wait().await;
         self.storage.delete(name).await
     }
 }
+
+#[cfg(test)]
+mod tests;

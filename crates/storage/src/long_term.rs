@@ -38,6 +38,11 @@ pub trait LongTerm: Send + Sync + 'static {
     fn name_in_each_place(&self, stem: &str) -> Vec<String> {
         vec![stem.into()]
     }
+
+    /// Which of those places an object is in, counted from 0.
+    fn place_of(&self, _name: &str) -> usize {
+        0
+    }
 }
 
 /// A name that passes cannot lead out of a folder.

@@ -64,10 +64,6 @@ impl FileStore {
     fn holder(&self, name: &str) -> &Instance {
         &self.instances[self.place_of(name)]
     }
-
-    fn place_of(&self, name: &str) -> usize {
-        (xxh3_64(name.as_bytes()) % self.instances.len() as u64) as usize
-    }
 }
 
 impl Instance {
@@ -101,6 +97,10 @@ impl LongTerm for FileStore {
         let places = self.instances.len();
         let names = || (0..).map(|number| format!("{stem}-in-{places}-{number}"));
         (0..places).filter_map(|place| names().find(|name| self.place_of(name) == place)).collect()
+    }
+
+    fn place_of(&self, name: &str) -> usize {
+        (xxh3_64(name.as_bytes()) % self.instances.len() as u64) as usize
     }
 
     async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
