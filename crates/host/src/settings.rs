@@ -6,6 +6,8 @@ use anabranch_ledger::LogSettings;
 
 /// A writer costs a few hundred bytes, with its place in a snapshot.
 const MEMORY_BYTES_PER_WRITER: u64 = 2000;
+/// A shadow is two entries in maps, and a run with an extent or more.
+const MEMORY_BYTES_PER_SHADOW: u64 = 1000;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -38,6 +40,8 @@ pub struct Settings {
     pub marks_for: Duration,
     /// The most anonymous writers that a container remembers, and the most named ones that it accepts.
     pub max_writers: usize,
+    /// With this many shadows and carried pieces, a container refuses appends that would begin another shadow.
+    pub max_shadows: usize,
 }
 
 impl Default for Settings {
@@ -58,6 +62,7 @@ impl Default for Settings {
             collect_interval: Duration::from_secs(5),
             marks_for: Duration::from_secs(3600),
             max_writers: 400_000,
+            max_shadows: 2_000_000,
         }
     }
 }
@@ -70,6 +75,7 @@ impl Settings {
         self.object_bytes = self.object_bytes.min(memory_bytes / 48);
         self.log.max_lag_bytes = self.log.max_lag_bytes.min(memory_bytes / 24);
         self.max_writers = self.max_writers.min((memory_bytes / MEMORY_BYTES_PER_WRITER) as usize);
+        self.max_shadows = self.max_shadows.min((memory_bytes / MEMORY_BYTES_PER_SHADOW) as usize);
         self
     }
 

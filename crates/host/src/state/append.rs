@@ -55,6 +55,18 @@ impl State {
         Ok(verdict)
     }
 
+    /// Refuses to begin a shadow beyond the limit. Waiting would not help transactions that each hold a part of the
+    /// room. Carried pieces count but are never refused, since a commit needs them, and then frees them.
+    pub fn require_room_for_shadow(&self, append: &Append, max_shadows: usize) -> Result<()> {
+        let Source::Shadow { txn, participant, .. } = append.source else { return Ok(()) };
+        let shadow = ShadowId { txn, origin: append.segment, participant };
+        if self.shadows.len() >= max_shadows && self.shadow(shadow).is_none() {
+            let advice = "keep fewer transactions open, or write each to fewer segments";
+            return Err(Error::Invalid(format!("a container has {max_shadows} shadows already; {advice}")));
+        }
+        Ok(())
+    }
+
     /// The keys of an append's events, unless it has none, or any that could not be stored.
     pub fn keys(&self, append: &Append, events: &[u8]) -> Option<Vec<KeyHash>> {
         let mut keys = Vec::new();

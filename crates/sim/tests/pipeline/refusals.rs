@@ -39,6 +39,32 @@ fn a_commit_after_an_abort_is_refused() {
 }
 
 #[test]
+fn a_shadow_beyond_the_limit_is_refused_while_those_within_it_grow_and_are_carried() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        tuning.host.max_shadows = 2;
+        let rig = Rig::start(&world, tuning, 2).await;
+        let mut within = rig.begin_filled(AGES, KEYS).await;
+        let mut beyond = rig.begin_filled(AGES, 0).await;
+        let refusal = rig.fill(&mut beyond, KEYS).await;
+        assert!(matches!(&refusal, Err(Error::Invalid(why)) if why.contains("2 shadows")), "{refusal:?}");
+        rig.commit(&mut beyond).await.unwrap_err();
+
+        rig.fill(&mut within, KEYS).await.unwrap();
+        rig.stream.scale(ScalePlan::To(1)).await.unwrap();
+        rig.commit(&mut within).await.unwrap();
+
+        // Shadows that were carried stay until the next sweep.
+        let fill_another = async || {
+            let mut another = rig.begin_filled(AGES, 0).await;
+            rig.fill(&mut another, KEYS).await.map(|()| another).map_err(|error| error.to_string())
+        };
+        rig.commit(&mut rig.deployment.require("room", fill_another).await).await.unwrap();
+        assert_eq!(rig.audit().await, 3 * KEYS as usize);
+    });
+}
+
+#[test]
 fn a_commit_after_a_timeout_is_refused() {
     with_rig(3, async |rig| {
         let mut transaction = rig.begin_filled(SECOND, KEYS).await;

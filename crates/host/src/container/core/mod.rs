@@ -152,6 +152,10 @@ impl Core {
     /// Takes an append: into the log, now or when there is room, or into an object if it has the `leisure` for that.
     pub fn submit(&mut self, pending: Pending, leisure: Duration) -> Option<News> {
         let Some(party) = self.party(&pending) else { return self.take_in(pending).then_some(News::Work) };
+        if let Err(error) = self.state().require_room_for_shadow(&pending.append, self.settings.max_shadows) {
+            pending.slot.fail(error);
+            return None;
+        }
         let was_holding = self.bypass.held_bytes() > 0;
         match self.hold(party, pending, leisure) {
             Some(pending) => (self.divert(party) | self.take_in(pending)).then_some(News::Work),
