@@ -1,6 +1,7 @@
 //! Who may do what to the load's streams, transactions and groups, as docs/security.md has it.
 
 use serde::{Deserialize, Serialize};
+use strum::VariantArray;
 
 /// A client other than the load's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +19,7 @@ pub enum Guise {
     Writer,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, VariantArray)]
 pub enum Deed {
     Write,
     WriteInTransaction,
@@ -39,27 +40,6 @@ pub enum Deed {
 }
 
 use Deed::*;
-
-impl Deed {
-    pub const ALL: [Self; 16] = [
-        Write,
-        WriteInTransaction,
-        WriteOverHttp,
-        Read,
-        ReadOverHttp,
-        Cut,
-        JoinGroup,
-        JoinTransaction,
-        Commit,
-        Abort,
-        AskOutcome,
-        Scale,
-        Configure,
-        Delete,
-        SeeStatus,
-        ListTokens,
-    ];
-}
 
 impl Guise {
     pub fn may(self, deed: Deed) -> bool {

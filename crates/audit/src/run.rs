@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anabranch_processes::Process;
 use anyhow::{Context, Result};
+use strum::VariantArray;
 
 use crate::cluster::{self, Clock, Cluster};
 use crate::load::Load;
@@ -28,7 +29,7 @@ pub struct Run {
     #[arg(long)]
     seed: Option<u64>,
     /// How many faults each cluster gets. By default, one of every kind
-    #[arg(long, default_value_t = Kind::ALL.len())]
+    #[arg(long, default_value_t = Kind::VARIANTS.len())]
     faults: usize,
     /// How many clusters to run side by side, on consecutive seeds
     #[arg(long, default_value_t = 1)]
@@ -101,8 +102,11 @@ impl Run {
         let possible = |&kind: &Kind| {
             (is_isolated || !kind.needs_root()) && (kind != Kind::ClockJump || Clock::library().is_some())
         };
-        let schedule =
-            Schedule::draw(seed, self.faults, &Kind::ALL.into_iter().filter(possible).collect::<Vec<_>>());
+        let schedule = Schedule::draw(
+            seed,
+            self.faults,
+            &Kind::VARIANTS.iter().copied().filter(possible).collect::<Vec<_>>(),
+        );
         let evidence = tempfile::Builder::new().prefix(&format!("anabranch-audit-{seed}-")).tempdir()?.keep();
         println!(
             "seed {seed}: {:?}. The record and the logs stay in {} unless it passes.",

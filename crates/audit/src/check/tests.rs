@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anabranch_client::{CommitNumber, KeyRange, Offset, Retention, SegmentId, TxnId};
+use strum::VariantArray;
 
 use super::Promise::{self, *};
 use super::judge;
@@ -343,7 +344,7 @@ fn a_reader_that_shows_no_places_or_reads_one_stream_is_held_to_the_same() {
 #[test]
 fn a_deed_without_the_right_or_a_refusal_with_it_is_caught() {
     let tried = |guise, deed, answer| Story::sound().add(Fact::Tried { guise, deed, answer, at: Time(10) });
-    for deed in Deed::ALL {
+    for &deed in Deed::VARIANTS {
         for guise in [Guise::Nobody, Guise::Forger, Guise::Revoked, Guise::Neighbour] {
             tried(guise, deed, Answer::Done).breaks(&[NothingWithoutRight]);
             tried(guise, deed, Answer::Refused).breaks(&[]);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anabranch_client::{
     Client, Error, ReadOptions, Result, Right, ScalePlan, Secret, Start, StreamSettings, WorkerOptions,
 };
+use strum::VariantArray;
 
 use super::actor::{Actor, Life, Temper};
 use super::http::Api;
@@ -32,7 +33,7 @@ impl Actor for Intruder {
         let mut guises = self.tokens.clone();
         guises.extend(revoked.map(|token| (Guise::Revoked, Some(token))));
         let (guise, token) = life.rng.choice(guises).expect("there are guises");
-        let mut deeds = Deed::ALL;
+        let mut deeds = Deed::VARIANTS.to_vec();
         life.rng.shuffle(&mut deeds);
         for deed in deeds.into_iter().filter(|&deed| !(guise == Guise::Writer && guise.may(deed))) {
             let (began, host) = (life.now(), life.rng.usize(..life.shared.access.hosts.len()));

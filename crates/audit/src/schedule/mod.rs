@@ -8,11 +8,12 @@ mod procedures;
 use std::time::Duration;
 
 use fastrand::Rng;
+use strum::VariantArray;
 
 use crate::chore::Step;
 use crate::cluster::{End, Role, Shape};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
 pub enum Kind {
     KillHost,
     KillControllers,
@@ -45,35 +46,6 @@ pub enum Kind {
 use Kind::*;
 
 impl Kind {
-    pub const ALL: [Self; 26] = [
-        KillHost,
-        KillControllers,
-        KillLogServer,
-        KillMachine,
-        KillEverything,
-        FreezeHost,
-        FreezeControllers,
-        FreezeLogServer,
-        Partition,
-        OneWayPartition,
-        LoseQuorum,
-        LoseEtcdMember,
-        LoseEtcd,
-        WipedDisk,
-        OldDisk,
-        DamagedDisk,
-        FullDisk,
-        ClockJump,
-        SlowStorage,
-        FailingStorage,
-        DrainHost,
-        DrainLogServer,
-        RemoveHost,
-        RemoveLogServer,
-        RollingRestart,
-        ReplaceEveryDisk,
-    ];
-
     pub fn needs_root(self) -> bool {
         matches!(self, Partition | OneWayPartition | FullDisk)
     }
@@ -279,18 +251,18 @@ mod tests {
 
     #[test]
     fn a_seed_decides_the_faults_and_a_deck_has_every_kind() {
-        let draw = |seed| Schedule::draw(seed, Kind::ALL.len(), &Kind::ALL).rounds;
+        let draw = |seed| Schedule::draw(seed, Kind::VARIANTS.len(), Kind::VARIANTS).rounds;
         assert_eq!(draw(1), draw(1));
         assert_ne!(draw(1), draw(2));
         assert_eq!(
             draw(1).concat().iter().map(|fault| fault.kind).collect::<BTreeSet<_>>(),
-            Kind::ALL.into()
+            Kind::VARIANTS.iter().copied().collect()
         );
     }
 
     #[test]
     fn nothing_else_loses_data_while_a_chore_trusts_the_stores_word() {
-        for round in (0..100).flat_map(|seed| Schedule::draw(seed, 200, &Kind::ALL).rounds) {
+        for round in (0..100).flat_map(|seed| Schedule::draw(seed, 200, Kind::VARIANTS).rounds) {
             let count = |kinds: &[Kind]| round.iter().filter(|fault| kinds.contains(&fault.kind)).count();
             let chores = round
                 .iter()
@@ -302,7 +274,7 @@ mod tests {
 
     #[test]
     fn only_a_minority_of_copies_loses_data_unannounced() {
-        for schedule in (0..100).map(|seed| Schedule::draw(seed, 200, &Kind::ALL)) {
+        for schedule in (0..100).map(|seed| Schedule::draw(seed, 200, Kind::VARIANTS)) {
             let losers = schedule.rounds.concat().into_iter().filter_map(|fault| match fault.harm {
                 Harm::Wipe(node) | Harm::Restore(node) | Harm::Damage { node, .. } => Some(node),
                 _ => None,
