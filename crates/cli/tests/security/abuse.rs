@@ -32,6 +32,20 @@ fn assert_bounded(node: &Node) -> Result<()> {
     Ok(())
 }
 
+fn subscription_to(Segment { id, container, range }: Segment) -> Request {
+    let (from, until) = (Offset(0), None);
+    Request::of(Subscribe {
+        relayed: false,
+        container,
+        segment: id,
+        range,
+        from,
+        until,
+        linger_ms: 0,
+        ticks: None,
+    })
+}
+
 /// Writes and reads through new connections, starting from `host`.
 async fn assert_serving(rig: &Rig, host: &Address) -> Result<()> {
     let client = connect(&attacker(rig).await?, std::slice::from_ref(host)).await?;
@@ -154,18 +168,8 @@ fn readers_that_never_read_leave_owners_and_relays_bounded_and_serving() -> Resu
             writer.write("key", [1; 10_000]).await?;
         }
         writer.flush().await?;
-        let Segment { id, container, range } = stream.map().await?.segments[0];
-        let read = Subscribe {
-            relayed: false,
-            container,
-            segment: id,
-            range,
-            from: Offset(0),
-            until: None,
-            linger_ms: 0,
-            ticks: None,
-        };
-        let (env, read) = (attacker(rig).await?, Request::of(read));
+        let read = subscription_to(stream.map().await?.segments[0]);
+        let env = attacker(rig).await?;
         let reads =
             |count, credit_bytes| (1..=count).flat_map(|id| read.frame(id, credit_bytes)).collect::<Vec<_>>();
         for node in rig.cluster.nodes.iter().filter(|node| node.role == Role::Host) {
@@ -184,18 +188,8 @@ fn readers_that_never_read_leave_owners_and_relays_bounded_and_serving() -> Resu
 #[test]
 fn subscriptions_beyond_the_bound_are_turned_away() -> Result<()> {
     Rig::secure(async |rig| {
-        let Segment { id, container, range } = rig.stream("payments").await?.map().await?.segments[0];
-        let wait = Subscribe {
-            relayed: false,
-            container,
-            segment: id,
-            range,
-            from: Offset(0),
-            until: None,
-            linger_ms: 0,
-            ticks: None,
-        };
-        let (env, wait) = (attacker(rig).await?, Request::of(wait));
+        let wait = subscription_to(rig.stream("payments").await?.map().await?.segments[0]);
+        let env = attacker(rig).await?;
         let frames: Vec<_> = (1..=50_000).flat_map(|id| wait.frame(id, 1)).collect();
         let (host, mut sockets) = (&rig.hosts()[0], Vec::new());
         for mut socket in crowd(&env, host, 10, &frames).await? {
