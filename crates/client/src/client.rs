@@ -102,7 +102,7 @@ impl Client {
 
     /// Commits a transaction once all its participants have handed in their parts.
     pub async fn commit(&self, txn: TxnId) -> Result<CommitNumber> {
-        self.hosts.ask(&Commit { txn, receipt: None }).await
+        self.hosts.ask(&Commit { txn, receipt: None, voucher: None }).await
     }
 
     pub async fn abort(&self, txn: TxnId) -> Result<()> {

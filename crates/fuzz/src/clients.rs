@@ -189,13 +189,13 @@ impl<'a> Scene<'a> {
         receipt.advances = Vec::from_iter(advancing.map(|member| Advance { member, from, to }));
         let enlisted = match caller.dice.below(12) {
             0 => return caller.call(Renew { txn, timeout }).await,
-            1 => return caller.call(HandIn { txn, receipt: receipt.clone() }).await,
+            1 => return caller.call(HandIn { txn, receipt: receipt.clone(), voucher: None }).await,
             2 => return caller.call(Abort { txn }).await,
             3 => return caller.call(GetOutcome { txn }).await.map(drop),
             4 => return caller.call(ListTxns).await.map(drop),
             5 => caller.call(JoinTxn { attempt, txn, member }).await?,
             _ => {
-                caller.call(Commit { txn, receipt: Some(receipt.clone()) }).await;
+                caller.call(Commit { txn, receipt: Some(receipt.clone()), voucher: None }).await;
                 caller.call(Begin { attempt, timeout, member, round }).await?
             }
         };

@@ -14,6 +14,7 @@ use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::{EventsCall, ForgetWriter, GetMarks};
 use anabranch_wire::calls::orders::{Obey, OrdersCall};
 use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server, ServerLimits};
+use anabranch_wire::voucher::VoucherKey;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -77,6 +78,7 @@ pub async fn run(
             cache_bytes: Arc::default(),
             turns: Arc::new(Turns::new(env)),
             rounds: Arc::new(Rounds::new(env, settings.gather)),
+            voucher_key: VoucherKey::draw(env),
         },
         logs: LogClient::new(env, &registry, cluster, node, settings.log.clone()),
         carries: Carries::new(&settings),

@@ -172,6 +172,7 @@ impl Host {
         HostReport {
             host: self.name.clone(),
             boot: self.boot,
+            voucher_key: self.surroundings.voucher_key,
             assigned: tenancies.assigned.version,
             containers: containers.collect(),
             acknowledgements: self.env.vitals().latencies(Timing::Acknowledgement),

@@ -28,6 +28,7 @@ pub trait Platform: Send + Sync + 'static {
         self.spawn(task);
     }
     fn random(&self) -> u64;
+    fn secret(&self) -> u64;
     fn count(&self, event: &'static str);
     async fn connect(&self, address: &Address) -> io::Result<Socket>;
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
@@ -107,6 +108,11 @@ impl Env {
     /// Anything from 0 to 1, evenly.
     pub fn random_fraction(&self) -> f64 {
         self.random() as f64 / u64::MAX as f64
+    }
+
+    /// Cannot be guessed, except in the simulator.
+    pub fn secret(&self) -> u64 {
+        self.platform.secret()
     }
 
     /// Counts an uncommon event, such as `"ledger_rolled"`. The simulator uses these to see which paths it reached,

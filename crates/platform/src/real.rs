@@ -86,6 +86,10 @@ impl Platform for Real {
         self.rng.lock().u64(..)
     }
 
+    fn secret(&self) -> u64 {
+        getrandom::u64().expect("the operating system gives random bytes")
+    }
+
     fn count(&self, event: &'static str) {
         tracing::trace!(event);
     }

@@ -175,6 +175,10 @@ impl Platform for Simulated {
         self.world.state().rng.u64(..)
     }
 
+    fn secret(&self) -> u64 {
+        self.random()
+    }
+
     fn count(&self, event: &'static str) {
         tracing::debug!(event);
         let mut state = self.world.state();

@@ -75,6 +75,10 @@ impl Platform for Mortal {
         self.real.random()
     }
 
+    fn secret(&self) -> u64 {
+        self.real.secret()
+    }
+
     fn count(&self, event: &'static str) {
         self.real.count(event);
     }

@@ -13,6 +13,7 @@ use anabranch_model::{AbortReason, CommitNumber, Error, Event, Offset, Result, S
 use anabranch_wire::calls::control::{
     Abort, Advance, Commit, Enlisted, GetOutcome, HandIn, Receipt, Renew, TxnStatus,
 };
+use anabranch_wire::voucher::Voucher;
 use bytes::BytesMut;
 
 use crate::append::Pump;
@@ -140,7 +141,7 @@ impl Transaction {
     /// Flushes and finishes this part, and leaves the commit to another participant.
     pub async fn hand_in(&mut self) -> Result<()> {
         let receipt = self.receipt().await?;
-        self.hosts.insist(&HandIn { txn: self.id(), receipt }).await
+        self.hosts.insist(&HandIn { txn: self.id(), receipt, voucher: Some(self.voucher()) }).await
     }
 
     /// Flushes, waits for every other participant to finish, and commits. On success, all of it can be read.
@@ -148,7 +149,7 @@ impl Transaction {
     /// If this is cancelled, or its outcome is unknown, call it again: a transaction has one outcome.
     pub async fn commit(&mut self) -> Result<CommitNumber> {
         let receipt = Some(self.receipt().await?);
-        self.hosts.insist(&Commit { txn: self.id(), receipt }).await
+        self.hosts.insist(&Commit { txn: self.id(), receipt, voucher: Some(self.voucher()) }).await
     }
 
     /// Aborts the whole transaction. Gives [`Error::Closed`] if it is too late.
@@ -196,6 +197,10 @@ impl Transaction {
             .values()
             .flat_map(|pump| pump.look(|shadows| Vec::from_iter(shadows.lengths())))
             .collect()
+    }
+
+    fn voucher(&self) -> Voucher {
+        self.streams.values().map(|pump| pump.look(Shadows::voucher)).sum()
     }
 
     /// A host knows only that the transaction has ended. The controller knows how.

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::{ContainerId, Epoch, Error, Event, EventHeader, Offset, SegmentId, StreamMap};
 use anabranch_wire::calls::control::Enlisted;
 use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome, Source};
+use anabranch_wire::voucher::Voucher;
 use bytes::Bytes;
 
 use super::pacing::{Pacing, SCOUTING_TIME};
@@ -62,6 +63,7 @@ pub struct Shadows {
 struct Lane {
     container: ContainerId,
     acknowledged: Offset,
+    voucher: Option<Voucher>,
     /// The appends in the window, which follow what is acknowledged, and how many of them this pass has sent.
     appends: VecDeque<Bytes>,
     sent: usize,
@@ -109,6 +111,11 @@ impl Shadows {
     /// How much of each shadow is acknowledged. After a flush, that is all of it.
     pub fn lengths(&self) -> impl Iterator<Item = (SegmentId, Offset)> {
         self.lanes.iter().map(|(&segment, lane)| (segment, lane.acknowledged))
+    }
+
+    /// For all the [`Shadows::lengths`].
+    pub fn voucher(&self) -> Voucher {
+        self.lanes.values().filter_map(|lane| lane.voucher).sum()
     }
 
     pub fn push(&mut self, now: Instant, event: &Event) {
@@ -292,8 +299,11 @@ impl Appender for Shadows {
         let was_cut = smaller_append_bytes(&outcome).is_some_and(|most_bytes| lane.cut_down(most_bytes));
         let current = was_cut || ticket.pass == Some(lane.pass);
         match outcome {
-            Outcome::Shadow { mark, sealed, .. } => {
+            Outcome::Shadow { mark, sealed, voucher, .. } => {
                 let stored_bytes = lane.acknowledge_through(mark);
+                if stored_bytes > 0 {
+                    lane.voucher = voucher;
+                }
                 self.outdated |= sealed && self.map.segments.iter().any(|known| known.id == segment);
                 self.acknowledge(now, stored_bytes);
                 if current && mark < offset + bytes.into() {
@@ -350,6 +360,7 @@ impl Lane {
         Self {
             container,
             acknowledged: Offset(0),
+            voucher: None,
             appends,
             sent: 0,
             pass,

@@ -41,7 +41,7 @@ impl Store {
             shadow.extend(parcel.body.concat());
         }
         let mark = Offset(shadow.len() as u64);
-        Outcome::Shadow { mark, length: mark, sealed: self.epochs.is_sealed(append.segment) }
+        Outcome::Shadow { mark, length: mark, sealed: self.epochs.is_sealed(append.segment), voucher: None }
     }
 
     /// Serves what is due, and gives the appends' sizes.

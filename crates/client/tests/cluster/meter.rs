@@ -78,6 +78,10 @@ impl Platform for Metered {
         self.0.random()
     }
 
+    fn secret(&self) -> u64 {
+        self.0.secret()
+    }
+
     fn count(&self, event: &'static str) {
         self.0.count(event);
     }

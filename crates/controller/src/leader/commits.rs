@@ -10,12 +10,15 @@ use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::control::{Commit, GetOutcome};
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, Piece, Verify};
 use anabranch_wire::rpc::Responder;
+use anabranch_wire::voucher::Voucher;
 
 use super::Leader;
 use crate::state::{Carried, Change, Record, Step};
 
 #[derive(Default)]
 pub struct Commits {
+    /// What came with the receipt that has just been taken.
+    pub voucher: Option<Voucher>,
     preparations: BTreeMap<TxnId, Preparation>,
     awaiting_publication: BTreeMap<StreamId, BTreeSet<TxnId>>,
     /// Commits that a scale has sent back to carry again. The stream's next scale waits for them, and they wait only
@@ -70,8 +73,17 @@ impl Leader {
     pub(super) fn verify(&mut self, txn: TxnId, participant: Participant) {
         let state = self.journal.state();
         let Ok(transaction) = state.transactions.get(txn) else { return };
+        let receipt = &transaction.receipts[&participant];
         let preparation = self.commits.preparations.entry(txn).or_default();
-        for (container, shadow, length) in state.shadows_to_verify(txn, &transaction.receipts[&participant]) {
+        if let Some(voucher) = self.commits.voucher.take() {
+            if state.voucher_for(txn, receipt, |container| self.couriers.voucher_key(container))
+                == Some(voucher)
+            {
+                return;
+            }
+            self.around.env.count("voucher_did_not_add_up");
+        }
+        for (container, shadow, length) in state.shadows_to_verify(txn, receipt) {
             self.couriers.verify(container, shadow, length);
             preparation.outstanding += 1;
         }

@@ -12,6 +12,7 @@ use anabranch_model::{ContainerId, Error, Lsn, Offset, OrderNumber, OwnerEpoch, 
 use anabranch_platform::{Backoff, Env, Task};
 use anabranch_wire::calls::orders::{Assign, Carry, CarryAhead, Obey, Obeyed, Verify};
 use anabranch_wire::rpc::{Call, Peer};
+use anabranch_wire::voucher::VoucherKey;
 use tokio::sync::watch;
 
 use super::journal::Journal;
@@ -46,6 +47,8 @@ struct Horizon {
 #[derive(Default)]
 struct Courier {
     route: watch::Sender<Route>,
+    /// Of the host that last said that it serves the container.
+    voucher_key: Option<VoucherKey>,
     durable: OrderNumber,
     logged: OrderNumber,
     obeying: Sorties,
@@ -118,6 +121,14 @@ impl Couriers {
     /// Cuts short the pause of calls that found the container still being taken over.
     pub fn note_serving(&self, container: ContainerId) {
         self.couriers.get(&container).into_iter().for_each(|courier| courier.route.send_modify(|_| ()));
+    }
+
+    pub fn note_voucher_key(&mut self, container: ContainerId, key: VoucherKey) {
+        self.couriers.entry(container).or_default().voucher_key = Some(key);
+    }
+
+    pub fn voucher_key(&self, container: ContainerId) -> Option<VoucherKey> {
+        self.couriers.get(&container)?.voucher_key
     }
 
     pub fn require_room(&self) -> Result<()> {

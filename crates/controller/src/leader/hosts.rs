@@ -63,13 +63,14 @@ impl Leader {
 
     pub(super) fn note_report(
         &mut self,
-        HostReport { host, boot, containers, acknowledgements, .. }: HostReport,
+        HostReport { host, boot, voucher_key, containers, acknowledgements, .. }: HostReport,
     ) {
         self.hosts.roster.caution.note_report(&host, boot, self.now);
         self.hosts.roster.note_acknowledgements(&host, acknowledgements);
         containers.iter().for_each(|container| self.hosts.meter.note(container));
         let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
         let serving: Vec<_> = serving.map(|report| report.container).collect();
+        serving.iter().for_each(|&container| self.couriers.note_voucher_key(container, voucher_key));
         // A container that was serving when first heard of has no calls waiting for it to be.
         if let Some(before) = self.hosts.serving.insert(host.clone(), serving.clone()) {
             serving

@@ -5,6 +5,7 @@ use anabranch_wire::calls::control::{
     Abort, Attempt, Begin, Commit, Enlisted, GetOutcome, HandIn, JoinTxn, ListTxns, Receipt, Renew,
 };
 use anabranch_wire::rpc::Inbound;
+use anabranch_wire::voucher::Voucher;
 
 use super::Leader;
 use crate::state::{Owned, Record};
@@ -38,13 +39,13 @@ impl Leader {
     }
 
     pub(super) fn hand_in(&mut self, Inbound { request, responder, .. }: Inbound<HandIn>) {
-        let result = self.take_receipt(request.txn, request.receipt);
+        let result = self.take_receipt(request.txn, request.receipt, request.voucher);
         self.journal.answer(responder, result);
     }
 
     pub(super) fn commit(&mut self, Inbound { request, responder, .. }: Inbound<Commit>) {
-        let Commit { txn, receipt } = request;
-        if let Some(Err(error)) = receipt.map(|receipt| self.take_receipt(txn, receipt)) {
+        let Commit { txn, receipt, voucher } = request;
+        if let Some(Err(error)) = receipt.map(|receipt| self.take_receipt(txn, receipt, voucher)) {
             return self.journal.answer(responder, Err(error));
         }
         self.propose_any(self.state().transactions.admit_close(txn));
@@ -54,7 +55,7 @@ impl Leader {
         }
     }
 
-    fn take_receipt(&mut self, txn: TxnId, receipt: Receipt) -> Result<()> {
+    fn take_receipt(&mut self, txn: TxnId, receipt: Receipt, voucher: Option<Voucher>) -> Result<()> {
         let record = self.state().admit_receipt(txn, receipt, &self.around.settings.limits)?;
         match record {
             Some(Record::Abort(_, reason)) => {
@@ -62,7 +63,12 @@ impl Leader {
                 self.propose_any(record);
                 Err(Error::Aborted { txn, reason })
             }
-            Some(_) => self.couriers.require_room().map(|()| self.propose_any(record)),
+            Some(_) => {
+                self.couriers.require_room()?;
+                self.commits.voucher = voucher;
+                self.propose_any(record);
+                Ok(())
+            }
             None => Ok(()),
         }
     }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anabranch_model::{AbortReason, ContainerId, Error, Offset, Result, Segment, ShadowId, StreamId, TxnId};
 use anabranch_wire::calls::control::Receipt;
 use anabranch_wire::calls::orders::{Carry, Order, Piece};
+use anabranch_wire::voucher::{Voucher, VoucherKey};
 
 use super::groups::Conflict;
 use super::transactions::Transaction;
@@ -92,6 +93,19 @@ impl State {
             let life = self.streams.segment(shadow.origin).filter(|life| life.seal.is_none())?;
             Some((life.segment.container, shadow, length))
         })
+    }
+
+    /// What the vouchers for an admitted receipt, which names no shadow twice, must add up to.
+    pub fn voucher_for(
+        &self,
+        txn: TxnId,
+        receipt: &Receipt,
+        key_of: impl Fn(ContainerId) -> Option<VoucherKey>,
+    ) -> Option<Voucher> {
+        let vouch = |(shadow, length): (ShadowId, _)| {
+            Some(key_of(self.streams.segment(shadow.origin)?.segment.container)?.vouch(shadow, length))
+        };
+        shadows_in(txn, receipt).map(vouch).sum()
     }
 
     /// `carried` may include carries that a scale has since made useless.

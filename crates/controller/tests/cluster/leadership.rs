@@ -175,6 +175,15 @@ fn leader_is_replaced_if_it_alone_lacks_log_servers_but_not_if_all_do() {
 
 #[test]
 fn commit_and_scale_survive_the_leaders_crash_at_any_moment() {
+    // What is vouched for, and needs no carrying, is decided in the same entry as its receipt.
+    let [_, resumed_from_seals] = crash_the_leader_at_any_moment(false);
+    assert!(resumed_from_seals > 0);
+    let resumed = crash_the_leader_at_any_moment(true);
+    assert!(resumed.iter().all(|&count| count > 0), "{resumed:?}");
+}
+
+/// Gives how many commits were resumed, when moments count from the plan and when from the seals.
+fn crash_the_leader_at_any_moment(must_verify: bool) -> [u64; 2] {
     let mut resumed = [0, 0];
     for (moment, is_from_seals) in (0..80).flat_map(|moment| [(moment, false), (moment, true)]) {
         run(moment, 2, async |cluster @ Cluster { world, client }| {
@@ -185,6 +194,12 @@ fn commit_and_scale_survive_the_leaders_crash_at_any_moment() {
                 transaction.write(&stream, [key], b"payment").await.unwrap();
             }
             transaction.flush().await.unwrap();
+            if must_verify {
+                // Its vouchers are worthless once it has restarted.
+                world.node(HOSTS[0]).crash();
+                start(world, HOSTS[0]);
+                world.sleep(10 * SECOND).await;
+            }
             let crash = async {
                 world.sleep(Duration::from_micros(250 * moment)).await;
                 leader.crash();
@@ -201,7 +216,7 @@ fn commit_and_scale_survive_the_leaders_crash_at_any_moment() {
             resumed[usize::from(is_from_seals)] += world.count("commit_resumed");
         });
     }
-    assert!(resumed.iter().all(|&count| count > 0), "{resumed:?}");
+    resumed
 }
 
 #[test]

@@ -81,5 +81,5 @@ pub async fn one_event(client: &Client, stream: &Stream, length: u64) -> Commit 
     transaction.flush().await.unwrap();
     let shadows = vec![(transaction.segments()[0], Offset(length))];
     let receipt = Receipt { participant: Participant(0), shadows, advances: Vec::new() };
-    Commit { txn: transaction.id(), receipt: Some(receipt) }
+    Commit { txn: transaction.id(), receipt: Some(receipt), voucher: None }
 }

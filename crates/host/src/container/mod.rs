@@ -38,6 +38,7 @@ use anabranch_platform::Env;
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::events::Mark;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
+use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -66,6 +67,7 @@ pub(crate) struct Surroundings {
     pub cache_bytes: Arc<AtomicU64>,
     pub turns: Arc<Turns>,
     pub rounds: Arc<Rounds>,
+    pub voucher_key: VoucherKey,
 }
 
 pub(crate) struct Container {
@@ -92,13 +94,13 @@ pub(crate) struct Container {
 
 impl Container {
     pub fn new(id: ContainerId, machine: Replicated<State>, surroundings: Surroundings) -> Self {
-        let Surroundings { env, settings, storage, cache_bytes, turns, rounds } = surroundings;
+        let Surroundings { env, settings, storage, cache_bytes, turns, rounds, voucher_key } = surroundings;
         Self {
             id,
             epoch: machine.log().epoch(),
             progress: machine.log().watch(),
             fetches: Fetches::new(machine.log().reader()),
-            core: Mutex::new(Core::new(id, machine, &env, &settings)),
+            core: Mutex::new(Core::new(id, machine, &env, &settings, voucher_key)),
             work: Notify::new(),
             held: Notify::new(),
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),

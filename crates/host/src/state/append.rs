@@ -132,11 +132,14 @@ impl State {
             .map_or_else(Default::default, |found| (found.mark, Offset(self.runs.get(found.run).length)));
         let sealed = segment.is_sealed();
         if mark != covers.start {
-            return Verdict { record: None, outcome: Outcome::Shadow { mark, length, sealed } };
+            return Verdict {
+                record: None,
+                outcome: Outcome::Shadow { mark, length, sealed, voucher: None },
+            };
         }
         Verdict {
             record: Some(Record::Shadow { segment: id, shadow, mark: covers.end }),
-            outcome: Outcome::Shadow { mark: covers.end, length: length + bytes, sealed },
+            outcome: Outcome::Shadow { mark: covers.end, length: length + bytes, sealed, voucher: None },
         }
     }
 

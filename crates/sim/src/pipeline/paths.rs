@@ -53,6 +53,7 @@ pub const UNCOMMON: &[&str] = &[
     "throttle_engaged",
     "transaction_timed_out",
     "upload_retried",
+    "voucher_did_not_add_up",
     "worker_committed_idle_position",
     "worker_released_keys",
     "worker_rewound",

@@ -13,4 +13,5 @@ mod refusals;
 mod rig;
 mod slow_storage;
 mod unruly_participant;
+mod vouchers;
 mod wrong_clocks;

@@ -92,7 +92,7 @@ fn a_false_receipt_aborts_its_transaction_whether_or_not_the_segment_is_sealed()
             let shadows = vec![(segment, Offset(events * EVENT_BYTES))];
             let receipt = Some(Receipt { participant: Participant(0), shadows, advances: Vec::new() });
             rig.history.ask_to_commit(txn);
-            let answer = host.call(&Commit { txn, receipt }).await;
+            let answer = host.call(&Commit { txn, receipt, voucher: None }).await;
             rig.history.end(txn, &answer);
             (txn, answer)
         };
@@ -118,10 +118,10 @@ fn a_receipt_for_a_successor_that_is_only_planned_is_never_taken_on_trust() {
             let receipt = Receipt { participant: Participant(0), shadows, advances: Vec::new() };
             let hand_in = async {
                 rig.world.sleep(rig.deployment.cluster.conditions.latency * moment).await;
-                host.call(&HandIn { txn, receipt }).await
+                host.call(&HandIn { txn, receipt, voucher: None }).await
             };
             join(rig.stream.scale(ScalePlan::To(2)), hand_in).await.0.unwrap();
-            let answer = host.call(&Commit { txn, receipt: None }).await;
+            let answer = host.call(&Commit { txn, receipt: None, voucher: None }).await;
             assert_eq!(answer, aborted(txn, AbortReason::FalseReceipt));
             assert_eq!(rig.audit().await, 0);
         });
@@ -176,7 +176,7 @@ fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
             let txn = rig.client.begin(AGES).await.unwrap().id();
             let advances = vec![Advance { member: member.clone(), from: from.clone(), to: to.clone() }];
             let receipt = Some(Receipt { participant: Participant(0), shadows: Vec::new(), advances });
-            (txn, host.call(&Commit { txn, receipt }).await)
+            (txn, host.call(&Commit { txn, receipt, voucher: None }).await)
         };
         let (txn, skipping) = advance(&middle, &end).await;
         assert_eq!(skipping, aborted(txn, AbortReason::PositionConflict));

@@ -109,7 +109,7 @@ async fn commit_through_trouble(world: World) -> u64 {
 
     let (txn, shadows) = (unruly.txn, vec![(segment.id, unruly.offset(EVENTS))]);
     let receipt = Some(Receipt { participant: Participant(0), shadows, advances: Vec::new() });
-    let request = Commit { txn, receipt };
+    let request = Commit { txn, receipt, voucher: None };
     rig.history.ask_to_commit(txn);
     let commit = async || unruly.host.call(&request).await.map_err(|error| error.to_string());
     rig.history.end(txn, &Ok(rig.deployment.require("a commit", commit).await));

@@ -6,6 +6,8 @@ use anabranch_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::voucher::Voucher;
+
 crate::service! {
     EventsCall = 4 {
         1: Write -> Written,
@@ -96,6 +98,8 @@ pub enum Outcome {
         length: Offset,
         /// The segment has successors. Writing to those will spare the commit some carrying.
         sealed: bool,
+        /// For `mark`, except in a carried piece.
+        voucher: Option<Voucher>,
     },
     /// Not stored now. There is no mark, and the stamp is so old that a mark for it may have been dropped.
     Stale,

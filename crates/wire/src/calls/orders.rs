@@ -9,6 +9,8 @@ use anabranch_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::voucher::VoucherKey;
+
 crate::service! {
     OrdersCall = 6 {
         1: Assign -> (),
@@ -47,6 +49,7 @@ pub struct Report {
 pub struct HostReport {
     pub host: NodeName,
     pub boot: BootId,
+    pub voucher_key: VoucherKey,
     /// The version of the [`Assign`] that it follows, or 0.
     pub assigned: u64,
     pub containers: Vec<ContainerReport>,

@@ -67,7 +67,8 @@ impl Core {
                 keys.into_iter().for_each(|key| load.note_event(key));
                 load.note_bytes(pending.append.bytes);
             }
-            let lsn = self.propose(record, Urgency::Data);
+            let (lsn, outcome) =
+                (self.propose(record, Urgency::Data), self.vouched(&pending.append, outcome));
             self.waiters.push_back((lsn, Waiter::Append(pending.slot, outcome)));
         }
     }

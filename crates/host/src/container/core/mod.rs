@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Progress, Replicated, Urgency};
-use anabranch_model::{ContainerId, Error, Lsn, SegmentId};
+use anabranch_model::{ContainerId, Error, Lsn, SegmentId, ShadowId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::{Appended, SegmentReport};
+use anabranch_wire::voucher::VoucherKey;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -34,6 +35,7 @@ pub(super) struct Core {
     id: ContainerId,
     env: Env,
     settings: Arc<Settings>,
+    voucher_key: VoucherKey,
     machine: Replicated<State>,
     standing: Standing,
     admission: Admission,
@@ -73,9 +75,16 @@ enum Waiter {
 }
 
 impl Core {
-    pub fn new(id: ContainerId, machine: Replicated<State>, env: &Env, settings: &Arc<Settings>) -> Self {
+    pub fn new(
+        id: ContainerId,
+        machine: Replicated<State>,
+        env: &Env,
+        settings: &Arc<Settings>,
+        voucher_key: VoucherKey,
+    ) -> Self {
         Self {
             id,
+            voucher_key,
             env: env.clone(),
             settings: settings.clone(),
             standing: Standing::Serving,
@@ -221,8 +230,19 @@ impl Core {
         if matches!(append.source, Source::Writer(_)) {
             self.reveal(append.segment, lsn);
         }
+        let outcome = self.vouched(&append, outcome);
         self.waiters.push_back((lsn, Waiter::Append(slot, outcome)));
         stored_bytes
+    }
+
+    fn vouched(&self, append: &Append, mut outcome: Outcome) -> Outcome {
+        if let Source::Shadow { txn, participant, .. } = append.source
+            && let Outcome::Shadow { mark, voucher, .. } = &mut outcome
+        {
+            *voucher =
+                Some(self.voucher_key.vouch(ShadowId { txn, origin: append.segment, participant }, *mark));
+        }
+        outcome
     }
 
     /// Does all that time and the log's progress allow, and says when the throttle will next let a waiting call in.

@@ -8,6 +8,7 @@ use anabranch_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{Attempt, Membership};
+use crate::voucher::Voucher;
 
 /// Begins a transaction, and joins it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +67,8 @@ pub struct Advance {
 pub struct HandIn {
     pub txn: TxnId,
     pub receipt: Receipt,
+    /// The sum of those for the receipt's shadows. Without it they are verified, which takes longer.
+    pub voucher: Option<Voucher>,
 }
 
 /// Hands in a receipt, closes joining, and commits once every participant has handed one in. Any number of
@@ -76,6 +79,8 @@ pub struct HandIn {
 pub struct Commit {
     pub txn: TxnId,
     pub receipt: Option<Receipt>,
+    /// As in [`HandIn`].
+    pub voucher: Option<Voucher>,
 }
 
 /// Succeeds if the transaction is now aborted, for whatever reason. Gives `Error::Closed` if it has committed.
