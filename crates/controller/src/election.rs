@@ -66,6 +66,7 @@ pub async fn run(
     let around = Surroundings {
         env: env.clone(),
         name,
+        machine: node.machine.clone(),
         registry,
         peers,
         logs,

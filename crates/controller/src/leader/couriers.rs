@@ -161,18 +161,18 @@ impl Couriers {
         })
     }
 
+    /// Also gives the time at which the call left.
     pub fn note_obeyed(
         &mut self,
         state: &State,
         container: ContainerId,
         sortie: Sortie,
         answer: &Obeyed,
-    ) -> Option<Progress> {
-        let courier = self.couriers.get_mut(&container)?;
+    ) -> (Option<Progress>, Instant) {
+        let courier = self.couriers.entry(container).or_default();
         let progress = state.queues.admit_progress(container, answer, courier.durable);
-        courier.obeying.end(sortie);
         courier.was_in_vain = progress.is_none() && state.queues.obeyed(container) < courier.sent;
-        progress
+        (progress, courier.obeying.end(sortie))
     }
 
     pub fn note_verified(&mut self, container: ContainerId, sortie: Sortie) {

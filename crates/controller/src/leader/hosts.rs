@@ -1,7 +1,7 @@
 //! Acts on what is heard from hosts, and on what is not.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, NodeName};
 use anabranch_platform::Task;
@@ -28,7 +28,7 @@ impl Hosts {
     pub fn new(around: &Surroundings, state: &State, events: &Events) -> Self {
         let meter = Meter::new(&state.streams);
         Self {
-            roster: Roster::new(&around.settings, around.env.now()),
+            roster: Roster::new(&around.settings, around.machine.clone(), around.env.now()),
             spread: Spread::measure(&state.streams, &meter),
             meter,
             monitors: BTreeMap::new(),
@@ -80,6 +80,12 @@ impl Leader {
         }
         if self.hosts.roster.note_report(&host, containers, self.now) {
             self.place_containers();
+        }
+    }
+
+    pub(super) fn note_answer_time(&mut self, container: ContainerId, took: Duration) {
+        if let Some(seat) = self.journal.state().placement.seats.get(&container) {
+            self.hosts.roster.note_answer_time(&seat.host, took);
         }
     }
 

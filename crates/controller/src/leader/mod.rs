@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
-use anabranch_model::{ContainerId, Error, NodeName, Principal, Result, StreamId, TxnId};
+use anabranch_model::{ContainerId, Error, Machine, NodeName, Principal, Result, StreamId, TxnId};
 use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
@@ -49,6 +49,7 @@ const TURN_SIZE: usize = 256;
 pub struct Surroundings {
     pub env: Env,
     pub name: NodeName,
+    pub machine: Machine,
     pub registry: Registry,
     pub peers: Arc<Peers>,
     pub logs: LogClient,
@@ -228,7 +229,9 @@ impl Leader {
             Event::Missed(host, asked) => self.call_witnesses(host, asked),
             Event::Witnessed(host) => self.condemn(host),
             Event::Obeyed(container, sortie, answer) => {
-                let progress = self.couriers.note_obeyed(self.journal.state(), container, sortie, &answer);
+                let (progress, sent) =
+                    self.couriers.note_obeyed(self.journal.state(), container, sortie, &answer);
+                self.note_answer_time(container, self.now - sent);
                 self.propose_any(progress.map(Record::Progress));
             }
             Event::Verified(request, sortie, false_receipts) => {

@@ -43,7 +43,8 @@ impl Sorties {
         self.out.insert(self.latest, (now, env.spawn(call(self.latest))));
     }
 
-    pub fn end(&mut self, sortie: Sortie) {
-        self.out.remove(&sortie);
+    /// Gives the time at which it left.
+    pub fn end(&mut self, sortie: Sortie) -> Instant {
+        self.out.remove(&sortie).expect("a call is answered once").0
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Latencies, NodeName, OwnerEpoch};
+use anabranch_model::{ContainerId, Latencies, Machine, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::{HostStatus, Pending};
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
@@ -20,10 +20,15 @@ const WITNESSES: usize = 3;
 /// A takeover that is stuck on a second host too is probably waiting for log servers, and moving it would only
 /// start the wait again. It is given this many times as long, and the first host is passed over for as long.
 const STUCK_AGAIN_FACTOR: u32 = 16;
+/// An answer counts for one part in this many of a host's usual time.
+const ANSWERS_AVERAGED: u32 = 32;
+/// A host is slow if it takes this many times as long as one a quarter of the way down from the quickest.
+const SLOW_FACTOR: f64 = 1.3;
 
 pub struct Roster {
     pub caution: Caution,
     settings: Settings,
+    own_machine: Machine,
     began: Instant,
     contacts: BTreeMap<NodeName, Contact>,
     unserved: BTreeMap<ContainerId, Takeover>,
@@ -35,6 +40,8 @@ struct Contact {
     broke_at: Instant,
     containers: Vec<ContainerReport>,
     acknowledgements: Latencies,
+    /// How long its containers usually take over orders, with the network and their logs.
+    answer_time: Option<Duration>,
     shunned_until: Option<Instant>,
 }
 
@@ -72,9 +79,9 @@ impl Contact {
 }
 
 impl Roster {
-    pub fn new(settings: &Settings, now: Instant) -> Self {
+    pub fn new(settings: &Settings, own_machine: Machine, now: Instant) -> Self {
         let (caution, contacts, unserved) = Default::default();
-        Self { caution, settings: settings.clone(), began: now, contacts, unserved }
+        Self { caution, settings: settings.clone(), own_machine, began: now, contacts, unserved }
     }
 
     /// Gives `true` if the host is new, or at a new address.
@@ -86,6 +93,7 @@ impl Roster {
                 broke_at: self.began,
                 containers: Vec::new(),
                 acknowledgements: Latencies::default(),
+                answer_time: None,
                 shunned_until: None,
             };
             self.contacts.insert(contact.record.name.clone(), contact);
@@ -125,6 +133,15 @@ impl Roster {
     pub fn note_acknowledgements(&mut self, host: &NodeName, acknowledgements: Latencies) {
         if let Some(contact) = self.contacts.get_mut(host) {
             contact.acknowledgements = acknowledgements;
+        }
+    }
+
+    pub fn note_answer_time(&mut self, host: &NodeName, took: Duration) {
+        if let Some(Contact { answer_time, .. }) = self.contacts.get_mut(host) {
+            // A longer wait is a takeover's, and no fault of the host that ended it.
+            let took = took.min(self.settings.patience / 4);
+            *answer_time =
+                Some((answer_time.unwrap_or(took) * (ANSWERS_AVERAGED - 1) + took) / ANSWERS_AVERAGED);
         }
     }
 
@@ -315,6 +332,14 @@ impl Roster {
         })
     }
 
+    /// Tells the hosts that could least bear twice the traffic: those that are slow, and the one beside this controller.
+    fn strained(&self) -> impl Fn(&Contact) -> bool {
+        let mut times = Vec::from_iter(self.contacts.values().filter_map(|contact| contact.answer_time));
+        times.sort_unstable();
+        let limit = times.get(times.len() / 4).map(|time| time.mul_f64(SLOW_FACTOR));
+        move |contact| contact.answer_time > limit || contact.record.machine == self.own_machine
+    }
+
     /// Of the other hosts that are in touch.
     fn least_loaded(
         &self,
@@ -330,12 +355,16 @@ impl Roster {
             *load += spread.load(container) as u64;
         }
         let others = placement.hosts.keys().filter(|&host| *host != seat.host && self.is_in_touch(host));
+        let is_strained = self.strained();
         let rank = |host: &&NodeName| {
+            let (guests, load) = loads.get(host).copied().unwrap_or_default();
             (
                 self.contacts[*host].is_shunned(now),
                 placement.draining.contains(*host),
                 **host != seat.home,
-                loads.get(host).copied().unwrap_or_default(),
+                guests,
+                is_strained(&self.contacts[*host]),
+                load,
             )
         };
         others.min_by_key(rank).cloned()

@@ -22,9 +22,16 @@ fn name(text: &str) -> NodeName {
 
 impl Hosts {
     fn new() -> Self {
+        Self::led_from("elsewhere")
+    }
+
+    fn led_from(machine: &str) -> Self {
         let now = World::run(0, |world| async move { world.env().now() });
-        let mut hosts =
-            Self { roster: Roster::new(&Settings::default(), now), placement: Placement::default(), now };
+        let mut hosts = Self {
+            roster: Roster::new(&Settings::default(), machine.parse().unwrap(), now),
+            placement: Placement::default(),
+            now,
+        };
         for host in ["a", "b", "c"] {
             let (machine, address) = (host.parse().unwrap(), format!("{host}:1").parse().unwrap());
             hosts.roster.enrol(HostRecord {
@@ -85,6 +92,18 @@ fn dead_hosts_container_moves_and_returns_once_it_has_stayed_up() {
     hosts.report("a", &[(0, 1, Phase::Lost(OwnerEpoch(2)))]);
     assert_eq!(hosts.after(4), []);
     assert_eq!(hosts.after(1), [(0, name("a"), 3)]);
+}
+
+#[test]
+fn stand_in_is_neither_slow_nor_beside_the_leader() {
+    for (leader, b_takes_ms, stand_in) in [("elsewhere", 11, "b"), ("elsewhere", 30, "c"), ("b", 11, "c")] {
+        let mut hosts = Hosts::led_from(leader);
+        for (host, ms) in [("b", b_takes_ms), ("c", 10)] {
+            hosts.roster.note_answer_time(&name(host), Duration::from_millis(ms));
+        }
+        hosts.condemn("a");
+        assert_eq!(hosts.after(0), [(0, name(stand_in), 2)]);
+    }
 }
 
 #[test]
