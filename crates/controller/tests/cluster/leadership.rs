@@ -175,15 +175,17 @@ fn leader_is_replaced_if_it_alone_lacks_log_servers_but_not_if_all_do() {
 
 #[test]
 fn commit_and_scale_survive_the_leaders_crash_at_any_moment() {
-    // What is vouched for, and needs no carrying, is decided in the same entry as its receipt.
-    let [_, resumed_from_seals] = crash_the_leader_at_any_moment(false);
-    assert!(resumed_from_seals > 0);
-    let resumed = crash_the_leader_at_any_moment(true);
+    // A receipt is logged ahead of its decision only if the decision must wait, and another call needs the log meanwhile.
+    crash_the_leader_at_any_moment(0, false);
+    let [_, while_carried] = crash_the_leader_at_any_moment(20, false);
+    let without_vouchers = crash_the_leader_at_any_moment(20, true);
+    let resumed = [while_carried, without_vouchers[0], without_vouchers[1]];
+    println!("{resumed:?} commits were resumed");
     assert!(resumed.iter().all(|&count| count > 0), "{resumed:?}");
 }
 
 /// Gives how many commits were resumed, when moments count from the plan and when from the seals.
-fn crash_the_leader_at_any_moment(must_verify: bool) -> [u64; 2] {
+fn crash_the_leader_at_any_moment(other_calls: usize, must_verify: bool) -> [u64; 2] {
     let mut resumed = [0, 0];
     for (moment, is_from_seals) in (0..80).flat_map(|moment| [(moment, false), (moment, true)]) {
         run(moment, 2, async |cluster @ Cluster { world, client }| {
@@ -208,7 +210,12 @@ fn crash_the_leader_at_any_moment(must_verify: bool) -> [u64; 2] {
                 while is_from_seals && world.count("scale_sealing") == 0 {
                     world.sleep(Duration::from_micros(50)).await;
                 }
-                join(transaction.commit(), crash).await
+                let others = async {
+                    for _ in 0..other_calls {
+                        stream.map().await.unwrap();
+                    }
+                };
+                join(join(transaction.commit(), crash), others).await.0
             };
             let (map, (commit, ())) = join(stream.scale(ScalePlan::To(7)), commit_and_crash).await;
             assert_eq!(map.map(|map| (map.epoch.0, map.segments.len())), Ok((1, 7)));
