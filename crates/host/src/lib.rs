@@ -13,6 +13,7 @@ mod checkup;
 mod container;
 mod departures;
 mod forward;
+mod haul;
 mod host;
 mod relay;
 mod rounds;

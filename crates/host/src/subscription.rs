@@ -10,10 +10,11 @@ use anabranch_wire::rpc::{Inbound, Peer, Responder};
 use futures::{FutureExt, StreamExt};
 
 use crate::burst::Burst;
-use crate::container::{Container, Events, Origin, Selection};
+use crate::container::{Container, Selection};
+use crate::haul::Haul;
 use crate::host::Host;
 
-/// How much of the segment one delivery covers, as far as the reader has room.
+/// How much one delivery holds, as far as the reader has room.
 const DELIVERY_BYTES: u64 = 256 << 10;
 const MIN_DELIVERY_BYTES: u64 = 16 << 10;
 /// Timers are no finer than this.
@@ -84,16 +85,13 @@ impl Host {
             if next < length {
                 let limit_bytes = responder.credit_bytes().clamp(MIN_DELIVERY_BYTES, DELIVERY_BYTES);
                 let unread = next..until.map_or(length, |until| until.min(length));
-                let origin = Origin::Segment(segment);
-                let events = match request.linger_ms == 0 && follower.is_at_tail(length - next) {
-                    true => container.read_events_out_of_turn(origin, unread, limit_bytes, by_key).await?,
-                    false => container.read_events(origin, unread, limit_bytes, by_key).await?,
-                };
-                selection = if by_key { events.select(keys, next) } else { events.all() };
+                let is_in_turn = request.linger_ms > 0 || !follower.is_at_tail(length - next);
+                let keys = by_key.then_some(keys);
+                let haul = Haul::gather(container, segment, unread, keys, limit_bytes, is_in_turn).await?;
                 if let Some(burst) = &mut burst {
-                    self.spread(burst, &events, length).await;
+                    self.spread(burst, &haul, length).await;
                 }
-                next = events.range.end;
+                (selection, next) = (haul.selection, haul.range.end);
             }
             let delivery = Delivery {
                 stretches: selection.stretches,
@@ -113,10 +111,9 @@ impl Host {
     }
 
     /// Only commits come in bursts.
-    async fn spread(&self, burst: &mut Burst, events: &Events, length: Offset) {
-        let (Range { start, end }, chance) = (events.range.clone(), self.env.random_fraction());
-        let pause =
-            events.has_commit().then(|| burst.pause(self.env.now(), end - start, length - start, chance));
+    async fn spread(&self, burst: &mut Burst, haul: &Haul, length: Offset) {
+        let (Range { start, end }, chance) = (haul.range.clone(), self.env.random_fraction());
+        let pause = haul.has_commit.then(|| burst.pause(self.env.now(), end - start, length - start, chance));
         if let Some(pause) = pause.filter(|pause| *pause >= SHORTEST_PAUSE) {
             self.env.count("burst_spread");
             self.env.sleep(pause).await;

@@ -100,6 +100,27 @@ fn a_reader_of_256_segments_reads_ahead_within_bounds_and_takes_them_in_turn() {
 }
 
 #[test]
+fn a_reader_of_a_sixtieth_of_a_segments_keys_gets_its_backlog_in_few_batches() {
+    run(1, async |cluster| {
+        let (stream, keys) = (cluster.stream("events", 1).await, KeyRange::ALL.divide(60).next().unwrap());
+        let mut writer = stream.writer();
+        for number in 0..30_000_u64 {
+            writer.write(number.to_le_bytes(), [0; 1000]).await.unwrap();
+        }
+        writer.flush().await.unwrap();
+        let until = Some(stream.tail().await.unwrap());
+        let mut reader = stream.reader(ReadOptions { keys, until, ..ReadOptions::default() }).await.unwrap();
+        let mut batches = Vec::new();
+        while let Some(batch) = reader.next_batch().await.unwrap() {
+            batches.push(Vec::from_iter(batch.iter().map(|event| event.offset)));
+        }
+        let wanted = read(&stream).await.into_iter().filter(|event| keys.contains(event.key_hash()));
+        assert_eq!(batches.concat(), Vec::from_iter(wanted.map(|event| event.offset)));
+        assert!(batches.len() < 12, "{} batches", batches.len());
+    });
+}
+
+#[test]
 fn retention_moves_a_reader_that_has_read_nothing_and_stops_one_that_has() {
     run(3, async |cluster| {
         let stream = cluster.stream("events", 1).await;

@@ -47,7 +47,7 @@ use self::cache::Cache;
 use self::core::{Core, News};
 use self::fetch::Fetches;
 pub(crate) use self::read::Origin;
-pub(crate) use self::select::{Events, Selection};
+pub(crate) use self::select::Selection;
 pub(crate) use self::turns::Turns;
 use crate::Settings;
 use crate::rounds::Rounds;

@@ -1,0 +1,55 @@
+//! What goes in one delivery.
+//!
+//! Sixty workers may share a segment by key. Each finds little in one read, so it gets several reads' worth at a time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anabranch_model::{KeyRange, Offset, Result, SegmentId};
+
+use crate::container::{Container, Origin, Selection};
+
+const MOST_READS: usize = 32;
+
+pub(crate) struct Haul {
+    pub selection: Selection,
+    /// What has been looked through.
+    pub range: Range<Offset>,
+    pub has_commit: bool,
+}
+
+impl Haul {
+    /// Takes at least one event's length of `unread`. Gives up to `limit_bytes` of events, and one more.
+    pub async fn gather(
+        container: &Arc<Container>,
+        segment: SegmentId,
+        unread: Range<Offset>,
+        keys: Option<KeyRange>,
+        limit_bytes: u64,
+        is_in_turn: bool,
+    ) -> Result<Self> {
+        let (origin, by_key) = (Origin::Segment(segment), keys.is_some());
+        let mut haul =
+            Self { selection: Selection::default(), range: unread.start..unread.start, has_commit: false };
+        let mut left_bytes = limit_bytes;
+        for _ in 0..MOST_READS {
+            let rest = haul.range.end..unread.end;
+            let events = match is_in_turn {
+                true => container.read_events(origin, rest, left_bytes, by_key).await?,
+                false => container.read_events_out_of_turn(origin, rest, left_bytes, by_key).await?,
+            };
+            let Selection { stretches, parts } =
+                keys.map_or_else(|| events.all(), |keys| events.select(keys, events.range.start));
+            left_bytes = left_bytes.saturating_sub(stretches.iter().map(|it| u64::from(it.bytes)).sum());
+            haul.selection.stretches.extend(stretches);
+            (haul.range.end, haul.has_commit) = (events.range.end, haul.has_commit || events.has_commit());
+            if !by_key || left_bytes < limit_bytes * 3 / 4 || haul.range.end == unread.end {
+                haul.selection.parts.extend(parts);
+                break;
+            }
+            // These few events would otherwise keep all that was read with them.
+            haul.selection.parts.push(parts.concat().into());
+        }
+        Ok(haul)
+    }
+}
