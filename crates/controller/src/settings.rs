@@ -79,7 +79,7 @@ impl Default for Settings {
             retention_patience: Duration::from_secs(30),
             sample_interval: Duration::from_secs(1),
             map_wait: Duration::from_secs(2),
-            host_calls_per_s: 4000,
+            host_calls_per_s: 2000,
             log_writes_per_s: 500,
             limits: Limits::default(),
             log: LogSettings::default(),
