@@ -60,14 +60,18 @@ impl Atlas {
         self.map.lock().clone()
     }
 
-    /// How long it is since the store last gave a map.
+    /// How long it is since the store last gave a map, or it was renewed.
     pub fn age(&self) -> Duration {
         self.hosts.env.now().saturating_duration_since(*self.learned_at.lock())
     }
 
+    pub fn renew(&self) {
+        *self.learned_at.lock() = self.hosts.env.now();
+    }
+
     /// Gives the latest map known, this one included.
     pub fn learn(&self, map: StreamMap) -> Arc<StreamMap> {
-        *self.learned_at.lock() = self.hosts.env.now();
+        self.renew();
         let mut known = self.map.lock();
         if map.epoch > known.epoch {
             *known = Arc::new(map);

@@ -186,6 +186,8 @@ impl Transaction {
             return Ok(receipt.clone());
         }
         self.flush().await?;
+        let thin = self.streams.values().filter(|pump| pump.look(Shadows::may_keep_map));
+        thin.for_each(|pump| pump.atlas.renew());
         let advances = std::mem::take(&mut self.advances);
         let receipt = Receipt { participant: self.who.participant, shadows: self.lengths(), advances };
         self.phase = Phase::Final(receipt.clone());

@@ -27,7 +27,8 @@ const MAX_HELD_UP: Duration = Duration::from_millis(100);
 const FEW_APPENDS: usize = 4;
 const SMALL_APPEND_BYTES: usize = 32 << 10;
 const MOST_EXTENSIONS: u8 = 15;
-/// What goes on gathering may be left for the flush, and a crowd's flushes add up.
+/// What goes on gathering may be left for the flush, and a crowd's flushes add up. Over many containers it is more,
+/// since calls then cost more than bytes do.
 const MOST_EXTENDED_IN_CROWD_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -113,6 +114,12 @@ impl Shadows {
         self.lanes.iter().map(|(&segment, lane)| (segment, lane.acknowledged))
     }
 
+    /// Whether another transaction like this would have a scout to find out any scale, and no host has told of one.
+    pub fn may_keep_map(&self) -> bool {
+        let bytes = self.lanes.values().map(|lane| lane.acknowledged.0 as usize).sum();
+        !self.outdated && is_thin(bytes, self.lanes.len())
+    }
+
     /// For all the [`Shadows::lengths`].
     pub fn voucher(&self) -> Voucher {
         self.lanes.values().filter_map(|lane| lane.voucher).sum()
@@ -182,9 +189,7 @@ impl Shadows {
         if self.extensions >= MOST_EXTENSIONS || !self.is_spread_thin() {
             return self.stop_gathering(now);
         }
-        let gathering = self.lanes.values().filter(|lane| !lane.gathered.is_empty());
-        let containers: BTreeSet<_> = gathering.map(|lane| lane.container).collect();
-        if self.pacing.is_last_call(now, self.gathered_bytes / containers.len()) {
+        if self.pacing.is_last_call(now, self.bytes_per_call()) {
             (self.gathering_until, self.extensions) = (Some(now + SCOUTING_TIME), MOST_EXTENSIONS);
             return self.send_scout(now);
         }
@@ -196,8 +201,15 @@ impl Shadows {
 
     fn is_spread_thin(&self) -> bool {
         let appends = self.lanes.values().filter(|lane| !lane.gathered.is_empty()).count();
-        let is_too_much = self.pacing.is_in_crowd && self.gathered_bytes > MOST_EXTENDED_IN_CROWD_BYTES;
-        !is_too_much && appends > FEW_APPENDS && self.gathered_bytes < appends * SMALL_APPEND_BYTES
+        let is_too_much = self.pacing.is_in_crowd
+            && self.gathered_bytes > MOST_EXTENDED_IN_CROWD_BYTES
+            && self.bytes_per_call() > self.pacing.leisurely_call_bytes;
+        !is_too_much && is_thin(self.gathered_bytes, appends)
+    }
+
+    fn bytes_per_call(&self) -> usize {
+        let gathering = self.lanes.values().filter(|lane| !lane.gathered.is_empty());
+        self.gathered_bytes / BTreeSet::from_iter(gathering.map(|lane| lane.container)).len().max(1)
     }
 
     /// One append finds out whether the stream has scaled, while the rest can still go straight to the successors.
@@ -352,6 +364,10 @@ impl Appender for Shadows {
     fn is_idle(&self) -> bool {
         self.is_flushed() && !self.outdated
     }
+}
+
+fn is_thin(bytes: usize, appends: usize) -> bool {
+    appends > FEW_APPENDS && bytes < appends * SMALL_APPEND_BYTES
 }
 
 impl Lane {

@@ -228,6 +228,33 @@ fn thinly_spread_events_leave_in_time_to_bypass_the_log_if_they_fill_a_call() {
 }
 
 #[test]
+fn one_of_a_crowd_sends_early_but_not_until_its_calls_are_worth_holding() {
+    let appends_sent = |leisurely_call_bytes| {
+        let (now, pacing) = (some_instant(), Pacing { is_in_crowd: true, leisurely_call_bytes, ..PACING });
+        let (_, mut shadows) = Store::new(&Vec::from_iter(1..KEYS), pacing);
+        (0..KEYS).for_each(|key| shadows.push(now, &padded_event(key, 0, 200_000 / KEYS as usize)));
+        shadows.take(now + PACING.linger).len() as u64
+    };
+    assert_eq!([60_000, 70_000].map(appends_sent), [KEYS, 0]);
+}
+
+#[test]
+fn only_a_thin_transaction_that_has_met_no_seal_keeps_its_map_for_the_next() {
+    let keeps = |padding_bytes, scales: bool| {
+        let (now, (mut store, mut shadows)) = (some_instant(), Store::new(&Vec::from_iter(1..KEYS), PACING));
+        (0..KEYS).for_each(|key| shadows.push(now, &padded_event(key, 0, padding_bytes)));
+        if scales {
+            store.epochs.scale(&[]);
+        }
+        shadows.flush(now);
+        store.serve(now, &mut shadows);
+        assert!(shadows.is_flushed());
+        shadows.may_keep_map()
+    };
+    assert_eq!([keeps(100, false), keeps(100, true), keeps(40_000, false)], [true, false, false]);
+}
+
+#[test]
 fn a_transaction_that_has_ended_sends_nothing_more() {
     let (now, (_, mut shadows)) = (some_instant(), Store::new(&[], PACING));
     shadows.push(now, &event(0, 1));
