@@ -16,6 +16,8 @@ use crate::write::Pending;
 
 /// An upload begins this long before it is due, on top of twice what one takes.
 const SLACK: Duration = Duration::from_millis(100);
+/// But appends get this share of their leisure to gather in, or no object would be large enough.
+const LEAST_WAIT_SHARE: f64 = 0.4;
 /// An upload counts for one part in this many of what is usual, since each may go to another machine.
 const UPLOADS_AVERAGED: u32 = 4;
 /// An outage says nothing of the uploads that follow it.
@@ -28,6 +30,8 @@ pub(super) struct Held {
     pub pending: Pending,
     /// Of its events, which have been checked.
     pub keys: Vec<KeyHash>,
+    /// When its upload must begin.
+    pub ripe_at: Instant,
     /// When it must be on its way to the log, if it is not in an object by then.
     pub due: Instant,
     /// The object that is being made of it, and where it is in that.
@@ -58,9 +62,11 @@ impl Bypass {
         self.parties.contains_key(&party)
     }
 
-    /// Whether an upload that began any later than about `now` might not be done by `due`.
-    pub fn is_ripe(&self, due: Instant, now: Instant) -> bool {
-        due <= now + 2 * self.usual_upload_time + SLACK
+    /// How long an append may wait for company before its upload begins, unless that would be late anyway.
+    pub fn time_to_ripen(&self, leisure: Duration) -> Option<Duration> {
+        let (spare, least) =
+            (leisure.checked_sub(self.usual_upload_time + SLACK)?, leisure.mul_f64(LEAST_WAIT_SHARE));
+        (spare >= least).then(|| spare.saturating_sub(self.usual_upload_time).max(least))
     }
 
     pub fn note_upload_time(&mut self, took: Duration) {
@@ -79,7 +85,7 @@ impl Bypass {
         let of_stream = self.parties.range(parties_of(stream)).flat_map(|(_, all)| all);
         of_stream.filter(|held| held.place.is_none()).fold(Waiting::default(), |sum, held| Waiting {
             bytes: sum.bytes + held.pending.events.len() as u64,
-            is_ripe: sum.is_ripe || self.is_ripe(held.due, now),
+            is_ripe: sum.is_ripe || held.ripe_at <= now,
         })
     }
 
@@ -126,7 +132,7 @@ impl Bypass {
     /// The parties that must take the log: an upload is late, or should have begun and has not.
     pub fn overdue(&self, now: Instant) -> Vec<Party> {
         let is_overdue = |all: &VecDeque<Held>| {
-            all.iter().any(|held| held.due <= now || (all[0].place.is_none() && self.is_ripe(held.due, now)))
+            all.iter().any(|held| held.due <= now || (all[0].place.is_none() && held.ripe_at <= now))
         };
         self.parties.iter().filter(|(_, all)| is_overdue(all)).map(|(party, _)| *party).collect()
     }
@@ -145,4 +151,18 @@ impl Bypass {
 
 fn parties_of(stream: StreamId) -> RangeInclusive<Party> {
     (stream, TxnId(0), Participant(0))..=(stream, TxnId(u64::MAX), Participant(u32::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_slower_uploads_are_the_sooner_they_begin_but_not_before_there_is_company() {
+        let waits_ms = [0, 200, 500, 800, 900].map(|upload_ms| {
+            let bypass = Bypass { usual_upload_time: Duration::from_millis(upload_ms), ..Bypass::default() };
+            bypass.time_to_ripen(Duration::from_millis(1600)).map(|wait| wait.as_millis())
+        });
+        assert_eq!(waits_ms, [Some(1500), Some(1100), Some(640), Some(640), None]);
+    }
 }

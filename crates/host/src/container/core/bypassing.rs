@@ -17,7 +17,8 @@ impl Core {
             return Some(pending);
         }
         let now = self.env.now();
-        let has_time = self.bypass.holds(party) || !self.bypass.is_ripe(now + leisure, now);
+        let wait = self.bypass.time_to_ripen(leisure);
+        let has_time = self.bypass.holds(party) || wait.is_some();
         let has_room =
             !self.throttle.is_limiting() && self.bypass.held_bytes() < self.settings.bypass_bytes();
         // The answer is how a participant hears of a seal.
@@ -28,7 +29,10 @@ impl Core {
         else {
             return Some(pending);
         };
-        self.bypass.hold(party, Held { pending, keys, due: now + leisure, place: None });
+        self.bypass.hold(
+            party,
+            Held { pending, keys, ripe_at: now + wait.unwrap_or_default(), due: now + leisure, place: None },
+        );
         None
     }
 
