@@ -10,6 +10,9 @@ pub struct Settings {
     pub credentials: Option<Credentials>,
     /// How long a host that owes an answer may be silent before another is tried.
     pub patience: Duration,
+    /// Whether small writes may go straight to their owners over UDP, where that is found to work. They never do in a
+    /// secure cluster.
+    pub datagrams: bool,
     /// How long a writer's event may wait for others to travel with. It waits only in a client that sends several in that time.
     pub linger: Duration,
     /// The most that all the client's writers hold unacknowledged. Beyond it, writes wait.
@@ -35,6 +38,7 @@ impl Default for Settings {
         Self {
             credentials: None,
             patience: Duration::from_secs(1),
+            datagrams: true,
             linger: Duration::from_millis(1),
             write_buffer_bytes: 32 << 20,
             write_deadline: None,

@@ -26,6 +26,7 @@ use crate::carry::Carries;
 use crate::carry_ahead::Ahead;
 use crate::checkup::checkup;
 use crate::container::{Surroundings, Turns};
+use crate::datagrams::Datagrams;
 use crate::forward::Forwarder;
 use crate::relay::Relay;
 use crate::rounds::Rounds;
@@ -41,6 +42,7 @@ pub(crate) struct Host {
     pub tenancies: Mutex<Tenancies>,
     pub phase_changed: Notify,
     pub relay: Relay,
+    pub datagrams: Option<Arc<Datagrams>>,
     pub carries: Carries,
     pub ahead: Ahead,
     forwarder: Arc<Forwarder>,
@@ -86,6 +88,7 @@ pub async fn run(
         tenancies: Mutex::default(),
         phase_changed: Notify::new(),
         relay: Relay::new(env, peers),
+        datagrams: Datagrams::open(env, &listener.address(), cluster),
         ahead: Ahead::default(),
         forwarder: Arc::default(),
     });
@@ -104,6 +107,7 @@ pub async fn run(
     let server = Access::guard(server, env, &registry, host.forwarder.clone());
     let rounds = host.surroundings.rounds.clone();
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
+    let _postman = env.spawn(host.clone().serve_datagrams());
     tokio::select! {
         biased;
         Err(error) = badge_found => Err(error),

@@ -11,6 +11,7 @@ mod carry;
 mod carry_ahead;
 mod checkup;
 mod container;
+mod datagrams;
 mod departures;
 mod forward;
 mod haul;

@@ -65,6 +65,10 @@ impl Host {
         self.tenancies.lock().assigned.hosts.iter().all(|host| host.host != self.name)
     }
 
+    pub fn routes_version(&self) -> u64 {
+        self.tenancies.lock().assigned.version
+    }
+
     pub fn routes(&self) -> Result<Routes> {
         let Assign { version, hosts } = &self.tenancies.lock().assigned;
         if hosts.is_empty() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anabranch_model::{Error, MAX_EVENT_BYTES, Result, Timestamp};
 use anabranch_platform::Timing;
-use anabranch_wire::calls::events::{Append, Outcome, Source, Write, Written};
+use anabranch_wire::calls::events::{Append, Outcome, Sequenced, Source, Write, Written};
 use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -74,23 +74,23 @@ impl Drop for Answer {
 }
 
 impl Host {
-    pub fn take_write(self: &Arc<Self>, Inbound { request, mut body, responder }: Inbound<Write>) {
-        match check_lengths(&request.appends, &body) {
-            Ok(()) => {
-                let (env, arrived) = (self.env.clone(), self.env.now());
-                if is_a_trickle(&request, &body) {
-                    responder.lull(&self.surroundings.rounds.lull);
-                }
-                let appends =
-                    request.appends.into_iter().map(|append| (append, body.split_to(append.bytes as usize)));
-                let leisure = Duration::from_millis(request.leisure_ms.into());
-                self.write(appends, request.relayed, leisure, move |written| {
-                    responder.reply(&written);
-                    env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
-                });
-            }
-            Err(error) => responder.fail(&error),
+    pub fn take_write(self: &Arc<Self>, Inbound { request, body, responder }: Inbound<Write>) {
+        if is_a_trickle(&request, &body) {
+            responder.lull(&self.surroundings.rounds.lull);
         }
+        if request.appends.iter().any(may_follow_a_datagram) {
+            self.take_datagrams();
+        }
+        let appends = match with_their_events(request.appends, body) {
+            Ok(appends) => appends,
+            Err(error) => return responder.fail(&error),
+        };
+        let (env, arrived) = (self.env.clone(), self.env.now());
+        let leisure = Duration::from_millis(request.leisure_ms.into());
+        self.write(appends, request.relayed, leisure, move |written| {
+            responder.reply(&written);
+            env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
+        });
     }
 
     /// Hands each append to its container, here or elsewhere.
@@ -124,12 +124,20 @@ fn is_a_trickle(write: &Write, body: &Bytes) -> bool {
     write.relayed && body.len() < TRICKLE_BYTES && write.appends.iter().all(is_direct)
 }
 
-fn check_lengths(appends: &[Append], body: &Bytes) -> Result<()> {
+/// If it overtook one that is waiting for the beat, it would have to be sent again.
+fn may_follow_a_datagram(append: &Append) -> bool {
+    matches!(append.source, Source::Writer(Sequenced { previous, .. }) if previous.0 > 0)
+}
+
+pub(crate) fn with_their_events(
+    appends: Vec<Append>,
+    mut body: Bytes,
+) -> Result<impl ExactSizeIterator<Item = (Append, Bytes)>> {
     appends
         .iter()
         .try_for_each(|append| Error::require_size("an append", append.bytes as usize, MAX_EVENT_BYTES))?;
-    match appends.iter().map(|append| append.bytes as usize).sum::<usize>() == body.len() {
-        true => Ok(()),
-        false => Err(Error::Malformed("a write's body is not the sum of its appends".into())),
+    if appends.iter().map(|append| append.bytes as usize).sum::<usize>() != body.len() {
+        return Err(Error::Malformed("a write's body is not the sum of its appends".into()));
     }
+    Ok(appends.into_iter().map(move |append| (append, body.split_to(append.bytes as usize))))
 }

@@ -1,6 +1,7 @@
 //! What a node may ask of its machine.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use anabranch_model::{Address, Timestamp};
 use async_trait::async_trait;
 use futures::future::{BoxFuture, Either, select};
 
-use crate::{Caller, Listener, Shield, Socket, Task, Vitals};
+use crate::{Caller, Listener, Mailbox, MailboxFor, Shield, Socket, Task, Vitals};
 
 /// As good as for ever. A span may come from a caller, and one that overflowed the clock would stop the node.
 const LONGEST_SLEEP: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -32,6 +33,8 @@ pub trait Platform: Send + Sync + 'static {
     fn count(&self, event: &'static str);
     async fn connect(&self, address: &Address) -> io::Result<Socket>;
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
+    async fn resolve(&self, address: &Address) -> io::Result<SocketAddr>;
+    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>>;
 }
 
 #[derive(Clone)]
@@ -148,5 +151,17 @@ impl Env {
 
     pub async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
         self.platform.listen(address).await
+    }
+
+    pub async fn resolve(&self, address: &Address) -> io::Result<SocketAddr> {
+        self.platform.resolve(address).await
+    }
+
+    /// Fails behind a shield, which datagrams would go around.
+    pub fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
+        match self.shield {
+            Some(_) => Err(io::ErrorKind::Unsupported.into()),
+            None => self.platform.open_mailbox(purpose),
+        }
     }
 }

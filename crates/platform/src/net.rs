@@ -1,9 +1,11 @@
-//! Ordered byte streams between nodes.
+//! Ordered byte streams between nodes, and datagrams.
 
 use std::io;
+use std::net::SocketAddr;
 
 use anabranch_model::Address;
 use async_trait::async_trait;
+use futures::stream::BoxStream;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::Damper;
@@ -29,4 +31,24 @@ pub trait Listener: Send {
     fn address(&self) -> Address;
 
     async fn accept(&mut self) -> io::Result<Socket>;
+}
+
+/// A port for datagrams, each of which arrives whole, any number of times, and in any order.
+pub trait Mailbox: Send + Sync {
+    /// It never waits, and a failure is a loss like any other.
+    fn send(&self, to: SocketAddr, datagram: &[u8]);
+
+    /// Gives the length and sender of a datagram that has arrived. What does not fit in `room` is cut off.
+    fn take(&self, room: &mut [u8]) -> Option<(usize, SocketAddr)>;
+
+    /// Ticks when it is worth taking datagrams again, until there are none. Without one, an arrival wakes no one.
+    fn arrivals(&self) -> io::Result<BoxStream<'static, ()>>;
+}
+
+#[derive(Clone, Copy)]
+pub enum MailboxFor<'a> {
+    /// At a [`Listener::address`].
+    Serving(&'a Address),
+    /// On any port from which this, and others like it, can be reached.
+    Calling(SocketAddr),
 }

@@ -16,7 +16,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 
 use crate::alarm::Alarms;
-use crate::{Env, Listener, Platform, Socket, accepted};
+use crate::real_mailbox::RealMailbox;
+use crate::{Env, Listener, Mailbox, MailboxFor, Platform, Socket, accepted};
 
 /// Room for every terminal of a failed host to arrive at once.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -100,13 +101,20 @@ impl Platform for Real {
     }
 
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
-        let mut found: Vec<_> = lookup_host(address.as_str()).await?.collect();
-        found.sort_by_key(|address| address.is_ipv6());
-        let address = *found.first().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let address = self.resolve(address).await?;
         let socket = socket_for(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         Ok(Box::new(socket.listen(LISTEN_BACKLOG)?))
+    }
+
+    async fn resolve(&self, address: &Address) -> io::Result<SocketAddr> {
+        let found = lookup_host(address.as_str()).await?.min_by_key(SocketAddr::is_ipv6);
+        Ok(found.ok_or(io::ErrorKind::AddrNotAvailable)?)
+    }
+
+    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
+        Ok(Box::new(RealMailbox::open(purpose)?))
     }
 }
 

@@ -1,7 +1,9 @@
 //! Ports that stay free while their server is down, so that it can come back on the same one.
 
-use std::net::{Ipv4Addr, TcpStream, UdpSocket};
+use std::net::{Ipv4Addr, TcpStream};
 use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use anabranch_model::Address;
 use anyhow::{Context, Result};
@@ -9,11 +11,11 @@ use anyhow::{Context, Result};
 /// Below the ports that the kernel gives to outgoing connections, and to listeners on port 0.
 const CANDIDATES: Range<u16> = 2_000..16_000;
 
-/// A loopback TCP port that no other `Port` has, in any process, for as long as this one lives.
+/// A loopback port that no other `Port` has, in any process, for as long as this one lives.
 pub struct Port {
     number: u16,
-    /// The UDP port of the same number serves as a lock, which the kernel frees if we die.
-    _lock: UdpSocket,
+    /// A socket that is named after it serves as a lock, which the kernel frees if we die.
+    _lock: UnixDatagram,
 }
 
 impl Port {
@@ -23,7 +25,8 @@ impl Port {
     }
 
     fn take(number: u16) -> Option<Self> {
-        let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, number)).ok()?;
+        let name = SocketAddr::from_abstract_name(format!("anabranch-port-{number}")).ok()?;
+        let lock = UnixDatagram::bind_addr(&name).ok()?;
         // Binding would tell as much, but a child that is being started meanwhile could inherit the socket.
         let in_use = TcpStream::connect((Ipv4Addr::LOCALHOST, number)).is_ok();
         (!in_use).then_some(Self { number, _lock: lock })

@@ -24,6 +24,7 @@ mod clock;
 mod disk;
 mod executor;
 mod file;
+mod mailbox;
 mod network;
 mod node;
 mod socket;

@@ -18,6 +18,7 @@ use tokio::io::ReadBuf;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::{Clock, Micros, Timer, micros};
+use crate::mailbox::Mail;
 use crate::state::{NodeId, State};
 
 /// When the kernel's keep-alive probes give up on a silent peer.
@@ -164,8 +165,10 @@ pub(crate) struct Port {
 #[derive(Default)]
 pub(crate) struct Network {
     pub conditions: Conditions,
+    pub mishap_chance: f64,
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub ports: BTreeMap<(NodeId, u16), Port>,
+    pub mail: BTreeMap<(NodeId, u16), Mail>,
     ends: FxHashMap<EndId, End>,
     connections_made: u64,
 }
@@ -292,8 +295,9 @@ impl State {
 
     /// Closes all of a node's sockets, as its kernel or its power supply would.
     pub(crate) fn disconnect(&mut self, node: NodeId) {
-        let Self { network: Network { ends, ports, conditions, .. }, clock, rng, nodes, .. } = self;
+        let Self { network: Network { ends, ports, mail, conditions, .. }, clock, rng, nodes, .. } = self;
         ports.retain(|&(owner, _), _| owner != node);
+        mail.retain(|&(owner, _), _| owner != node);
         for (_, end) in ends.extract_if(|_, end| end.node == node) {
             end.reader.into_iter().chain(end.writer).for_each(Waker::wake);
         }

@@ -1,11 +1,12 @@
 //! One machine with one process on it, and the ways in which they fail.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use anabranch_model::{Address, Timestamp};
-use anabranch_platform::{Env, Listener, Platform, Socket};
+use anabranch_platform::{Env, Listener, Mailbox, MailboxFor, Platform, Socket};
 use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -13,7 +14,7 @@ use futures::future::BoxFuture;
 use crate::clock::{Sleep, micros};
 use crate::executor::Work;
 use crate::state::{NodeId, Process, State};
-use crate::{SimulatedDisk, World, socket};
+use crate::{SimulatedDisk, World, mailbox, socket};
 
 /// What every wall clock shows when the world begins: a day in 2027.
 const WALL_CLOCK_START: u64 = 1_800_000_000_000_000;
@@ -194,5 +195,13 @@ impl Platform for Simulated {
 
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
         socket::listen(&self.world, self.process, address)
+    }
+
+    async fn resolve(&self, address: &Address) -> io::Result<SocketAddr> {
+        mailbox::resolve(&self.world, address)
+    }
+
+    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
+        mailbox::open(&self.world, self.process, purpose)
     }
 }

@@ -1,5 +1,6 @@
 //! The simulated network, in the shape of sockets.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -16,20 +17,26 @@ use tokio::sync::futures::OwnedNotified;
 
 use crate::World;
 use crate::network::{EndId, Port};
-use crate::state::Process;
+use crate::state::{NodeId, Process};
 
 const FIRST_EPHEMERAL_PORT: u16 = 32768;
 
 /// As in Linux, an unanswered attempt to connect is repeated after 1 s, 2 s, 4 s and so on.
 const CONNECT_ATTEMPTS: u32 = 7;
 
-fn split(address: &Address) -> (&str, u16) {
+pub(crate) fn split(address: &Address) -> (&str, u16) {
     let (host, port) = address.as_str().rsplit_once(':').expect("an address is host:port");
     (host, port.parse().expect("an address has a port"))
 }
 
-fn dead_process() -> io::Error {
+pub(crate) fn dead_process() -> io::Error {
     io::Error::other("this process has crashed")
+}
+
+/// Gives `wanted`, or any port if that is 0.
+pub(crate) fn free_port<T>(taken: &BTreeMap<(NodeId, u16), T>, node: NodeId, wanted: u16) -> io::Result<u16> {
+    let mut ports = if wanted == 0 { FIRST_EPHEMERAL_PORT..=u16::MAX } else { wanted..=wanted };
+    Ok(ports.find(|&port| !taken.contains_key(&(node, port))).ok_or(io::ErrorKind::AddrInUse)?)
 }
 
 pub(crate) async fn connect(world: &World, process: Process, address: &Address) -> io::Result<Socket> {
@@ -64,14 +71,8 @@ pub(crate) fn listen(world: &World, process: Process, address: &Address) -> io::
     if !state.is_alive(process) {
         return Err(dead_process());
     }
-    let mut wanted = match split(address).1 {
-        0 => FIRST_EPHEMERAL_PORT..=u16::MAX,
-        port => port..=port,
-    };
-    let ports = &mut state.network.ports;
-    let port =
-        wanted.find(|&port| !ports.contains_key(&(process.node, port))).ok_or(io::ErrorKind::AddrInUse)?;
-    ports.insert((process.node, port), Port::default());
+    let port = free_port(&state.network.ports, process.node, split(address).1)?;
+    state.network.ports.insert((process.node, port), Port::default());
     Ok(Box::new(Listening { world: world.clone(), process, port }))
 }
 

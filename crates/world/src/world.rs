@@ -116,6 +116,11 @@ impl World {
         self.state().network.conditions = conditions;
     }
 
+    /// How many datagrams are lost, or have a copy that may be seconds late.
+    pub fn set_mishap_chance(&self, chance: f64) {
+        self.state().network.mishap_chance = chance;
+    }
+
     /// Stalls all that `from` sends to `to`, until it is mended. Neither can connect to the other meanwhile.
     pub fn cut_one_way(&self, from: &Node, to: &Node) {
         tracing::info!("cut from {from} to {to}");

@@ -1,11 +1,12 @@
 //! Lets a worker be frozen or killed as if it were a process of its own, with every task of its client instance.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Instant;
 
 use anabranch_model::{Address, Timestamp};
-use anabranch_platform::{Env, Listener, Platform, Socket};
+use anabranch_platform::{Env, Listener, Mailbox, MailboxFor, Platform, Socket};
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
@@ -89,6 +90,14 @@ impl Platform for Mortal {
 
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
         self.real.listen(address).await
+    }
+
+    async fn resolve(&self, address: &Address) -> io::Result<SocketAddr> {
+        self.real.resolve(address).await
+    }
+
+    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
+        self.real.open_mailbox(purpose)
     }
 }
 

@@ -7,10 +7,11 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Epoch, Error, Result, WriterId};
+use anabranch_model::{Epoch, Error, Result, WriterId};
 use anabranch_wire::calls::events::{Outcome, Source, Write, Written};
 use anabranch_wire::rpc::Peer;
-use futures::future::{BoxFuture, Fuse, FusedFuture};
+use bytes::Bytes;
+use futures::future::{BoxFuture, Either, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
@@ -144,27 +145,40 @@ impl<A: Appender> Pump<A> {
                 tickets.push(parcel.ticket);
                 body.extend(parcel.body);
             }
-            let hosts = self.atlas.hosts.clone();
-            let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;
-            let leisure_ms = if is_large { leisure.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
-            let sent = hosts.route(need(container, tickets[0], bytes)).map(|route| {
-                let appends = tickets.iter().map(|ticket| ticket.append).collect();
-                let call = if leisure_ms > 0 { Peer::call_at_leisure } else { Peer::call_with };
-                (call(&route.peer, &Write { relayed: route.direct, leisure_ms, appends }, &body), route)
-            });
-            let reply = async move {
-                let (reply, route) = sent?;
-                let wait = if leisure_ms > 0 { Wait::Expected } else { Wait::Suspicious };
-                let (written, _) = hosts.attend(&route, wait, reply).await?;
-                written
-                    .outcomes
-                    .iter()
-                    .find_map(failure)
-                    .inspect(|error| hosts.note_failed_append(&route, error));
-                Ok(written)
-            };
+            let reply = self.call(&tickets, &body, leisure);
             flights.push(reply.map(|reply| (tickets, reply)).boxed());
         }
+    }
+
+    /// Sends one container's appends, as a datagram if they are few and no probe.
+    fn call(
+        &self,
+        tickets: &[Ticket],
+        body: &[Bytes],
+        leisure: Duration,
+    ) -> impl Future<Output = Result<Written>> + use<A> {
+        let (hosts, appends) = (self.atlas.hosts.clone(), tickets.iter().map(|ticket| ticket.append));
+        let (appends, bytes): (Vec<_>, usize) = (appends.collect(), body.iter().map(Bytes::len).sum());
+        if let Some(answer) = tickets[0].pass.and_then(|_| hosts.write_by_datagram(&appends, body)) {
+            return Either::Left(answer);
+        }
+        let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;
+        let leisure_ms = if is_large { leisure.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
+        let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
+            let call = if leisure_ms > 0 { Peer::call_at_leisure } else { Peer::call_with };
+            (call(&route.peer, &Write { relayed: route.direct, leisure_ms, appends }, body), route)
+        });
+        Either::Right(async move {
+            let (reply, route) = sent?;
+            let wait = if leisure_ms > 0 { Wait::Expected } else { Wait::Suspicious };
+            let (written, _) = hosts.attend(&route, wait, reply).await?;
+            written
+                .outcomes
+                .iter()
+                .find_map(failure)
+                .inspect(|error| hosts.note_failed_append(&route, error));
+            Ok(written)
+        })
     }
 
     fn answer(&self, tickets: Vec<Ticket>, reply: Result<Written>) {
@@ -221,7 +235,8 @@ impl<A: Appender> Pump<A> {
 }
 
 /// Probes are not traffic, or an outage would make every terminal heavy. Transactions are always heavy.
-fn need(container: ContainerId, first: Ticket, bytes: usize) -> Need {
+fn need(first: Ticket, bytes: usize) -> Need {
+    let container = first.append.container;
     match (first.append.source, first.pass) {
         (Source::Writer(_), Some(_)) => Need::Traffic(container, bytes),
         (Source::Writer(_), None) => Need::Relay(container),

@@ -7,8 +7,11 @@
 //! because the store is slow or full, and seldom changes whom it asks.
 
 mod adviser;
+mod datagrams;
+mod post;
 mod retry;
 mod routing;
+mod shortcuts;
 mod wariness;
 
 use std::pin::pin;
@@ -26,8 +29,10 @@ use rustc_hash::FxHashMap;
 use crate::Settings;
 use crate::append::StoreClock;
 use adviser::Adviser;
+use post::Post;
 pub use retry::{Trouble, retry};
 use routing::{Owner, Routing};
+use shortcuts::Shortcuts;
 use wariness::Wariness;
 
 /// Nothing else would tell a terminal of a new host.
@@ -39,6 +44,7 @@ pub struct Hosts {
     pub env: Env,
     pub settings: Settings,
     state: Mutex<State>,
+    post: Post,
 }
 
 struct State {
@@ -50,6 +56,7 @@ struct State {
     trouble: Option<Trouble>,
     adviser: Adviser,
     wariness: Wariness,
+    shortcuts: Shortcuts,
 }
 
 /// What a request is for.
@@ -100,8 +107,10 @@ impl Hosts {
             trouble: None,
             adviser: Adviser::default(),
             wariness: Wariness::default(),
+            shortcuts: Shortcuts::default(),
         };
-        let hosts = Arc::new(Self { env: env.clone(), settings, state: Mutex::new(state) });
+        let hosts =
+            Arc::new(Self { env: env.clone(), settings, state: Mutex::new(state), post: Post::default() });
         hosts.fetch_routes().await?;
         // Every client may have been given the same seed, so each now picks its home at random.
         let mut state = hosts.state.lock();
@@ -125,6 +134,7 @@ impl Hosts {
         state.offline_until = self.env.now() + span;
         state.adviser.dismiss(self.env.now());
         state.peers.drain().for_each(|(_, peer)| peer.disconnect());
+        self.post.close();
     }
 
     pub async fn fetch_routes(self: &Arc<Self>) -> Result<Routes> {

@@ -89,6 +89,10 @@ impl Routing {
         self.hosts.contains(host) && !self.has_failed(host)
     }
 
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
     pub fn supposed_owner(&self, container: ContainerId) -> Option<&Address> {
         self.owners.get(&container)
     }

@@ -1,6 +1,7 @@
 //! A machine that counts what a client asks of it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -8,7 +9,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use anabranch_client::{Address, Timestamp};
-use anabranch_platform::{Env, Listener, Platform, Socket};
+use anabranch_platform::{Env, Listener, Mailbox, MailboxFor, Platform, Socket};
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, ReadBuf};
@@ -96,6 +97,14 @@ impl Platform for Metered {
 
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
         self.0.listen(address).await
+    }
+
+    async fn resolve(&self, address: &Address) -> io::Result<SocketAddr> {
+        self.0.resolve(address).await
+    }
+
+    fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
+        self.0.open_mailbox(purpose)
     }
 }
 

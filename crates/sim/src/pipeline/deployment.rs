@@ -97,7 +97,11 @@ impl Deployment {
 
     /// A client that never gives up, on the scenario's own machine, which no fault reaches.
     pub async fn client(&self) -> Client {
-        let settings = anabranch_client::Settings { call_deadline: None, ..Default::default() };
+        self.client_with(Default::default()).await
+    }
+
+    pub async fn client_with(&self, settings: anabranch_client::Settings) -> Client {
+        let settings = anabranch_client::Settings { call_deadline: None, ..settings };
         let (env, hosts) = (self.world().env(), self.host_addresses());
         self.finish("connecting", Client::connect_with(&env, &hosts, settings)).await
     }

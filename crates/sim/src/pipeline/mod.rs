@@ -54,6 +54,7 @@ async fn run(world: World) {
     let (deployment, mut storm) = (&trial.deployment, Storm::draw(&mut rng));
     storm.length *= if rng.one_in(20) { 4 } else { 1 };
     tracing::info!(?storm);
+    world.set_mishap_chance(rng.pick(&[0.0, 0.02, 0.3]));
     tokio::select! {
         biased;
         () = storm.run(&deployment.cluster) => {}

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anabranch_client::Settings;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::{Conditions, World};
 use futures::future::join_all;
@@ -12,12 +13,12 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 
 /// The 99th percentile of terminals' waits, when the hosts' clocks are `skew` apart one from the next. Also how
 /// often a relay left the beat.
-fn acknowledgement_p99(skew: Duration) -> (Duration, u64) {
+fn acknowledgement_p99(skew: Duration, datagrams: bool) -> (Duration, u64) {
     World::run(0, async |world| {
         let rig = Rig::start(&world, Tuning::default(), 3).await;
         (0..).zip(rig.deployment.hosts()).for_each(|(at, host)| host.node.jump_clock_forward(skew * at));
         let terminals = (0..200).map(async |_| {
-            let client = rig.deployment.client().await;
+            let client = rig.deployment.client_with(Settings { datagrams, ..Settings::default() }).await;
             let (mut writer, mut waits) = (client.stream("payments").await.unwrap().writer(), Vec::new());
             for _ in 0..100 {
                 world.sleep(Duration::from_micros(world.rng().u64(..200_000))).await;
@@ -37,12 +38,20 @@ fn acknowledgement_p99(skew: Duration) -> (Duration, u64) {
 
 #[test]
 fn a_relayed_append_is_answered_within_two_beats_whether_or_not_the_clocks_agree() {
-    let (agreeing_p99, departures) = acknowledgement_p99(Duration::ZERO);
+    let (agreeing_p99, departures) = acknowledgement_p99(Duration::ZERO, false);
     assert_eq!(departures, 0, "relays left a beat that worked");
     for skew_ms in [2, 3, 4, 7] {
-        let (p99, _) = acknowledgement_p99(MILLISECOND * skew_ms);
+        let (p99, _) = acknowledgement_p99(MILLISECOND * skew_ms, false);
         println!("{p99:.1?} with clocks {skew_ms} ms apart, against {agreeing_p99:.1?}");
         assert!(p99 < 2 * Tuning::default().host.gather);
+    }
+}
+
+#[test]
+fn an_append_by_datagram_waits_for_one_beat_whatever_the_clocks_say() {
+    for skew_ms in [0, 3, 7] {
+        let (p99, _) = acknowledgement_p99(MILLISECOND * skew_ms, true);
+        assert!(p99 < Tuning::default().host.gather * 3 / 2, "{p99:?}");
     }
 }
 

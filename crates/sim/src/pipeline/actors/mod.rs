@@ -112,6 +112,7 @@ impl Play {
             let settings = Settings {
                 credentials: None,
                 patience: millis(rng, &[500, 1000]),
+                datagrams: rng.bool(),
                 linger: millis(rng, &[0, 2, 50]),
                 write_buffer_bytes: rng.pick(&[2 << 10, 32 << 20]),
                 write_deadline: deadline(rng),

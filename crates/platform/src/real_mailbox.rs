@@ -1,0 +1,122 @@
+//! A real UDP port.
+//!
+//! A server's must hold all that arrives while its thread is busy. Where the kernel allows a socket less than that,
+//! several share the port.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use socket2::{Domain, Socket, Type};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use crate::{Mailbox, MailboxFor};
+
+/// A few thousand datagrams, as the kernel counts them.
+const SERVER_BUFFER_BYTES: usize = 8 << 20;
+const MOST_SOCKETS: usize = 16;
+
+pub(crate) struct RealMailbox {
+    sockets: Vec<Arc<UdpSocket>>,
+    /// The socket that is being emptied. Those before it have been found empty.
+    turn: AtomicUsize,
+}
+
+impl RealMailbox {
+    pub fn open(purpose: MailboxFor<'_>) -> io::Result<Self> {
+        let sockets = match purpose {
+            MailboxFor::Serving(address) => {
+                sharing_a_port(address.as_str().parse().map_err(io::Error::other)?, SERVER_BUFFER_BYTES)?
+            }
+            MailboxFor::Calling(SocketAddr::V4(_)) => vec![UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?],
+            MailboxFor::Calling(SocketAddr::V6(_)) => vec![UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?],
+        };
+        Self::on(sockets)
+    }
+
+    fn on(sockets: Vec<UdpSocket>) -> io::Result<Self> {
+        sockets.iter().try_for_each(|socket| socket.set_nonblocking(true))?;
+        Ok(Self { sockets: sockets.into_iter().map(Arc::new).collect(), turn: AtomicUsize::new(0) })
+    }
+}
+
+fn sharing_a_port(mut address: SocketAddr, buffer_bytes: usize) -> io::Result<Vec<UdpSocket>> {
+    let (mut sockets, mut granted_bytes) = (Vec::new(), 0);
+    while granted_bytes < buffer_bytes && sockets.len() < MOST_SOCKETS {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_reuse_port(true)?;
+        socket.set_recv_buffer_size(buffer_bytes)?;
+        socket.bind(&address.into())?;
+        granted_bytes += socket.recv_buffer_size()?;
+        let socket = UdpSocket::from(socket);
+        address = socket.local_addr()?;
+        sockets.push(socket);
+    }
+    Ok(sockets)
+}
+
+impl Mailbox for RealMailbox {
+    fn send(&self, to: SocketAddr, datagram: &[u8]) {
+        if let Err(error) = self.sockets[0].send_to(datagram, to) {
+            tracing::debug!(%to, %error, "cannot send a datagram");
+        }
+    }
+
+    fn take(&self, room: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        let mut unemptied = self.sockets.iter().enumerate().skip(self.turn.load(Relaxed));
+        let found = unemptied.find_map(|(turn, socket)| Some((turn, socket.recv_from(room).ok()?)));
+        self.turn.store(found.map_or(0, |(turn, _)| turn), Relaxed);
+        found.map(|(_, datagram)| datagram)
+    }
+
+    fn arrivals(&self) -> io::Result<BoxStream<'static, ()>> {
+        // SAFETY: a socket keeps the same descriptor open for as long as it lives.
+        #[expect(unsafe_code, reason = "the runtime must be promised that a descriptor stays open")]
+        let watch =
+            |socket| Ok(unsafe { AsyncFd::register_with_interest(Arc::clone(socket), Interest::READABLE) }?);
+        let watched: Vec<_> = self.sockets.iter().map(watch).collect::<io::Result<_>>()?;
+        let arrivals = stream::poll_fn(move |cx| {
+            let mut arrival = Poll::Pending;
+            for socket in &watched {
+                if let Poll::Ready(Ok(mut news)) = socket.poll_read_ready(cx) {
+                    news.clear_ready();
+                    arrival = Poll::Ready(Some(()));
+                }
+            }
+            arrival
+        });
+        Ok(arrivals.boxed())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_port_that_needs_many_sockets_hears_every_caller_and_answers_it() {
+        let sockets = sharing_a_port((Ipv4Addr::LOCALHOST, 0).into(), 1 << 30).unwrap();
+        let (address, server) = (sockets[0].local_addr().unwrap(), RealMailbox::on(sockets).unwrap());
+        let callers = [(); 50].map(|()| RealMailbox::open(MailboxFor::Calling(address)).unwrap());
+        (0..).zip(&callers).for_each(|(number, caller)| caller.send(address, &[number]));
+        let (mut arrivals, mut heard, mut room) = (server.arrivals().unwrap(), BTreeSet::new(), [0; 8]);
+        while heard.len() < callers.len() {
+            arrivals.next().await;
+            while let Some((bytes, from)) = server.take(&mut room) {
+                assert!(heard.insert(room[0]));
+                server.send(from, &room[..bytes]);
+            }
+        }
+        for (number, caller) in (0..).zip(&callers) {
+            caller.arrivals().unwrap().next().await;
+            assert_eq!((caller.take(&mut room), room[0]), (Some((1, address)), number));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! A small write and its answer, each as one datagram between a client and a container's owner.
+//!
+//! That is two packets for an event, where a connection and a relay take seven or more, and it needs only one socket
+//! however many hosts there are. It is only ever a shortcut: whatever goes unanswered is sent again by a connection.
+//!
+//! ```text
+//! checksum of the rest u32 | protocol version u8 | head | events
+//! ```
+//!
+//! The network may deliver a copy twice, and at any time. Marks make that harmless, given three rules:
+//!
+//! - Only anonymous writers use datagrams. A named writer's marks can be dropped on request, and a late copy would
+//!   then be stored again.
+//! - An append that failed counts as unknown, unless it was refused for good. A later copy may succeed.
+//! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and a client accepts no answer that takes half
+//!   as long. So "stale" is never said of an event that an earlier copy has stored.
+
+use std::time::Duration;
+
+use anabranch_model::{Checksum, ClusterId, Error, Result, WriterId, codec};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::calls::events::{Append, Sequenced, Source, Written};
+use crate::rpc::PROTOCOL_VERSION;
+
+/// What nearly every network carries in one piece.
+pub const MAX_DATAGRAM_BYTES: usize = 1400;
+pub const REPEATS_IGNORED_FOR: Duration = Duration::from_secs(1);
+const CHECKSUM_BYTES: usize = 4;
+
+/// Drawn at random for each datagram, and repeated in its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DatagramId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Datagram {
+    /// Finds out whether datagrams get through, at no event's expense. It is answered as an empty write.
+    Probe(DatagramId),
+    /// It is never relayed, and a host of another cluster ignores it.
+    Write {
+        id: DatagramId,
+        cluster: ClusterId,
+        appends: Vec<Append>,
+    },
+    Answer(Answer),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub id: DatagramId,
+    pub cluster: ClusterId,
+    /// Nothing else would tell a client that a container has moved.
+    pub routes_version: u64,
+    pub written: Written,
+}
+
+/// Whether an append may go by datagram. One that follows another in flight may not, since it might overtake.
+pub fn suits(append: &Append) -> bool {
+    matches!(append.source, Source::Writer(Sequenced { writer: WriterId::Anonymous(_), previous, .. }) if previous.0 == 0)
+}
+
+impl Datagram {
+    /// `None` if it is too large.
+    pub fn encode(&self, events: &[Bytes]) -> Option<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(MAX_DATAGRAM_BYTES);
+        bytes.extend([0; CHECKSUM_BYTES]);
+        bytes.push(PROTOCOL_VERSION as u8);
+        codec::encode_into(self, &mut bytes);
+        if bytes.len() + events.iter().map(Bytes::len).sum::<usize>() > MAX_DATAGRAM_BYTES {
+            return None;
+        }
+        events.iter().for_each(|event| bytes.extend_from_slice(event));
+        let (checksum, rest) = bytes.split_at_mut(CHECKSUM_BYTES);
+        checksum.copy_from_slice(&Checksum::of(rest).0.to_le_bytes());
+        Some(bytes)
+    }
+
+    /// Gives it with its events.
+    pub fn decode(bytes: &[u8]) -> Result<(Self, &[u8])> {
+        let whole =
+            bytes.split_first_chunk().filter(|(sum, rest)| Checksum::of(rest).0.to_le_bytes() == **sum);
+        match whole.and_then(|(_, rest)| rest.split_first()) {
+            Some((&version, mut rest)) if u32::from(version) == PROTOCOL_VERSION => {
+                Ok((codec::decode_next(&mut rest)?, rest))
+            }
+            _ => Err(Error::Malformed("a datagram is damaged, or of another protocol".into())),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_datagram_with_any_bit_flipped_or_any_end_cut_off_is_rejected() {
+        let probe = Datagram::Probe(DatagramId(7));
+        let bytes = probe.encode(&["ev".into(), "ents".into()]).unwrap();
+        assert_eq!(Datagram::decode(&bytes), Ok((probe, &b"events"[..])));
+        for bit in 0..8 * bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(Datagram::decode(&flipped).is_err() && Datagram::decode(&bytes[..bit / 8]).is_err());
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Datagrams, which behave as UDP's do: each arrives once, twice or never, in any order.
+//!
+//! A cut loses them. So does a mailbox that is closed or full, as a frozen process's soon is.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::task::{Poll, Waker};
+
+use anabranch_model::Address;
+use anabranch_platform::{Mailbox, MailboxFor};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::World;
+use crate::clock::Micros;
+use crate::socket::{dead_process, free_port, split};
+use crate::state::{NodeId, Process, State};
+
+const CAPACITY: usize = 4096;
+const LONGEST_STRAGGLE: Micros = 10_000_000;
+
+/// What has arrived at a port, or is on its way.
+#[derive(Default)]
+pub(crate) struct Mail {
+    /// By when each arrives, and in the order of sending.
+    datagrams: BTreeMap<(Micros, u64), (SocketAddr, Vec<u8>)>,
+    sent: u64,
+    watcher: Option<Waker>,
+}
+
+fn endpoint(node: NodeId, port: u16) -> SocketAddr {
+    (Ipv4Addr::from_bits(node.0 as u32), port).into()
+}
+
+pub(crate) fn resolve(world: &World, address: &Address) -> io::Result<SocketAddr> {
+    let (host, port) = split(address);
+    Ok(endpoint(world.state().find(host).ok_or(io::ErrorKind::AddrNotAvailable)?, port))
+}
+
+pub(crate) fn open(world: &World, process: Process, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
+    let mut state = world.state();
+    if !state.is_alive(process) {
+        return Err(dead_process());
+    }
+    let wanted = match purpose {
+        MailboxFor::Serving(address) => split(address).1,
+        MailboxFor::Calling(_) => 0,
+    };
+    let port = free_port(&state.network.mail, process.node, wanted)?;
+    state.network.mail.insert((process.node, port), Mail::default());
+    Ok(Box::new(Simulated { world: world.clone(), process, port }))
+}
+
+impl State {
+    fn post(&mut self, (from, from_port): (NodeId, u16), to: SocketAddr, datagram: &[u8]) {
+        let Self { network, clock, rng, .. } = self;
+        let IpAddr::V4(ip) = to.ip() else { return };
+        let (node, conditions) = (NodeId(ip.to_bits() as usize), &network.conditions);
+        let Some(mail) = network.mail.get_mut(&(node, to.port())) else { return };
+        if network.cuts.contains(&(from, node)) || mail.datagrams.len() >= CAPACITY {
+            return;
+        }
+        let copies = if rng.f64() < network.mishap_chance { rng.u64(0..=1) * 2 } else { 1 };
+        for copy in 0..copies {
+            let straggling = copy * (rng.u64(..=LONGEST_STRAGGLE) >> rng.u32(..12));
+            let arrives = clock.now + conditions.delay(rng) + straggling;
+            mail.sent += 1;
+            mail.datagrams.insert((arrives, mail.sent), (endpoint(from, from_port), datagram.to_vec()));
+            mail.watcher.iter().for_each(|watcher| _ = clock.wake_at(arrives, watcher.clone()));
+        }
+        self.record(xxh3_64(datagram));
+    }
+
+    fn mail(&mut self, process: Process, port: u16) -> Option<&mut Mail> {
+        let is_alive = self.is_alive(process);
+        self.network.mail.get_mut(&(process.node, port)).filter(|_| is_alive)
+    }
+}
+
+struct Simulated {
+    world: World,
+    process: Process,
+    port: u16,
+}
+
+impl Mailbox for Simulated {
+    fn send(&self, to: SocketAddr, datagram: &[u8]) {
+        let mut state = self.world.state();
+        if state.is_alive(self.process) {
+            state.post((self.process.node, self.port), to, datagram);
+        }
+    }
+
+    fn take(&self, room: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        let mut state = self.world.state();
+        let now = state.clock.now;
+        let first = state.mail(self.process, self.port)?.datagrams.first_entry()?;
+        let (from, datagram) = (first.key().0 <= now).then(|| first.remove())?;
+        let bytes = datagram.len().min(room.len());
+        room[..bytes].copy_from_slice(&datagram[..bytes]);
+        Some((bytes, from))
+    }
+
+    fn arrivals(&self) -> io::Result<BoxStream<'static, ()>> {
+        let (world, process, port) = (self.world.clone(), self.process, self.port);
+        let arrivals = stream::poll_fn(move |cx| {
+            let mut state = world.state();
+            let now = state.clock.now;
+            let Some(mail) = state.mail(process, port) else { return Poll::Pending };
+            mail.watcher = Some(cx.waker().clone());
+            match mail.datagrams.first_key_value() {
+                Some((&(arrives, _), _)) if arrives <= now => return Poll::Ready(Some(())),
+                Some((&(arrives, _), _)) => _ = state.clock.wake_at(arrives, cx.waker().clone()),
+                None => {}
+            }
+            Poll::Pending
+        });
+        Ok(arrivals.boxed())
+    }
+}
+
+impl Drop for Simulated {
+    fn drop(&mut self) {
+        let mut state = self.world.state();
+        if state.is_alive(self.process) {
+            state.network.mail.remove(&(self.process.node, self.port));
+        }
+    }
+}
