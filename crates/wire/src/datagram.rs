@@ -12,8 +12,8 @@
 //! - Only anonymous writers use datagrams. A named writer's marks can be dropped on request, and a late copy would
 //!   then be stored again.
 //! - An append that failed counts as unknown, unless it was refused for good. A later copy may succeed.
-//! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and a client accepts no answer that takes half
-//!   as long. So "stale" is never said of an event that an earlier copy has stored.
+//! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and "stale" is believed only if it comes in half
+//!   that time. So it is never believed of an event that an earlier copy has stored.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use anabranch_model::{Checksum, ClusterId, Error, Result, WriterId, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::calls::events::{Append, Sequenced, Source, Written};
+use crate::calls::events::{Append, Outcome, Sequenced, Source, Written};
 use crate::rpc::PROTOCOL_VERSION;
 
 /// What nearly every network carries in one piece.
@@ -58,6 +58,15 @@ pub struct Answer {
 /// Whether an append may go by datagram. One that follows another in flight may not, since it might overtake.
 pub fn suits(append: &Append) -> bool {
     matches!(append.source, Source::Writer(Sequenced { writer: WriterId::Anonymous(_), previous, .. }) if previous.0 == 0)
+}
+
+/// Whether an outcome holds for every copy of its datagram. If not, it counts as unknown.
+pub fn is_reliable(outcome: &Outcome, took: Duration) -> bool {
+    match outcome {
+        Outcome::Failed(error) => error.is_refusal(),
+        Outcome::Stale => took < REPEATS_IGNORED_FOR / 2,
+        Outcome::Mark(_) | Outcome::Shadow { .. } | Outcome::Ended => true,
+    }
 }
 
 impl Datagram {

@@ -150,7 +150,7 @@ impl<A: Appender> Pump<A> {
         }
     }
 
-    /// Sends one container's appends, as a datagram if they are few and no probe.
+    /// Sends one container's appends, as a datagram if that will do.
     fn call(
         &self,
         tickets: &[Ticket],
@@ -159,7 +159,7 @@ impl<A: Appender> Pump<A> {
     ) -> impl Future<Output = Result<Written>> + use<A> {
         let (hosts, appends) = (self.atlas.hosts.clone(), tickets.iter().map(|ticket| ticket.append));
         let (appends, bytes): (Vec<_>, usize) = (appends.collect(), body.iter().map(Bytes::len).sum());
-        if let Some(answer) = tickets[0].pass.and_then(|_| hosts.write_by_datagram(&appends, body)) {
+        if let Some(answer) = hosts.write_by_datagram(&appends, body) {
             return Either::Left(answer);
         }
         let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;

@@ -1,12 +1,13 @@
 //! Sends a small write straight to its owner as a datagram, by the rules in [`anabranch_wire::datagram`].
 //!
-//! It is sent once. If that fails, its lane starts again by a connection, which is also how a lost host is noticed.
+//! It is sent once. If that fails, its lane starts again, soon by a connection, which is how a lost host is noticed.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, Error, Result};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
-use anabranch_wire::datagram::{Answer, Datagram, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, suits};
+use anabranch_wire::datagram::{Answer, Datagram, MAX_DATAGRAM_BYTES, is_reliable, suits};
 use bytes::Bytes;
 
 use super::post::Expected;
@@ -48,8 +49,12 @@ impl Hosts {
         state.routing.is_heavy_with(container, bytes, now);
         let hosts = self.clone();
         Some(async move {
-            let answer = hosts.exchange(&owner, &datagram, expected).await;
-            hosts.conclude(&owner, answer)
+            let Some(answer) = hosts.exchange(&owner, &datagram, expected).await else {
+                hosts.env.count("datagram_unanswered");
+                hosts.state.lock().shortcuts.note_silence(&owner, now, hosts.env.now());
+                return Err(Error::Interrupted(format!("{owner} did not answer a datagram")));
+            };
+            Ok(hosts.accept(&owner, answer, now))
         })
     }
 
@@ -62,31 +67,28 @@ impl Hosts {
     }
 
     async fn exchange(&self, host: &Address, datagram: &[u8], expected: Expected) -> Option<Answer> {
-        let (sent, latest) = (self.env.now(), REPEATS_IGNORED_FOR / 2);
-        let wait = latest.min(self.settings.patience / WAITS_PER_PATIENCE);
-        let answer = self.env.timeout(wait, self.post.exchange(&self.env, host, datagram, expected)).await;
-        // This process may have been frozen, and its timer with it.
-        answer.flatten().filter(|_| self.env.now() < sent + latest)
+        let wait = self.usual_wait() * self.state.lock().shortcuts.stretch(self.env.now());
+        self.env.timeout(wait, self.post.exchange(&self.env, host, datagram, expected)).await?
     }
 
-    fn conclude(self: &Arc<Self>, owner: &Address, answer: Option<Answer>) -> Result<Written> {
-        let Some(Answer { routes_version, mut written, .. }) = answer else {
-            self.env.count("datagram_unanswered");
-            self.state.lock().shortcuts.note_write_failed(owner, self.env.now());
-            return Err(Error::Interrupted(format!("{owner} did not answer a datagram")));
-        };
+    fn usual_wait(&self) -> Duration {
+        self.settings.patience / WAITS_PER_PATIENCE
+    }
+
+    fn accept(self: &Arc<Self>, owner: &Address, answer: Answer, sent: Instant) -> Written {
+        let (Answer { routes_version, mut written, .. }, now) = (answer, self.env.now());
         let mut has_failed = false;
-        for outcome in &mut written.outcomes {
-            if let Outcome::Failed(error) = outcome
-                && !error.is_refusal()
-            {
-                (*error, has_failed) = (Error::Interrupted(format!("{owner} turned a datagram down")), true);
-            }
+        for outcome in written.outcomes.iter_mut().filter(|outcome| !is_reliable(outcome, now - sent)) {
+            *outcome = Outcome::Failed(Error::Interrupted(format!("{owner} turned a datagram down")));
+            has_failed = true;
         }
         let mut state = self.state.lock();
         match has_failed {
-            true => state.shortcuts.note_write_failed(owner, self.env.now()),
+            true => state.shortcuts.note_write_failed(owner, now),
             false => state.shortcuts.note_write_served(owner),
+        }
+        if now - sent > self.usual_wait() / 2 {
+            state.shortcuts.note_slow_answer(sent, now);
         }
         let wants_routes = routes_version > state.routing.version()
             && (has_failed || self.env.random().is_multiple_of(HINTS_PER_LOOK))
@@ -96,6 +98,6 @@ impl Hosts {
             self.env.count("datagram_told_of_new_routes");
             self.ask_for_routes(home.peer);
         }
-        Ok(written)
+        written
     }
 }

@@ -1,13 +1,19 @@
 //! Decides when a small write may go straight to its owner as a datagram.
 //!
-//! No event is risked on a network that has not answered a probe. A host that lets one go unanswered gets no more
+//! No event is risked on a network that has not answered a probe. A host that lets a write go unanswered gets no more
 //! until it has answered a probe too, and each such failure doubles the pause before the next.
+//!
+//! But when one host after another seems silent, the network is more likely congested, and connections would cost it
+//! several times the packets. So answers are then awaited for longer, and each host is given a few tries.
 
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ClusterId};
 use rustc_hash::FxHashMap;
 
+use super::wariness::Wariness;
+
+const TRIES_WHILE_WARY: u32 = 3;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(64);
 
@@ -24,6 +30,8 @@ pub struct Shortcuts {
     cluster: Option<ClusterId>,
     first_doubt: Doubt,
     doubts: FxHashMap<Address, Doubt>,
+    wariness: Wariness,
+    last_silent: Option<Address>,
 }
 
 #[derive(Default)]
@@ -31,12 +39,15 @@ struct Doubt {
     /// `None` if the last probe was answered.
     closed_until: Option<Instant>,
     pause: Duration,
+    /// Writes in a row that went unanswered, each sent after the last was given up.
+    silences: u32,
+    given_up_at: Option<Instant>,
 }
 
 impl Doubt {
     fn close(&mut self, now: Instant) {
         self.pause = (2 * self.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-        self.closed_until = Some(now + self.pause);
+        (self.closed_until, self.silences) = (Some(now + self.pause), 0);
     }
 }
 
@@ -65,6 +76,28 @@ impl Shortcuts {
     pub fn note_write_served(&mut self, host: &Address) {
         if self.doubts.get(host).is_some_and(|doubt| doubt.closed_until.is_none()) {
             self.doubts.remove(host);
+        }
+    }
+
+    /// How many times longer than usual to wait for an answer.
+    pub fn stretch(&self, now: Instant) -> u32 {
+        self.wariness.stretch(now)
+    }
+
+    pub fn note_slow_answer(&mut self, sent: Instant, now: Instant) {
+        self.wariness.note_slow_call(sent, now, false);
+    }
+
+    pub fn note_silence(&mut self, host: &Address, sent: Instant, now: Instant) {
+        let is_another =
+            self.last_silent.replace(host.clone()).as_ref() != Some(host) || self.wariness.is_calm(sent);
+        self.wariness.note_slow_call(sent, now, is_another);
+        let doubt = self.doubts.entry(host.clone()).or_default();
+        if doubt.given_up_at <= Some(sent) {
+            (doubt.silences, doubt.given_up_at) = (doubt.silences + 1, Some(now));
+            if doubt.silences >= if self.wariness.stretch(now) > 1 { TRIES_WHILE_WARY } else { 1 } {
+                self.note_write_failed(host, now);
+            }
         }
     }
 
@@ -112,6 +145,20 @@ mod tests {
             assert_eq!(shortcuts.to(&good, now), Shortcut::Open(CLUSTER));
         }
         assert_eq!(risked, [0, 2, 7, 24, 89]);
+    }
+
+    #[test]
+    fn the_first_silent_host_is_closed_at_once_and_those_that_follow_it_only_after_three_longer_waits() {
+        let (mut shortcuts, start, [first, second]) = (Shortcuts::default(), some_instant(), hosts());
+        shortcuts.note_probe_answered(&first, CLUSTER);
+        let after_silence = [&first, &second, &second, &second].into_iter().zip(0..).map(|(host, at)| {
+            let (sent, now) = (start + SECOND * at, start + SECOND * (at + 1));
+            // Several that were in flight together count once.
+            (0..5).for_each(|_| shortcuts.note_silence(host, sent, now));
+            (shortcuts.to(host, now) == Shortcut::Closed, shortcuts.stretch(now))
+        });
+        assert_eq!(after_silence.collect::<Vec<_>>(), [(true, 1), (false, 2), (false, 2), (true, 2)]);
+        assert_eq!(shortcuts.stretch(start + SECOND * 60), 1);
     }
 
     #[test]

@@ -21,6 +21,10 @@ impl Wariness {
         2_u32.saturating_pow(self.silences(now).saturating_sub(1)).min(MOST_STRETCH)
     }
 
+    pub fn is_calm(&self, now: Instant) -> bool {
+        self.silences(now) == 0
+    }
+
     fn silences(&self, now: Instant) -> u32 {
         if self.until.is_some_and(|until| now < until) { self.silences } else { 0 }
     }
