@@ -96,8 +96,12 @@ pub async fn join(
     let options = WorkerOptions {
         name: Some(format!("worker-{worker}")),
         commit_every: row.commit_every,
-        mode: if row.mode == Mode::Stage { CommitMode::Stage } else { CommitMode::Aligned },
-        origin: Timestamp(0) + zero + row.commit_every.mul_f64(phase),
+        mode: match row.mode {
+            Mode::Worker => CommitMode::Worker,
+            Mode::Aligned => CommitMode::Aligned,
+            Mode::Stage => CommitMode::Stage,
+        },
+        origin: Some(Timestamp(0) + zero + row.commit_every.mul_f64(phase)),
         transaction_timeout: workload.stages.txn_timeout,
         idle_commit_every: if workload.retention.is_some() { defaults.idle_commit_every } else { NEVER },
         ..defaults

@@ -76,7 +76,7 @@ impl Worker {
             return Err(Error::Invalid("a worker's intervals between commits must be more than 0".into()));
         }
         if options.mode == CommitMode::Worker {
-            options.origin = Timestamp(hosts.env.random());
+            options.origin.get_or_insert_with(|| Timestamp(hosts.env.random()));
         }
         let start = match std::mem::take(&mut options.start) {
             Start::Head => None,

@@ -9,7 +9,7 @@ use crate::{ReadOptions, Start};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum CommitMode {
-    /// Each worker has its own transactions, and ticks with its own random phase.
+    /// Each worker has its own transactions, and ticks with a phase of its own.
     #[default]
     Worker,
     /// Each worker has its own transactions, and all tick together.
@@ -24,8 +24,9 @@ pub struct WorkerOptions {
     pub name: Option<String>,
     pub commit_every: Duration,
     pub mode: CommitMode,
-    /// Workers that tick together do so at this time on the wall clock, plus multiples of `commit_every`.
-    pub origin: Timestamp,
+    /// Ticks fall at this time on the wall clock, plus multiples of `commit_every`. With `None`, a worker that has a
+    /// phase of its own draws one, and those that tick together count from 1970.
+    pub origin: Option<Timestamp>,
     /// Where the group starts, if it is new.
     pub start: Start,
     /// The store aborts a transaction that is open for this long. Keep it well above `commit_every`.
@@ -45,7 +46,7 @@ impl Default for WorkerOptions {
             name: None,
             commit_every: Duration::from_secs(10),
             mode: CommitMode::default(),
-            origin: Timestamp(0),
+            origin: None,
             start: Start::Head,
             transaction_timeout: Duration::from_secs(60),
             member_timeout: Duration::from_secs(10),
@@ -57,7 +58,7 @@ impl Default for WorkerOptions {
 
 impl WorkerOptions {
     pub(super) fn clock(&self) -> TickClock {
-        TickClock { origin: self.origin, period: self.commit_every }
+        TickClock { origin: self.origin.unwrap_or_default(), period: self.commit_every }
     }
 
     /// Input that waits this long adds little to the wait for a commit, and comes in far fewer deliveries.

@@ -171,7 +171,7 @@ fn a_worker_commits_early_for_a_newcomer_and_keeps_its_transaction_when_it_gains
             (cluster.stream("in", 1).await, cluster.stream("out", 3).await, cluster.world.env());
         let slow = |name| WorkerOptions {
             commit_every: SECOND * 50,
-            origin: env.wall_clock(),
+            origin: Some(env.wall_clock()),
             ..options(name, CommitMode::Aligned)
         };
         let (mut worker, out) = join(&cluster, "in", "out", slow("a")).await;
