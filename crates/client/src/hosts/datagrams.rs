@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use super::post::Expected;
 use super::shortcuts::Shortcut;
-use super::{Hosts, Need, Wait};
+use super::{Hosts, Need};
 
 /// An answer is awaited for this share of the client's patience.
 const WAITS_PER_PATIENCE: u32 = 5;
@@ -90,14 +90,31 @@ impl Hosts {
         if now - sent > self.usual_wait() / 2 {
             state.shortcuts.note_slow_answer(sent, now);
         }
-        let wants_routes = routes_version > state.routing.version()
-            && (has_failed || self.env.random().is_multiple_of(HINTS_PER_LOOK))
-            && self.may_ask(&mut state, Wait::Expected);
+        let is_news = routes_version > state.routing.version();
+        // One that is wary would wait long for a host that has gone.
+        let is_urgent = has_failed || state.shortcuts.stretch(now) > 1;
         drop(state);
-        if wants_routes && let Ok(home) = self.route(Need::Controller) {
-            self.env.count("datagram_told_of_new_routes");
-            self.ask_for_routes(home.peer);
+        if is_news && (is_urgent || self.env.random().is_multiple_of(HINTS_PER_LOOK)) {
+            self.follow_hint(owner, routes_version);
         }
         written
+    }
+
+    /// Asks the home for the routes that `host` has. If that does not help, the home may be cut off, and `host` is asked.
+    fn follow_hint(self: &Arc<Self>, host: &Address, version: u64) {
+        let (mut state, now) = (self.state.lock(), self.env.now());
+        let pause = self.settings.patience / 2 * state.shortcuts.stretch(now);
+        if state.followed_hint.is_some_and(|(_, at)| now < at + pause) {
+            return;
+        }
+        let was_in_vain =
+            state.followed_hint.replace((version, now)).is_some_and(|(last, _)| last == version);
+        drop(state);
+        self.env.count("datagram_told_of_new_routes");
+        if was_in_vain {
+            self.ask_for_routes(self.peer(host));
+        } else if let Ok(home) = self.route(Need::Controller) {
+            self.ask_for_routes(home.peer);
+        }
     }
 }

@@ -57,6 +57,8 @@ struct State {
     adviser: Adviser,
     wariness: Wariness,
     shortcuts: Shortcuts,
+    /// The last version of the routes that was asked for because a datagram told of it, and when.
+    followed_hint: Option<(u64, Instant)>,
 }
 
 /// What a request is for.
@@ -108,6 +110,7 @@ impl Hosts {
             adviser: Adviser::default(),
             wariness: Wariness::default(),
             shortcuts: Shortcuts::default(),
+            followed_hint: None,
         };
         let hosts =
             Arc::new(Self { env: env.clone(), settings, state: Mutex::new(state), post: Post::default() });

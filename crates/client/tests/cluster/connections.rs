@@ -28,11 +28,17 @@ async fn longest_stall(cluster: &Cluster, stream: Stream, gap: Duration) -> Dura
 
 /// Light and heavy clients, some of which have the stricken host as their home.
 fn appends_resume_in_time_after(fault: impl Fn(&Cluster)) {
+    for datagrams in [true, false] {
+        appends_resume_in_time(Settings { datagrams, ..Settings::default() }, &fault);
+    }
+}
+
+fn appends_resume_in_time(settings: Settings, fault: impl Fn(&Cluster)) {
     run(3, async |cluster| {
         let mut loads = Vec::new();
         for (index, gap_ms) in [5, 5, 5, 5, 100, 100, 100, 100, 100, 100].into_iter().enumerate() {
             let name = format!("client-{index}");
-            let client = cluster.client(&name).await;
+            let client = cluster.client_on(&cluster.world.node(&name).env(), settings.clone()).await;
             let stream = client.create_stream(&name, 6, StreamSettings::default()).await.unwrap();
             loads.push(longest_stall(&cluster, stream, MILLISECOND * gap_ms));
         }
@@ -77,7 +83,9 @@ fn a_home_that_cannot_reach_an_owner_is_left() {
         let stream = cluster.stream("events", 6).await;
         cluster.world.cut(&cluster.hosts[0], &cluster.hosts[1]);
         for index in 0..8 {
-            let terminal = cluster.client("terminal").await.stream("events").await.unwrap();
+            let (env, relayed) =
+                (cluster.world.node("terminal").env(), Settings { datagrams: false, ..Settings::default() });
+            let terminal = cluster.client_on(&env, relayed).await.stream("events").await.unwrap();
             write(&terminal, index * 10..(index + 1) * 10).await;
         }
         require_exactly(&read(&stream).await, 0..80);

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod connections;
+mod datagrams;
 mod eighty_hosts;
 mod events;
 mod maintenance;

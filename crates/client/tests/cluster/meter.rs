@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use anabranch_client::{Address, Timestamp};
 use anabranch_platform::{Env, Listener, Mailbox, MailboxFor, Platform, Socket};
 use async_trait::async_trait;
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use tokio::io::{AsyncRead, ReadBuf};
 
 #[derive(Default)]
@@ -21,6 +22,7 @@ pub struct Meter {
     connections: AtomicUsize,
     received_bytes: AtomicUsize,
     connect_ms: AtomicUsize,
+    drops_datagrams: AtomicBool,
 }
 
 impl Meter {
@@ -49,6 +51,12 @@ impl Meter {
         self.connect_ms.store(span.as_millis() as usize, Relaxed);
     }
 
+    /// As a firewall would.
+    pub fn drop_datagrams(&self) {
+        self.drops_datagrams.store(true, Relaxed);
+    }
+
+    /// By connections.
     pub fn received_bytes(&self) -> usize {
         self.received_bytes.load(Relaxed)
     }
@@ -104,7 +112,25 @@ impl Platform for Metered {
     }
 
     fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
-        self.0.open_mailbox(purpose)
+        Ok(Box::new(Filtered(self.0.open_mailbox(purpose)?, self.1.clone())))
+    }
+}
+
+struct Filtered(Box<dyn Mailbox>, Arc<Meter>);
+
+impl Mailbox for Filtered {
+    fn send(&self, to: SocketAddr, datagram: &[u8]) {
+        if !self.1.drops_datagrams.load(Relaxed) {
+            self.0.send(to, datagram);
+        }
+    }
+
+    fn take(&self, room: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        self.0.take(room)
+    }
+
+    fn arrivals(&self) -> io::Result<BoxStream<'static, ()>> {
+        self.0.arrivals()
     }
 }
 

@@ -1,0 +1,114 @@
+//! Terminals' writes that go straight to their owners, on networks that lose, repeat or hold up datagrams.
+
+use std::time::Duration;
+
+use anabranch_client::{Settings, Stream};
+use anabranch_world::Conditions;
+
+use crate::cluster::{Cluster, run, run_on};
+use crate::events::{read, require_exactly, write};
+use crate::meter::Meter;
+use crate::{MILLISECOND, SECOND};
+
+/// Writes ten events a second, and gives each one's wait.
+async fn trickle(cluster: &Cluster, stream: &Stream, numbers: std::ops::Range<u64>) -> Vec<Duration> {
+    let mut waits = Vec::new();
+    for number in numbers {
+        let sent = cluster.world.elapsed();
+        write(stream, number..number + 1).await;
+        waits.push(cluster.world.elapsed() - sent);
+        cluster.world.sleep(SECOND / 10).await;
+    }
+    waits
+}
+
+#[test]
+fn a_terminal_reaches_every_owner_without_its_connection_or_any_relay() {
+    run(3, async |cluster| {
+        cluster.stream("events", 6).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        trickle(&cluster, &stream, 0..1).await;
+        let received_bytes = meter.received_bytes();
+        trickle(&cluster, &stream, 1..100).await;
+        assert_eq!((meter.received_bytes(), meter.sockets()), (received_bytes, 1));
+        require_exactly(&read(&stream).await, 0..100);
+    });
+}
+
+#[test]
+fn a_network_that_drops_all_datagrams_delays_no_event() {
+    run(3, async |cluster| {
+        cluster.stream("events", 6).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        meter.drop_datagrams();
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        let waits = trickle(&cluster, &stream, 0..100).await;
+        assert!(waits.iter().all(|wait| *wait < 50 * MILLISECOND), "{waits:?}");
+    });
+}
+
+#[test]
+fn a_network_that_begins_to_drop_all_datagrams_delays_few_events() {
+    run(3, async |cluster| {
+        cluster.stream("events", 6).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        trickle(&cluster, &stream, 0..10).await;
+        meter.drop_datagrams();
+        let mut waits = trickle(&cluster, &stream, 10..300).await;
+        waits.retain(|wait| *wait > 50 * MILLISECOND);
+        assert!((1..=cluster.hosts.len()).contains(&waits.len()), "{waits:?}");
+        assert!(waits.iter().all(|wait| *wait < 3 * SECOND), "{waits:?}");
+        require_exactly(&read(&stream).await, 0..300);
+    });
+}
+
+#[test]
+fn datagrams_that_are_lost_or_come_twice_store_each_event_once() {
+    run(3, async |cluster| {
+        let stream = cluster.stream("events", 6).await;
+        cluster.world.set_mishap_chance(0.2);
+        trickle(&cluster, &stream, 0..300).await;
+        cluster.world.sleep(20 * SECOND).await;
+        require_exactly(&read(&stream).await, 0..300);
+        assert!(["datagram_unanswered", "datagram_repeated"].iter().all(|it| cluster.world.count(it) > 0));
+    });
+}
+
+#[test]
+fn a_terminal_on_a_slow_network_soon_waits_long_enough_and_keeps_to_datagrams() {
+    run_on(8, 3, async |cluster| {
+        cluster.stream("events", 8).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        trickle(&cluster, &stream, 0..10).await;
+        cluster.world.set_conditions(Conditions { latency: 100 * MILLISECOND, ..Conditions::default() });
+        trickle(&cluster, &stream, 10..50).await;
+        let unanswered = cluster.world.count("datagram_unanswered");
+        let waits = trickle(&cluster, &stream, 50..100).await;
+        assert!(waits.iter().all(|wait| *wait > 200 * MILLISECOND), "{waits:?}");
+        let received_bytes = meter.received_bytes();
+        trickle(&cluster, &stream, 100..150).await;
+        assert_eq!(meter.received_bytes(), received_bytes);
+        assert!(unanswered > 0 && cluster.world.count("datagram_unanswered") <= unanswered + 1);
+    });
+}
+
+#[test]
+fn a_terminal_hears_of_a_takeover_from_other_hosts_and_never_waits_for_the_lost_one() {
+    run(3, async |cluster| {
+        cluster.stream("all", 6).await;
+        let one = cluster.stream("one", 1).await;
+        let client = cluster.client("terminal").await;
+        let (all, routes) = (client.stream("all").await.unwrap(), client.routes().await.unwrap());
+        let (container, one) =
+            (one.map().await.unwrap().segments[0].container, client.stream("one").await.unwrap());
+        let (lost, _) = routes.hosts.iter().find(|(_, containers)| !containers.contains(&container)).unwrap();
+        trickle(&cluster, &all, 0..10).await;
+        cluster.world.node(lost.host()).crash();
+        trickle(&cluster, &one, 0..150).await;
+        trickle(&cluster, &all, 10..60).await;
+        assert_eq!(cluster.world.count("datagram_unanswered"), 0);
+    });
+}
