@@ -58,6 +58,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [relay-timing](relay-timing.md): a relay that needs no agreeing clocks, and a window that follows the distance to the log.
 - [terminals-in-trouble](terminals-in-trouble.md): leaving a home that is cut off, without a storm of connections.
 - [eighty-machines](eighty-machines.md): why Fenwick's evening missed its limits at full size.
+- [wide-commits](wide-commits.md): what workers and commits sent at 80 hosts, and vouchers in place of verifying.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
 
 ## Checking it
