@@ -200,7 +200,8 @@ impl Couriers {
                 let shadows = courier.unverified.drain(..weight.clamp(1, courier.unverified.len())).collect();
                 courier.verify(&self.around, &self.events, Verify { container, shadows }, now);
             }
-            self.pace.spend(u32::from(has_orders) + u32::from(has_shadows), now);
+            // They leave in one packet.
+            self.pace.spend(u32::from(has_orders || has_shadows), now);
         }
         later
     }
