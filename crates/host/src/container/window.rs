@@ -16,8 +16,11 @@ const DIRECT_WINDOWS: u64 = 3;
 const SMALL_SHARE: u64 = 4;
 /// After so many others, the window is narrowed for two entries: one to drain it, and one to time.
 const LARGE_IN_A_ROW: u32 = 30;
+/// A new owner finds every commit waiting for it, with all that could not be written meanwhile.
+const WIDE_AT_FIRST_FOR: Duration = Duration::from_secs(2);
 
 pub(super) struct Window {
+    wide_until: Option<Instant>,
     least_bytes: u64,
     bytes: u64,
     small_latency: Option<Duration>,
@@ -32,16 +35,31 @@ struct Timed {
 }
 
 impl Window {
-    pub fn new(least_bytes: u64) -> Self {
-        Self { least_bytes, bytes: least_bytes, small_latency: None, large_in_a_row: 0, timed: None }
+    pub fn new(least_bytes: u64, now: Instant) -> Self {
+        Self {
+            wide_until: Some(now + WIDE_AT_FIRST_FOR),
+            least_bytes,
+            bytes: least_bytes,
+            small_latency: None,
+            large_in_a_row: 0,
+            timed: None,
+        }
     }
 
     pub fn bytes(&self) -> u64 {
-        if self.large_in_a_row < LARGE_IN_A_ROW { self.bytes } else { self.small_bytes() }
+        match self.wide_until {
+            Some(_) => self.widest_bytes(),
+            None if self.large_in_a_row < LARGE_IN_A_ROW => self.bytes,
+            None => self.small_bytes(),
+        }
     }
 
     pub fn direct_bytes(&self) -> u64 {
-        self.bytes + DIRECT_WINDOWS * self.least_bytes
+        self.bytes.max(self.bytes()) + DIRECT_WINDOWS * self.least_bytes
+    }
+
+    fn widest_bytes(&self) -> u64 {
+        MOST_GROWTH * self.least_bytes
     }
 
     fn small_bytes(&self) -> u64 {
@@ -50,10 +68,13 @@ impl Window {
 
     /// Notes that the entries before `until` have just been sent, and that `flying_bytes` are not yet durable.
     pub fn note_sent(&mut self, until: Lsn, flying_bytes: u64, now: Instant) {
-        self.timed.get_or_insert(Timed { until, sent: now, flying_bytes });
+        if self.wide_until.is_none() {
+            self.timed.get_or_insert(Timed { until, sent: now, flying_bytes });
+        }
     }
 
     pub fn note_durable(&mut self, durable: Lsn, now: Instant) {
+        self.wide_until.take_if(|until| *until <= now);
         let Some(Timed { sent, flying_bytes, .. }) = self.timed.take_if(|it| it.until <= durable) else {
             return;
         };
@@ -66,7 +87,7 @@ impl Window {
         } else {
             let ratio = self.small_latency.unwrap_or_default().div_duration_f64(latency);
             let fitting_bytes = (2.0 * ratio * flying_bytes as f64) as u64;
-            let fitting_bytes = fitting_bytes.clamp(self.least_bytes, MOST_GROWTH * self.least_bytes);
+            let fitting_bytes = fitting_bytes.clamp(self.least_bytes, self.widest_bytes());
             self.bytes = self.bytes.midpoint(fitting_bytes);
             self.large_in_a_row += 1;
         }
@@ -83,7 +104,9 @@ mod tests {
 
     /// The mean size of a window that is kept full, on each path in turn: its round trip in ms, and its MB/s.
     fn megabytes_on<const N: usize>(paths: [(f64, f64); N]) -> [u64; N] {
-        let (mut window, mut now) = (Window::new(MEGABYTE), World::run(0, async |world| world.env().now()));
+        let mut now = World::run(0, async |world| world.env().now());
+        let mut window = Window::new(MEGABYTE, now);
+        assert_eq!(window.bytes(), MOST_GROWTH * MEGABYTE);
         paths.map(|(round_trip_ms, rate)| {
             let round = |_| {
                 let bytes = window.bytes();

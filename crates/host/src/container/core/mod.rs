@@ -90,7 +90,7 @@ impl Core {
             standing: Standing::Serving,
             admission: Admission::new(settings.queue_bytes()),
             throttle: Throttle::new(env.now()),
-            window: Window::new(settings.bulk_window_bytes),
+            window: Window::new(settings.bulk_window_bytes, env.now()),
             bypass: Bypass::default(),
             waiters: VecDeque::new(),
             tails: Tails::new(machine.state()),
