@@ -16,6 +16,7 @@ mod departures;
 mod forward;
 mod haul;
 mod host;
+mod lobby;
 mod relay;
 mod rounds;
 mod settings;

@@ -4,6 +4,7 @@
 //! assignment can cost nothing but time.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -18,6 +19,8 @@ use rustc_hash::FxHashMap;
 
 use crate::container::Container;
 use crate::host::Host;
+use crate::lobby::Lobby;
+use crate::write::Pending;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -32,6 +35,7 @@ pub(crate) struct Tenancies {
 struct Tenancy {
     epoch: OwnerEpoch,
     tenant: Tenant,
+    lobby: Lobby,
     _task: Task,
 }
 
@@ -53,6 +57,28 @@ impl Host {
         match self.tenancies.lock().own.get(&id) {
             Some(Tenancy { tenant: Tenant::Serving(container), .. }) => Ok(container.clone()),
             _ => Err(Error::NotOwner(id)),
+        }
+    }
+
+    /// Keeps an append until its container has been taken over here, or gives it back.
+    pub fn await_takeover(&self, pending: Pending) -> Option<Pending> {
+        match self.tenancies.lock().own.get_mut(&pending.append.container) {
+            Some(Tenancy { tenant: Tenant::Absent(_), lobby, .. }) => {
+                lobby.admit(pending, self.settings.queue_bytes() / 2)
+            }
+            _ => Some(pending),
+        }
+    }
+
+    fn empty_lobby(&self, id: ContainerId, epoch: OwnerEpoch) {
+        let close = |tenancy: &mut Tenancy| (tenancy.epoch == epoch).then(|| tenancy.lobby.close());
+        let waiting = self.tenancies.lock().own.get_mut(&id).and_then(close);
+        for pending in waiting.into_iter().flatten() {
+            self.env.count("append_awaited_takeover");
+            match self.container(id) {
+                Ok(container) => container.submit(pending, Duration::ZERO),
+                Err(error) => pending.slot.fail(error),
+            }
         }
     }
 
@@ -93,6 +119,7 @@ impl Host {
             tenancies.own.entry(id).or_insert_with(|| Tenancy {
                 epoch,
                 tenant: Tenant::Absent(Phase::TakingOver(None)),
+                lobby: Lobby::default(),
                 _task: self.env.spawn(self.clone().hold(id, epoch)),
             });
         }
@@ -117,11 +144,20 @@ impl Host {
             let log = Log::take_over(&self.logs, LogId::Container(id), epoch, &waiting).await?;
             Replicated::recover(log, &waiting).await
         };
-        let stopped = match take_over.await {
+        let mut take_over = pin!(take_over);
+        let taken = match self.env.timeout(self.settings.patience, &mut take_over).await {
+            Some(taken) => taken,
+            None => {
+                self.empty_lobby(id, epoch);
+                take_over.await
+            }
+        };
+        let stopped = match taken {
             Ok(machine) => {
                 tracing::info!(container = %id, %epoch, took = ?self.env.now() - began, "took over");
                 let container = Arc::new(Container::new(id, machine, self.surroundings.clone()));
                 self.set_tenant(id, epoch, Tenant::Serving(container.clone()));
+                self.empty_lobby(id, epoch);
                 container.run().await
             }
             Err(stopped) => stopped,
@@ -134,6 +170,7 @@ impl Host {
             }
         };
         self.set_tenant(id, epoch, Tenant::Absent(phase));
+        self.empty_lobby(id, epoch);
     }
 
     fn set_tenant(&self, id: ContainerId, epoch: OwnerEpoch, tenant: Tenant) {

@@ -111,8 +111,11 @@ impl Host {
             let pending = Pending { append, events, slot: Slot { answer: answer.clone(), index } };
             match self.container(append.container) {
                 Ok(container) => container.submit(pending, leisure),
-                Err(error) if relayed => pending.slot.fail(error),
-                Err(_) => self.relay_append(pending),
+                Err(error) => match self.await_takeover(pending) {
+                    Some(pending) if relayed => pending.slot.fail(error),
+                    Some(pending) => self.relay_append(pending),
+                    None => {}
+                },
             }
         }
     }

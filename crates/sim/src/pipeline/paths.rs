@@ -2,6 +2,7 @@
 
 pub const UNCOMMON: &[&str] = &[
     "abort_came_too_late",
+    "append_awaited_takeover",
     "append_not_stored",
     "append_stale",
     "append_too_large_for_the_room",
