@@ -215,7 +215,14 @@ fn crash_the_leader_at_any_moment(other_calls: usize, must_verify: bool) -> [u64
                         stream.map().await.unwrap();
                     }
                 };
-                join(join(transaction.commit(), crash), others).await.0
+                let slow_verifying = async {
+                    if must_verify {
+                        world.node(HOSTS[0]).pause();
+                        world.sleep(SECOND / 100).await;
+                        world.node(HOSTS[0]).resume();
+                    }
+                };
+                join(join(transaction.commit(), crash), join(others, slow_verifying)).await.0
             };
             let (map, (commit, ())) = join(stream.scale(ScalePlan::To(7)), commit_and_crash).await;
             assert_eq!(map.map(|map| (map.epoch.0, map.segments.len())), Ok((1, 7)));
