@@ -50,8 +50,22 @@ The headers are still read once for each subscriber. With fifteen to a segment t
 
 The leader now times each host's answers to orders. A host that takes 1.3 times as long as a quick one, or is on the leader's own machine, stands in only for want of others. Only a unit test has tried that.
 
+## After a takeover
+
+With all that, on the real machines, commits still ended 0.5 to 1.2 s after a moved container was serving again. In a crash, a freeze and a homecoming alike, that time fitted the bytes that had piled up, 22 to 42 MB by estimate,
+going at about 38 MB a second. That is one least window for each round trip to the log, and a new owner has timed nothing by which to widen it. So it now begins with the widest, for 2 s.
+A host that is taking over also keeps transactions' appends for up to a second, where it had sent their workers away to probe it with more.
+
+| ten hosts, 18 ms a round trip, one run each | before | after both |
+| --- | --- | --- |
+| commits in the second of a homecoming: p50, longest ms | 1,173, 2,007 | 306, 733 |
+| the longest commit in a freeze, ms | 2,126 | 1,806 |
+
+The machine was busier in the first run, so some of that is noise. Other commits took about 225 ms.
+
 ## What is left
 
-- A container's homecoming holds up every wide commit, and is outside any grace window. At 8 ms a round trip the worst commits then took 443 and 675 ms, against about 160. A takeover is a dozen round trips in a row.
+- A container's homecoming holds up every wide commit for as long as the takeover lasts, and is outside any grace window.
+- A worker learns of a frozen host's stand-in only when it next asks for routes, up to 3 s later. A flush before then takes a second.
 - A transaction of 1,000 participants over 300 segments, on ten hosts at 8 ms, took 1,026 ms the first time, with its connections to open, and then 353 to 628.
 - Commits that a scale catches are carried with a call for each commit and container, which nothing batches.
