@@ -72,3 +72,4 @@ What it was, what found it, and why earlier tests had not.
 - A host that was given another `--long-term`, such as a longer list of file stores, was let in. It could not find its containers' objects, and would have put new ones where no other host looks, and truncated the log. A slip in a script on separate machines found it. No test had given hosts different settings. A host now looks for the cluster's badge before it puts or deletes anything, and stops without it. Comparing the locations as text was the other way, but one store may have several addresses, and one path may be a different folder on each machine.
 - Full log servers stayed full for good. A container had tiered everything, but counted that as durable only with a later entry, of orders, which was waiting for the room. Nothing was lost. Found by the `pipeline` scenario (seed 491, once more uploads went at once); it needs a full log, and an entry that overflows just after a tiering record. The mend changes that seed's course, and no other test has the case.
 - Until it had found the badge, a host still read from its storage. With the wrong one, it could have told a reader that an object was missing for good, or served another cluster's object of the same name. And one unreachable file store in its list could hide that the others were wrong. Reading the code found both: the only test gave storage that answered at once. Reads now need the badge too, and each place is looked at by itself.
+- A writer could be told "refused" of an event that was stored and had been read. Its datagram's answer was lost, the stream was deleted, and a copy of the datagram reached a host that had restarted, or came over a second late. Found by reading, in an independent check; `an_event_that_has_been_read_is_not_called_refused_because_a_copy_is`. The rules guarded "stale" against an earlier copy, but took a refusal to hold for all copies, when it holds only for later ones. No test had placed a copy at a chosen moment.

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, ClusterId};
+use anabranch_model::{Address, ClusterId, OwnerEpoch};
 use anabranch_platform::{Env, Mailbox, MailboxFor, Timing};
-use anabranch_wire::calls::events::{Outcome, Written};
+use anabranch_wire::calls::events::Append;
 use anabranch_wire::datagram::{
-    Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, suits,
+    Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, is_rejection, suits,
 };
 use bytes::Bytes;
 use futures::StreamExt;
@@ -93,7 +93,6 @@ impl Host {
             }
             _ => return None,
         };
-        let appends = with_their_events(appends, Bytes::copy_from_slice(events)).ok()?;
         if datagrams.held_bytes.load(Relaxed) > self.settings.queue_bytes() {
             self.env.count("datagram_turned_away");
             return None;
@@ -104,6 +103,8 @@ impl Host {
             self.env.count("datagram_repeated");
             return None;
         }
+        let is_first = novelty == Novelty::First || appends.iter().all(|append| self.is_first_owner(append));
+        let appends = with_their_events(appends, Bytes::copy_from_slice(events)).ok()?;
         datagrams.held_bytes.fetch_add(HELD_BYTES, Relaxed);
         let (env, datagrams, routes_version) = (self.env.clone(), datagrams.clone(), self.routes_version());
         self.write(appends, true, Duration::ZERO, move |written| {
@@ -111,17 +112,18 @@ impl Host {
             if !written.outcomes.is_empty() {
                 env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
             }
-            if novelty == Novelty::First || !is_stale(&written) {
+            if is_first || !written.outcomes.iter().any(is_rejection) {
                 let answer = Answer { id, cluster: datagrams.cluster, routes_version, written };
                 Datagram::Answer(answer).encode(&[]).inspect(|answer| datagrams.mailbox.send(from, answer));
             }
         });
         Some(())
     }
-}
 
-fn is_stale(written: &Written) -> bool {
-    written.outcomes.contains(&Outcome::Stale)
+    /// If so, no earlier process can have stored a copy.
+    fn is_first_owner(&self, append: &Append) -> bool {
+        self.container(append.container).is_ok_and(|container| container.epoch == OwnerEpoch(1))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

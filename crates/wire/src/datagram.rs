@@ -12,8 +12,8 @@
 //! - Only anonymous writers use datagrams. A named writer's marks can be dropped on request, and a late copy would
 //!   then be stored again.
 //! - An append that failed counts as unknown, unless it was refused for good. A later copy may succeed.
-//! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and "stale" is believed only if it comes in half
-//!   that time. So it is never believed of an event that an earlier copy has stored.
+//! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and "stale" or a refusal is believed only if it
+//!   comes in half that time. So neither is ever believed of an event that an earlier copy has stored.
 
 use std::time::Duration;
 
@@ -62,10 +62,17 @@ pub fn suits(append: &Append) -> bool {
 
 /// Whether an outcome holds for every copy of its datagram. If not, it counts as unknown.
 pub fn is_reliable(outcome: &Outcome, took: Duration) -> bool {
+    match is_rejection(outcome) {
+        true => took < REPEATS_IGNORED_FOR / 2,
+        false => !matches!(outcome, Outcome::Failed(_)),
+    }
+}
+
+/// Whether it says that no later copy will be stored, and nothing of earlier ones.
+pub fn is_rejection(outcome: &Outcome) -> bool {
     match outcome {
         Outcome::Failed(error) => error.is_refusal(),
-        Outcome::Stale => took < REPEATS_IGNORED_FOR / 2,
-        Outcome::Mark(_) | Outcome::Shadow { .. } | Outcome::Ended => true,
+        other => *other == Outcome::Stale,
     }
 }
 

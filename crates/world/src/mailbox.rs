@@ -13,10 +13,10 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::World;
 use crate::clock::Micros;
 use crate::socket::{dead_process, free_port, split};
 use crate::state::{NodeId, Process, State};
+use crate::{Node, World};
 
 const CAPACITY: usize = 4096;
 const LONGEST_STRAGGLE: Micros = 10_000_000;
@@ -28,6 +28,27 @@ pub(crate) struct Mail {
     datagrams: BTreeMap<(Micros, u64), (SocketAddr, Vec<u8>)>,
     sent: u64,
     watcher: Option<Waker>,
+}
+
+/// Copies of what one node has sent, each with its port and destination.
+pub(crate) struct Tap {
+    node: NodeId,
+    copies: Vec<(u16, SocketAddr, Vec<u8>)>,
+}
+
+impl World {
+    /// Keeps a copy of each datagram that `node` sends from now on, in place of any kept before.
+    pub fn keep_copies_from(&self, node: &Node) {
+        self.state().network.tap = Some(Tap { node: node.id, copies: Vec::new() });
+    }
+
+    /// Sends those copies on their way, keeps no more, and gives their number.
+    pub fn release_copies(&self) -> usize {
+        let mut state = self.state();
+        let Tap { node, copies } = state.network.tap.take().expect("copies are being kept");
+        copies.iter().for_each(|(port, to, datagram)| state.post((node, *port), *to, datagram));
+        copies.len()
+    }
 }
 
 fn endpoint(node: NodeId, port: u16) -> SocketAddr {
@@ -56,6 +77,9 @@ pub(crate) fn open(world: &World, process: Process, purpose: MailboxFor<'_>) -> 
 impl State {
     fn post(&mut self, (from, from_port): (NodeId, u16), to: SocketAddr, datagram: &[u8]) {
         let Self { network, clock, rng, .. } = self;
+        if let Some(tap) = network.tap.as_mut().filter(|tap| tap.node == from) {
+            tap.copies.push((from_port, to, datagram.to_vec()));
+        }
         let IpAddr::V4(ip) = to.ip() else { return };
         let (node, conditions) = (NodeId(ip.to_bits() as usize), &network.conditions);
         let Some(mail) = network.mail.get_mut(&(node, to.port())) else { return };

@@ -18,7 +18,7 @@ use tokio::io::ReadBuf;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::{Clock, Micros, Timer, micros};
-use crate::mailbox::Mail;
+use crate::mailbox::{Mail, Tap};
 use crate::state::{NodeId, State};
 
 /// When the kernel's keep-alive probes give up on a silent peer.
@@ -169,6 +169,7 @@ pub(crate) struct Network {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub ports: BTreeMap<(NodeId, u16), Port>,
     pub mail: BTreeMap<(NodeId, u16), Mail>,
+    pub tap: Option<Tap>,
     ends: FxHashMap<EndId, End>,
     connections_made: u64,
 }

@@ -72,7 +72,7 @@ pub(crate) struct Surroundings {
 
 pub(crate) struct Container {
     pub id: ContainerId,
-    epoch: OwnerEpoch,
+    pub epoch: OwnerEpoch,
     env: Env,
     settings: Arc<Settings>,
     storage: Arc<dyn LongTerm>,

@@ -6,6 +6,7 @@ mod crash_points;
 mod distance;
 mod frozen_owner;
 mod full_queues;
+mod late_datagrams;
 mod little_room;
 mod lull;
 mod moving_bytes;

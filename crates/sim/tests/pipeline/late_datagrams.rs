@@ -1,0 +1,152 @@
+//! Copies of a terminal's datagrams come at the worst moments. Each test is of one rule in `anabranch_wire::datagram`.
+
+use std::time::Duration;
+
+use anabranch_client::{Client, ReadOptions, Settings, Stream};
+use anabranch_model::{Address, ErrorKind, Result, Sequence};
+use anabranch_platform::{Env, MailboxFor};
+use anabranch_sim::pipeline::Tuning;
+use anabranch_wire::datagram::{Datagram, DatagramId};
+use anabranch_world::{Node, World};
+
+use crate::rig::{Rig, SECOND};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+/// Its answers are then awaited for six seconds.
+const GREAT_PATIENCE: Duration = Duration::from_secs(30);
+/// Those that it takes to find out that datagrams get through.
+const FIRST_EVENTS: usize = 2;
+
+struct Terminal {
+    rig: Rig,
+    node: Node,
+    stream: Stream,
+}
+
+impl Terminal {
+    /// Its host forgets marks almost at once, and the network keeps copies of its next datagrams.
+    async fn start(world: &World, settings: Settings) -> Self {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.host.marks_for, tuning.host.log.upkeep_interval) = (20 * MILLISECOND, 20 * MILLISECOND);
+        let (rig, node) = (Rig::start(world, tuning, 1).await, world.node("terminal"));
+        let client = Client::connect_with(&node.env(), &rig.deployment.host_addresses(), settings).await;
+        let stream = client.unwrap().stream("payments").await.unwrap();
+        world.env().spawn(keep_probing(world.env(), rig.deployment.host_addresses().swap_remove(0))).detach();
+        for _ in 0..FIRST_EVENTS {
+            rig.send(&mut stream.writer(), 0..1, 0).await.await.unwrap();
+            world.sleep(SECOND).await;
+        }
+        world.keep_copies_from(&node);
+        Self { rig, node, stream }
+    }
+
+    /// Has one more event stored, and the answer lost.
+    async fn write_unheard(&self) -> impl Future<Output = Result<()>> + use<> {
+        let (world, host) = (&self.rig.world, self.rig.deployment.hosts().swap_remove(0));
+        world.cut_one_way(&host.node, &self.node);
+        let ack = self.rig.send(&mut self.stream.writer(), 0..1, 0).await;
+        world.sleep(80 * MILLISECOND).await;
+        assert_eq!(self.stored().await, FIRST_EVENTS + 1);
+        world.heal();
+        ack
+    }
+
+    async fn stored(&self) -> usize {
+        let options =
+            ReadOptions { until: Some(self.rig.stream.tail().await.unwrap()), ..Default::default() };
+        let (mut reader, mut count) = (self.rig.stream.reader(options).await.unwrap(), 0);
+        while let Some(batch) = reader.next_batch().await.unwrap() {
+            count += batch.len();
+        }
+        count
+    }
+}
+
+/// A host forgets old datagrams only as new ones come.
+async fn keep_probing(env: Env, host: Address) {
+    let host = env.resolve(&host).await.unwrap();
+    let mailbox = env.open_mailbox(MailboxFor::Calling(host)).unwrap();
+    loop {
+        mailbox.send(host, &Datagram::Probe(DatagramId(env.random())).encode(&[]).unwrap());
+        env.sleep(100 * MILLISECOND).await;
+    }
+}
+
+/// Something happens after an unheard write, and then a copy of it comes: at once or late, and perhaps to a new process.
+fn whenever_a_copy_comes(meanwhile: impl AsyncFn(&Terminal), check: impl AsyncFn(&Terminal, Result<()>)) {
+    for delay_ms in [100, 200, 300, 900, 2500] {
+        for restarts in [false, true] {
+            println!("after {delay_ms} ms, with a restart: {restarts}");
+            World::run(0, async |world| {
+                let settings = Settings { patience: GREAT_PATIENCE, ..Settings::default() };
+                let terminal = Terminal::start(&world, settings).await;
+                let ack = terminal.write_unheard().await;
+                meanwhile(&terminal).await;
+                if restarts {
+                    let host = terminal.rig.deployment.hosts().swap_remove(0);
+                    host.crash();
+                    host.start();
+                }
+                world.sleep(delay_ms * MILLISECOND).await;
+                assert_eq!(world.release_copies(), 1);
+                check(&terminal, ack.await).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn an_event_whose_mark_has_expired_is_not_stored_again_because_a_copy_is_found_stale() {
+    whenever_a_copy_comes(
+        async |_| {},
+        async |terminal, answer| {
+            assert_eq!(answer.map_err(|error| error.kind()), Err(ErrorKind::Unknown));
+            assert_eq!(terminal.rig.audit().await, FIRST_EVENTS + 1);
+        },
+    );
+}
+
+#[test]
+fn an_event_that_has_been_read_is_not_called_refused_because_a_copy_is() {
+    whenever_a_copy_comes(
+        async |terminal| terminal.rig.stream.delete().await.unwrap(),
+        async |_, answer| assert_eq!(answer.map_err(|error| error.kind()), Err(ErrorKind::Unknown)),
+    );
+}
+
+#[test]
+fn a_write_that_was_turned_down_is_unknown_since_a_copy_may_yet_be_stored() {
+    World::run(0, async |world| {
+        let settings = Settings { write_deadline: Some(SECOND), ..Settings::default() };
+        let Terminal { rig, stream, .. } = Terminal::start(&world, settings).await;
+        let host = rig.deployment.hosts().swap_remove(0);
+        // It comes back to answer, but not to serve.
+        rig.deployment.cluster.surviving_log_servers().for_each(|server| world.cut(&host.node, &server.node));
+        host.crash();
+        host.start();
+        world.sleep(5 * SECOND).await;
+        let answer = rig.send(&mut stream.writer(), 0..1, 0).await.await;
+        assert_eq!(world.count("datagram_unanswered"), 0);
+        world.heal();
+        rig.deployment.finish("a cut", rig.stream.tail()).await;
+        world.sleep(3 * SECOND).await;
+        world.release_copies();
+        world.sleep(SECOND).await;
+        assert_eq!(rig.audit().await, FIRST_EVENTS + 1);
+        assert_eq!(answer.map_err(|error| error.kind()), Err(ErrorKind::Unknown));
+    });
+}
+
+#[test]
+fn no_copy_brings_back_an_event_of_a_named_writer_that_has_been_forgotten() {
+    World::run(0, async |world| {
+        let terminal = Terminal::start(&world, Settings::default()).await;
+        let mut writer = terminal.stream.named_writer("till").await.unwrap();
+        writer.write(Sequence(1), "key", "once").await.unwrap().await.unwrap();
+        terminal.stream.forget_writer("till").await.unwrap();
+        world.sleep(60 * SECOND).await;
+        world.release_copies();
+        world.sleep(SECOND).await;
+        assert_eq!(terminal.stored().await, FIRST_EVENTS + 1);
+    });
+}
