@@ -96,6 +96,8 @@ async fn hand_out_answers(mailbox: Arc<dyn Mailbox>, awaited: Awaited) {
             {
                 _ = caller.send(answer);
             }
+            // Anyone can send to this port, and must not be able to keep the application's thread here.
+            tokio::task::coop::consume_budget().await;
         }
     }
 }
@@ -103,5 +105,39 @@ async fn hand_out_answers(mailbox: Arc<dyn Mailbox>, awaited: Awaited) {
 impl Drop for Expected {
     fn drop(&mut self) {
         self.awaited.lock().remove(&self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use futures::FutureExt;
+    use futures::stream::{self, BoxStream};
+
+    use super::*;
+
+    const FLOOD: usize = 100_000;
+
+    /// Counts the datagrams that are taken from it.
+    struct Flooded(AtomicUsize);
+
+    impl Mailbox for Flooded {
+        fn send(&self, _: SocketAddr, _: &[u8]) {}
+
+        fn take(&self, _: &mut [u8]) -> Option<(usize, SocketAddr)> {
+            (self.0.fetch_add(1, Relaxed) < FLOOD).then(|| (1, ([0; 4], 1).into()))
+        }
+
+        fn arrivals(&self) -> std::io::Result<BoxStream<'static, ()>> {
+            Ok(stream::iter([()]).boxed())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_datagrams_leaves_other_tasks_their_turns() {
+        let mailbox = Arc::new(Flooded(AtomicUsize::new(0)));
+        assert_eq!(hand_out_answers(mailbox.clone(), Awaited::default()).now_or_never(), None);
+        assert!(mailbox.0.load(Relaxed) < FLOOD / 10);
     }
 }
