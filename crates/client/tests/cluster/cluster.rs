@@ -19,24 +19,31 @@ pub const PORT: u16 = 7400;
 pub struct Cluster {
     pub world: World,
     pub hosts: Vec<Node>,
+    /// If not, its clients use connections alone, as those of a secure cluster do.
+    datagrams: bool,
 }
 
-/// Runs a scenario on a new cluster for each of some seeds. `SEEDS=n` asks for more of them.
+/// Runs a scenario on a new cluster for each of some seeds, without datagrams and with. `SEEDS=n` asks for more.
 pub fn run(seeds: u64, scenario: impl AsyncFn(Cluster)) {
     run_on(MACHINES, seeds, scenario);
 }
 
 pub fn run_on(machines: usize, seeds: u64, scenario: impl AsyncFn(Cluster)) {
+    [false, true].into_iter().for_each(|datagrams| run_with(datagrams, machines, seeds, &scenario));
+}
+
+pub fn run_with(datagrams: bool, machines: usize, seeds: u64, scenario: impl AsyncFn(Cluster)) {
+    println!("with datagrams: {datagrams}");
     for seed in 0..std::env::var("SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap()) {
-        World::run(seed, async |world| scenario(Cluster::start(world, machines).await).await);
+        World::run(seed, async |world| scenario(Cluster::start(world, machines, datagrams).await).await);
     }
 }
 
 impl Cluster {
-    async fn start(world: World, machines: usize) -> Self {
+    async fn start(world: World, machines: usize, datagrams: bool) -> Self {
         world.set_time_limit(SECOND * 600);
         let hosts = (0..machines).map(|machine| world.node(&format!("host-{machine}"))).collect();
-        let cluster = Self { world, hosts };
+        let cluster = Self { world, hosts, datagrams };
         cluster.serve("registry-0", |env, _, _, listener| async move {
             _ = embedded::serve(&env, MemoryStore::default().open(&env), listener).await;
         });
@@ -116,6 +123,7 @@ impl Cluster {
 
     pub async fn client_on(&self, env: &Env, settings: Settings) -> Client {
         let seeds: Vec<_> = self.hosts.iter().map(|host| host.address(PORT)).collect();
+        let settings = Settings { datagrams: settings.datagrams && self.datagrams, ..settings };
         Client::connect_with(env, &seeds, settings).await.unwrap()
     }
 

@@ -28,18 +28,17 @@ async fn longest_stall(cluster: &Cluster, stream: Stream, gap: Duration) -> Dura
 
 /// Light and heavy clients, some of which have the stricken host as their home.
 fn appends_resume_in_time_after(fault: impl Fn(&Cluster)) {
-    for datagrams in [true, false] {
-        appends_resume_in_time(Settings { datagrams, ..Settings::default() }, &fault);
-    }
+    appends_resume_in_time_among(3, fault);
 }
 
-fn appends_resume_in_time(settings: Settings, fault: impl Fn(&Cluster)) {
-    run(3, async |cluster| {
+fn appends_resume_in_time_among(hosts: usize, fault: impl Fn(&Cluster)) {
+    run_on(hosts, 3, async |cluster| {
         let mut loads = Vec::new();
         for (index, gap_ms) in [5, 5, 5, 5, 100, 100, 100, 100, 100, 100].into_iter().enumerate() {
             let name = format!("client-{index}");
-            let client = cluster.client_on(&cluster.world.node(&name).env(), settings.clone()).await;
-            let stream = client.create_stream(&name, 6, StreamSettings::default()).await.unwrap();
+            let client = cluster.client(&name).await;
+            let stream =
+                client.create_stream(&name, 2 * hosts as u32, StreamSettings::default()).await.unwrap();
             loads.push(longest_stall(&cluster, stream, MILLISECOND * gap_ms));
         }
         let strike = async {
@@ -66,6 +65,11 @@ fn appends_resume_within_three_seconds_of_a_hosts_freeze() {
 #[test]
 fn appends_resume_within_three_seconds_when_only_clients_can_reach_a_host() {
     appends_resume_in_time_after(|cluster| cluster.isolate(&cluster.hosts[0]));
+}
+
+#[test]
+fn appends_resume_within_three_seconds_when_several_hosts_freeze_at_once() {
+    appends_resume_in_time_among(9, |cluster| cluster.hosts[..3].iter().for_each(|host| host.pause()));
 }
 
 #[test]

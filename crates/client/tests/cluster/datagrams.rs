@@ -5,7 +5,7 @@ use std::time::Duration;
 use anabranch_client::{Settings, Stream};
 use anabranch_world::Conditions;
 
-use crate::cluster::{Cluster, run, run_on};
+use crate::cluster::{Cluster, run_with};
 use crate::events::{read, require_exactly, write};
 use crate::meter::Meter;
 use crate::{MILLISECOND, SECOND};
@@ -24,7 +24,7 @@ async fn trickle(cluster: &Cluster, stream: &Stream, numbers: std::ops::Range<u6
 
 #[test]
 fn a_terminal_reaches_every_owner_without_its_connection_or_any_relay() {
-    run(3, async |cluster| {
+    run_with(true, 3, 3, async |cluster| {
         cluster.stream("events", 6).await;
         let (meter, env) = Meter::on(cluster.world.node("terminal").env());
         let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
@@ -38,7 +38,7 @@ fn a_terminal_reaches_every_owner_without_its_connection_or_any_relay() {
 
 #[test]
 fn a_network_that_drops_all_datagrams_delays_no_event() {
-    run(3, async |cluster| {
+    run_with(true, 3, 3, async |cluster| {
         cluster.stream("events", 6).await;
         let (meter, env) = Meter::on(cluster.world.node("terminal").env());
         meter.drop_datagrams();
@@ -50,7 +50,7 @@ fn a_network_that_drops_all_datagrams_delays_no_event() {
 
 #[test]
 fn a_network_that_begins_to_drop_all_datagrams_delays_few_events() {
-    run(3, async |cluster| {
+    run_with(true, 3, 3, async |cluster| {
         cluster.stream("events", 6).await;
         let (meter, env) = Meter::on(cluster.world.node("terminal").env());
         let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
@@ -66,7 +66,7 @@ fn a_network_that_begins_to_drop_all_datagrams_delays_few_events() {
 
 #[test]
 fn datagrams_that_are_lost_or_come_twice_store_each_event_once() {
-    run(3, async |cluster| {
+    run_with(true, 3, 3, async |cluster| {
         let stream = cluster.stream("events", 6).await;
         cluster.world.set_mishap_chance(0.2);
         trickle(&cluster, &stream, 0..300).await;
@@ -78,7 +78,7 @@ fn datagrams_that_are_lost_or_come_twice_store_each_event_once() {
 
 #[test]
 fn a_terminal_on_a_slow_network_soon_waits_long_enough_and_keeps_to_datagrams() {
-    run_on(8, 3, async |cluster| {
+    run_with(true, 8, 3, async |cluster| {
         cluster.stream("events", 8).await;
         let (meter, env) = Meter::on(cluster.world.node("terminal").env());
         let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
@@ -97,7 +97,7 @@ fn a_terminal_on_a_slow_network_soon_waits_long_enough_and_keeps_to_datagrams() 
 
 #[test]
 fn a_terminal_hears_of_a_takeover_from_other_hosts_and_never_waits_for_the_lost_one() {
-    run(3, async |cluster| {
+    run_with(true, 3, 3, async |cluster| {
         cluster.stream("all", 6).await;
         let one = cluster.stream("one", 1).await;
         let client = cluster.client("terminal").await;
