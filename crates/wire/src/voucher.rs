@@ -2,6 +2,8 @@
 //!
 //! It spares a commit the round of verifying. What is durable stays so under any later owner until the transaction
 //! ends, so an old voucher is as good as a new one. One that does not add up proves nothing, and the hosts are asked.
+//!
+//! It does not say that the shadow is no longer. A merge takes what the receipt names, and drops the rest.
 
 use std::fmt;
 use std::hash::Hasher;
