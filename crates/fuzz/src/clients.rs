@@ -3,6 +3,7 @@
 //! Such a client may ruin its own transactions and groups. But every stream must stay fit to use, also once the logs
 //! have been replayed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_client::{Client, ReadOptions, Start, Stream};
@@ -10,6 +11,7 @@ use anabranch_model::*;
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::*;
+use anabranch_wire::voucher::Voucher;
 use anabranch_world::World;
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
@@ -30,6 +32,8 @@ struct Scene<'a> {
     share: Share,
     txn: TxnId,
     receipt: Receipt,
+    /// One for each of the receipt's shadows.
+    vouchers: BTreeMap<SegmentId, Voucher>,
     calls: u64,
 }
 
@@ -64,7 +68,7 @@ pub fn calls(dice: Dice) {
     });
 }
 
-async fn use_every_stream(client: &Client) -> Result<()> {
+pub(crate) async fn use_every_stream(client: &Client) -> Result<()> {
     client.create_stream("afterwards", 2, Default::default()).await?;
     for summary in client.streams().await? {
         let stream = client.stream(summary.name.as_str()).await?;
@@ -84,7 +88,7 @@ fn name<T: std::str::FromStr<Err = Error>>(text: &str) -> T {
     text.parse().expect("it is a valid name")
 }
 
-fn event_in(range: KeyRange) -> Bytes {
+pub(crate) fn event_in(range: KeyRange) -> Bytes {
     let key = (0..10_000_u32).map(u32::to_le_bytes).find(|key| range.contains(KeyHash::of(key)));
     let event = Event::encode(&mut BytesMut::new(), &key.unwrap_or_default(), &[7; 30], Timestamp(1));
     event.expect("it is small").encoded().clone()
@@ -104,6 +108,7 @@ impl<'a> Scene<'a> {
             share: Share { version: 0, position, wanted: Vec::new() },
             txn: TxnId(0),
             receipt: Receipt { participant: Participant(0), shadows: Vec::new(), advances: Vec::new() },
+            vouchers: BTreeMap::new(),
             calls: 0,
         }
     }
@@ -138,9 +143,12 @@ impl<'a> Scene<'a> {
             appends: vec![Append { container, segment, bytes, source }; 2],
         };
         let written = self.caller.call_with(write, events.repeat(2).into()).await?;
-        if let (Source::Shadow { .. }, Outcome::Shadow { length, .. }) = (source, written.outcomes.first()?) {
+        if let (Source::Shadow { .. }, Outcome::Shadow { length, voucher, .. }) =
+            (source, written.outcomes.first()?)
+        {
             self.receipt.shadows.retain(|it| it.0 != segment);
             self.receipt.shadows.push((segment, *length));
+            self.vouchers.insert(segment, voucher.filter(|_| length.0 > 0).unwrap_or_default());
         }
         Some(())
     }
@@ -187,19 +195,21 @@ impl<'a> Scene<'a> {
         let to = if caller.dice.one_in(4) { caller.dice.pick(&self.positions) } else { further };
         let advancing = member.clone().filter(|_| caller.dice.one_in(2));
         receipt.advances = Vec::from_iter(advancing.map(|member| Advance { member, from, to }));
+        let voucher = self.calls.is_multiple_of(2).then(|| self.vouchers.values().copied().sum());
         let enlisted = match caller.dice.below(12) {
             0 => return caller.call(Renew { txn, timeout }).await,
-            1 => return caller.call(HandIn { txn, receipt: receipt.clone(), voucher: None }).await,
+            1 => return caller.call(HandIn { txn, receipt: receipt.clone(), voucher }).await,
             2 => return caller.call(Abort { txn }).await,
             3 => return caller.call(GetOutcome { txn }).await.map(drop),
             4 => return caller.call(ListTxns).await.map(drop),
             5 => caller.call(JoinTxn { attempt, txn, member }).await?,
             _ => {
-                caller.call(Commit { txn, receipt: Some(receipt.clone()), voucher: None }).await;
+                caller.call(Commit { txn, receipt: Some(receipt.clone()), voucher }).await;
                 caller.call(Begin { attempt, timeout, member, round }).await?
             }
         };
         (self.txn, receipt.participant, receipt.shadows) = (enlisted.txn, enlisted.participant, Vec::new());
+        self.vouchers.clear();
         Some(())
     }
 

@@ -6,6 +6,7 @@
 
 mod caller;
 mod clients;
+mod datagrams;
 mod dice;
 mod frames;
 mod journal;
@@ -20,6 +21,7 @@ pub type Target = fn(Dice);
 pub const TARGETS: &[(&str, Target)] = &[
     ("batches", journal::batches),
     ("client-calls", clients::calls),
+    ("datagrams", datagrams::datagrams),
     ("file-store-calls", servers::file_store_calls),
     ("frames", frames::frames),
     ("journal", journal::files),

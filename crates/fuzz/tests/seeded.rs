@@ -19,6 +19,11 @@ fn no_call_or_position_from_a_client_harms_the_cluster() {
 }
 
 #[test]
+fn no_datagram_harms_a_host() {
+    attack("datagrams", 50);
+}
+
+#[test]
 fn no_call_harms_a_log_server() {
     attack("log-server-calls", 100);
 }

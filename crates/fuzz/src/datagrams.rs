@@ -1,0 +1,142 @@
+//! Datagrams with right checksums and bent contents, against a host.
+//!
+//! It may store what it is sent. But it must answer only writes of its own cluster and probes, each at most once and
+//! at little more than its size, and every stream must stay fit to use, also once the logs have been replayed.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use anabranch_model::*;
+use anabranch_platform::{Mailbox, MailboxFor};
+use anabranch_sim::pipeline::{Deployment, Tuning};
+use anabranch_wire::calls::events::{Append, Sequenced, Source};
+use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES};
+use anabranch_world::World;
+
+use crate::clients::{event_in, use_every_stream};
+use crate::objects::restart;
+use crate::{Dice, SECOND};
+
+/// A sender's address can be forged, so a host must be of little use for flooding someone else.
+const MOST_AMPLIFICATION: usize = 6;
+
+struct Sender {
+    mailbox: Box<dyn Mailbox>,
+    host: SocketAddr,
+    /// The ids that may be answered, each with the size of its datagram.
+    answerable: BTreeMap<u64, Vec<usize>>,
+}
+
+pub fn datagrams(mut dice: Dice) {
+    World::run(0, async |world| {
+        let deployment = Deployment::start(&world, Tuning { hosts: 2, ..Tuning::default() }).await;
+        let (client, env) = (deployment.client().await, world.env());
+        let stream =
+            deployment.finish("a stream", client.create_stream("events", 4, Default::default())).await;
+        let segments = stream.map().await.expect("nothing has failed").segments.clone();
+        let host = env.resolve(&deployment.host_addresses()[0]).await.expect("it exists");
+        let mailbox = env.open_mailbox(MailboxFor::Calling(host)).expect("there is no shield");
+        let mut sender = Sender { mailbox, host, answerable: BTreeMap::new() };
+        let mut answer = sender.probe(&world, 0).await;
+        let cluster = answer.cluster;
+        for number in 1.. {
+            if !dice.has_more() {
+                break;
+            }
+            let (id, segment) = (DatagramId(number), dice.pick(&segments));
+            let (events, count) = (event_in(segment.range), dice.pick(&[1, 1, 2, 0, 12]));
+            let appends = vec![append(segment, events.len(), number, &mut dice); count];
+            let datagram = match dice.below(8) {
+                0 => Datagram::Probe(id),
+                1 => Datagram::Answer(answer.clone()),
+                _ => Datagram::Write { id, cluster, appends },
+            };
+            let bytes = dice.bend(datagram).encode(&vec![events; count]).unwrap_or_default();
+            sender.send(&bend_behind_the_checksum(bytes, &mut dice), cluster);
+            world.sleep(dice.pick(&[SECOND / 100, SECOND / 1000, SECOND])).await;
+            answer = sender.take_answers().unwrap_or(answer);
+        }
+        world.sleep(2 * SECOND).await;
+        sender.take_answers();
+        sender.probe(&world, env.random()).await;
+        restart(deployment.hosts().iter().chain(&deployment.controllers));
+        deployment.finish("using the streams", use_every_stream(&client)).await;
+    });
+}
+
+fn append(
+    Segment { id: segment, container, .. }: Segment,
+    bytes: usize,
+    number: u64,
+    dice: &mut Dice,
+) -> Append {
+    let sequenced = Sequenced {
+        writer: WriterId::Anonymous([1; 16]),
+        previous: Sequence(0),
+        first: Sequence(number),
+        last: Sequence(number),
+        acknowledged: Sequence(0),
+        oldest_stamp: Timestamp(number),
+        newest_stamp: Timestamp(number),
+    };
+    let source = match dice.below(12) {
+        10 => Source::Writer(Sequenced { writer: WriterId::Named([1; 16]), ..sequenced }),
+        11 => Source::Shadow { txn: TxnId(1), participant: Participant(0), offset: Offset(0) },
+        _ => Source::Writer(sequenced),
+    };
+    Append { container, segment, bytes: bytes as u32, source }
+}
+
+fn bend_behind_the_checksum(datagram: Vec<u8>, dice: &mut Dice) -> Vec<u8> {
+    let mut rest = datagram.get(size_of::<Checksum>()..).unwrap_or_default().to_vec();
+    match dice.below(12) {
+        8 => rest = dice.bend_bytes(&rest),
+        9 => dice.spoil(&mut rest),
+        10 => rest.truncate(dice.below(rest.len())),
+        11 => rest.resize(dice.below(2 * MAX_DATAGRAM_BYTES), 0),
+        _ => {}
+    }
+    [&Checksum::of(&rest).0.to_le_bytes()[..], &rest].concat()
+}
+
+impl Sender {
+    fn send(&mut self, bytes: &[u8], own_cluster: ClusterId) {
+        let datagram = Datagram::decode(bytes).map(|(datagram, _)| datagram);
+        println!("{datagram:?}");
+        let is_anonymous = |append: &Append| {
+            matches!(append.source, Source::Writer(Sequenced { writer: WriterId::Anonymous(_), .. }))
+        };
+        let answerable = match datagram {
+            Ok(Datagram::Probe(id)) => Some(id),
+            Ok(Datagram::Write { id, cluster, appends }) => {
+                (cluster == own_cluster && appends.iter().all(is_anonymous)).then_some(id)
+            }
+            _ => None,
+        };
+        answerable.inspect(|id| self.answerable.entry(id.0).or_default().push(bytes.len()));
+        self.mailbox.send(self.host, bytes);
+    }
+
+    /// Gives the last.
+    fn take_answers(&mut self) -> Option<Answer> {
+        let (mut room, mut last) = ([0; MAX_DATAGRAM_BYTES], None);
+        while let Some((bytes, _)) = self.mailbox.take(&mut room) {
+            let Ok((Datagram::Answer(answer), [])) = Datagram::decode(&room[..bytes]) else {
+                panic!("a host sent something other than an answer")
+            };
+            let sizes = self.answerable.entry(answer.id.0).or_default();
+            sizes.sort_unstable();
+            let cause = sizes.iter().position(|size| bytes <= size * MOST_AMPLIFICATION);
+            sizes.remove(cause.unwrap_or_else(|| panic!("nothing called for {bytes} bytes of {answer:?}")));
+            last = Some(answer);
+        }
+        last
+    }
+
+    async fn probe(&mut self, world: &World, id: u64) -> Answer {
+        let probe = Datagram::Probe(DatagramId(id)).encode(&[]).expect("a probe is small");
+        self.send(&probe, ClusterId(0));
+        world.sleep(SECOND).await;
+        self.take_answers().expect("a probe is answered")
+    }
+}
