@@ -2,6 +2,7 @@
 
 mod abuse;
 mod cases;
+mod datagrams;
 mod every_call;
 mod neighbours;
 mod raw;

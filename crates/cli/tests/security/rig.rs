@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");
-const HUNG_AFTER: Duration = Duration::from_secs(600);
+pub const HUNG_AFTER: Duration = Duration::from_secs(600);
 pub const AN_HOUR: Duration = Duration::from_secs(3600);
 
 pub struct Rig {
