@@ -142,7 +142,8 @@ impl Host {
         let waiting = |what| self.set_tenant(id, epoch, Tenant::Absent(Phase::TakingOver(Some(what))));
         let take_over = async {
             let log = Log::take_over(&self.logs, LogId::Container(id), epoch, &waiting).await?;
-            Replicated::recover(log, &waiting).await
+            let fenced_in = self.env.now() - began;
+            Ok((Replicated::recover(log, &waiting).await?, fenced_in))
         };
         let mut take_over = pin!(take_over);
         let taken = match self.env.timeout(self.settings.patience, &mut take_over).await {
@@ -153,8 +154,8 @@ impl Host {
             }
         };
         let stopped = match taken {
-            Ok(machine) => {
-                tracing::info!(container = %id, %epoch, took = ?self.env.now() - began, "took over");
+            Ok((machine, fenced_in)) => {
+                tracing::info!(container = %id, %epoch, took = ?self.env.now() - began, ?fenced_in, "took over");
                 let container = Arc::new(Container::new(id, machine, self.surroundings.clone()));
                 self.set_tenant(id, epoch, Tenant::Serving(container.clone()));
                 self.empty_lobby(id, epoch);

@@ -2,19 +2,24 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::{Error, LedgerNumber, LogId, Lsn, NodeName, Result};
+use anabranch_platform::Backoff;
 use anabranch_wire::calls::log_server::{Entry, Parts, Read};
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered, Stream};
 
-use crate::LogClient;
 use crate::log::Shared;
+use crate::{LogClient, Stopped};
 
 /// A read gives about this much at most.
 const READ_BYTES: u64 = 2 << 20;
 /// The next server is asked too, after this share of the patience.
 const HEDGES_PER_PATIENCE: u32 = 4;
+/// Heads lie far apart on a server's disk, so a replay asks for several stretches of them at once.
+const ENTRIES_PER_STRETCH: u64 = 256;
+const STRETCHES_AT_ONCE: usize = 4;
 
 /// Reads a log's acknowledged entries.
 #[derive(Clone)]
@@ -54,6 +59,42 @@ impl LogReader {
         LedgerRead { client: &log.client, log: log.id, ledger: ledger.number, servers }
             .read(entries.start..end, parts, max_bytes)
             .await
+    }
+
+    /// Gives the heads of all of `entries`, in order, however long that takes. `waiting` is told what for.
+    pub(crate) fn heads(
+        &self,
+        entries: Range<Lsn>,
+        waiting: &(dyn Fn(String) + Sync),
+    ) -> impl Stream<Item = Result<Vec<Entry>, Stopped>> {
+        let starts = (entries.start.0..entries.end.0).step_by(ENTRIES_PER_STRETCH as usize).map(Lsn);
+        let stretches = starts.map(move |start| start..entries.end.min(start + ENTRIES_PER_STRETCH));
+        stream::iter(stretches)
+            .map(move |stretch| self.all_heads(stretch, waiting))
+            .buffered(STRETCHES_AT_ONCE)
+    }
+
+    async fn all_heads(
+        &self,
+        mut unread: Range<Lsn>,
+        waiting: &(dyn Fn(String) + Sync),
+    ) -> Result<Vec<Entry>, Stopped> {
+        let (mut heads, mut backoff) =
+            (Vec::new(), Backoff::new(Duration::from_millis(20), Duration::from_millis(500)));
+        while !unread.is_empty() {
+            self.0.progress.borrow().stopped.clone().map_or(Ok(()), Err)?;
+            match self.read(unread.clone(), Parts::Heads).await {
+                Ok(entries) => {
+                    unread.start += entries.len() as u64;
+                    heads.extend(entries);
+                }
+                Err(error) => {
+                    waiting(error.to_string());
+                    backoff.wait(&self.0.client.env).await;
+                }
+            }
+        }
+        Ok(heads)
     }
 }
 

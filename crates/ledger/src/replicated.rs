@@ -4,12 +4,12 @@
 //! therefore runs ahead of the log, and **nothing learned from it may be told to anyone until the entries behind it
 //! are durable**. If the owner is fenced first, the state is thrown away, and the next owner replays what the log has.
 
-use std::time::Duration;
+use std::pin::pin;
 
 use anabranch_model::{Error, Lsn, codec};
-use anabranch_platform::Backoff;
-use anabranch_wire::calls::log_server::{Parts, Urgency};
+use anabranch_wire::calls::log_server::Urgency;
 use bytes::{Bytes, BytesMut};
+use futures::StreamExt;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::batch::{self, Assembler, Contents};
@@ -84,8 +84,7 @@ impl Snapshots {
 impl<M: Machine> Replicated<M> {
     /// Rebuilds the state from the last snapshot and the records since. It reads no bodies and writes nothing.
     pub async fn recover(log: Log, waiting: &(dyn Fn(String) + Sync)) -> Result<Self, Stopped> {
-        let (reader, env) = (log.reader(), log.client().env.clone());
-        let mut unread = log.checkpoint()..log.acknowledged();
+        let (reader, unread) = (log.reader(), log.checkpoint()..log.acknowledged());
         let mut replicated = Self {
             state: M::default(),
             entry_bytes: log.client().settings.entry_bytes,
@@ -98,24 +97,16 @@ impl<M: Machine> Replicated<M> {
             log,
         };
         let mut assembler = Assembler::default();
-        let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
-        while !unread.is_empty() {
-            replicated.log.progress().stopped.map_or(Ok(()), Err)?;
-            let entries = reader
-                .read(unread.clone(), Parts::Heads)
-                .await
-                .inspect_err(|error| waiting(error.to_string()));
-            let Ok(entries) = entries else {
-                backoff.wait(&env).await;
-                continue;
-            };
-            for entry in entries {
+        let mut heads = pin!(reader.heads(unread, waiting));
+        while let Some(entries) = heads.next().await {
+            for entry in entries? {
                 replicated.snapshots.note_entry(entry.head.len(), entry.info.body_bytes as usize);
                 if let Some((contents, batch)) = assembler.add(M::VERSION, &entry.head)? {
                     replicated.replay(entry.info.lsn, contents, batch)?;
                 }
-                unread.start = entry.info.lsn.next();
             }
+            // The process has other work, such as asking for the next heads.
+            tokio::task::yield_now().await;
         }
         Ok(replicated)
     }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
 use anabranch_registry::records::{JournalMark, Ledger, LogRecord, Member};
 use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Survey, Tail, Urgency};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use crate::absence::Evidence;
 use crate::client::Answers;
@@ -26,6 +26,8 @@ use crate::vigil::Vigil;
 use crate::{LogClient, Stopped};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// Servers are surveyed while the old ledger is being ended, and again if that takes this long.
+const ANSWERS_KEPT: Duration = Duration::from_millis(250);
 /// A server that takes this long over its copies is tried again, with whatever others have come up since.
 const WRITE_BACK_PATIENCES: u32 = 10;
 
@@ -38,13 +40,21 @@ pub(crate) async fn open_next_ledger(
 ) -> Result<Answers, Stopped> {
     let record = ownership.record().clone();
     let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
-    let (first, stand_ins) = match record.ledgers.last() {
-        Some(ledger) => takeover.settle(ledger).await?,
-        None => (Lsn(0), Vec::new()),
+    let (copies, began) = (client.settings.copies, client.env.now());
+    let settle = async {
+        match record.ledgers.last() {
+            Some(ledger) => takeover.settle(ledger).await,
+            None => Ok((Lsn(0), Vec::new())),
+        }
     };
-    let copies = client.settings.copies;
+    let survey = takeover.survey(quorum(copies)).map(Ok);
+    let ((first, stand_ins), answers) = futures::try_join!(settle, survey)?;
+    let mut recent = (client.env.now() < began + ANSWERS_KEPT).then_some(answers);
     let (answers, chosen) = loop {
-        let answers = takeover.survey(quorum(copies)).await;
+        let answers = match recent.take() {
+            Some(answers) => answers,
+            None => takeover.survey(quorum(copies)).await,
+        };
         if let Some(chosen) = choose(candidates(client, &answers, &[], |_| false), copies) {
             break (answers, chosen);
         }
