@@ -4,7 +4,6 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ClusterId, OwnerEpoch};
@@ -30,7 +29,7 @@ pub(crate) struct Datagrams {
     mailbox: Box<dyn Mailbox>,
     cluster: ClusterId,
     seen: Mutex<Seen>,
-    held_bytes: AtomicU64,
+    unanswered: Mutex<FxHashSet<DatagramId>>,
 }
 
 impl Datagrams {
@@ -39,7 +38,11 @@ impl Datagrams {
         let mailbox = (!env.is_shielded()).then(|| env.open_mailbox(MailboxFor::Serving(address)))?;
         let mailbox = mailbox.inspect_err(|error| tracing::warn!(%address, %error, "cannot take datagrams"));
         let seen = Seen::new(env.now()).into();
-        Some(Arc::new(Self { mailbox: mailbox.ok()?, cluster, seen, held_bytes: AtomicU64::new(0) }))
+        Some(Arc::new(Self { mailbox: mailbox.ok()?, cluster, seen, unanswered: Mutex::default() }))
+    }
+
+    fn send(&self, to: SocketAddr, datagram: &Datagram) {
+        datagram.encode(&[]).inspect(|bytes| self.mailbox.send(to, bytes));
     }
 }
 
@@ -91,9 +94,14 @@ impl Host {
             {
                 (id, appends, events)
             }
+            (Datagram::Enquiry(id), _) if datagrams.unanswered.lock().contains(&id) => {
+                self.env.count("datagram_held");
+                datagrams.send(from, &Datagram::Held(id));
+                return Some(());
+            }
             _ => return None,
         };
-        if datagrams.held_bytes.load(Relaxed) > self.settings.queue_bytes() {
+        if datagrams.unanswered.lock().len() as u64 * HELD_BYTES > self.settings.queue_bytes() {
             self.env.count("datagram_turned_away");
             return None;
         }
@@ -105,16 +113,16 @@ impl Host {
         }
         let is_first = novelty == Novelty::First || appends.iter().all(|append| self.is_first_owner(append));
         let appends = with_their_events(appends, Bytes::copy_from_slice(events)).ok()?;
-        datagrams.held_bytes.fetch_add(HELD_BYTES, Relaxed);
+        datagrams.unanswered.lock().insert(id);
         let (env, datagrams, routes_version) = (self.env.clone(), datagrams.clone(), self.routes_version());
         self.write(appends, true, Duration::ZERO, move |written| {
-            datagrams.held_bytes.fetch_sub(HELD_BYTES, Relaxed);
+            datagrams.unanswered.lock().remove(&id);
             if !written.outcomes.is_empty() {
                 env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
             }
             if is_first || !written.outcomes.iter().any(is_rejection) {
                 let answer = Answer { id, cluster: datagrams.cluster, routes_version, written };
-                Datagram::Answer(answer).encode(&[]).inspect(|answer| datagrams.mailbox.send(from, answer));
+                datagrams.send(from, &Datagram::Answer(answer));
             }
         });
         Some(())

@@ -44,6 +44,9 @@ pub enum Datagram {
         appends: Vec<Append>,
     },
     Answer(Answer),
+    /// Asks after a write that is slow. A host that is still to answer it says [`Datagram::Held`], and any other nothing.
+    Enquiry(DatagramId),
+    Held(DatagramId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,6 +17,9 @@ use crate::hosts::Trouble;
 const FIRST_PROBE_AFTER: Duration = Duration::from_millis(5);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(40);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// With more than this unanswered they are not stuck at a frozen host, but held by a slow one, and the pause grows again.
+const PROBES_IN_A_FAILOVER: u32 = 5;
+const MOST_DOUBLINGS: u32 = 8;
 /// Unanswered probes are bounded in bytes, and none counts as less than a 32nd of the bound.
 const MAX_PROBING_BYTES: u32 = 8 << 20;
 const PROBE_WORTH_BYTES: u32 = MAX_PROBING_BYTES / 32;
@@ -66,8 +69,11 @@ impl Gate {
         match self {
             Self::Shut { trouble, probing_bytes: 0, .. } => Some(trouble.next_try()),
             Self::Shut { trouble, probing_bytes, probed_at } => {
-                let pause = SHORTEST_PAUSE * 2_u32.saturating_pow(probing_bytes / PROBE_WORTH_BYTES);
-                let due = trouble.next_try().max(*probed_at + pause.min(LONGEST_PAUSE));
+                let doubled = |pause, times: u32| pause * 2_u32.pow(times.min(MOST_DOUBLINGS));
+                let unanswered = probing_bytes / PROBE_WORTH_BYTES;
+                let longest = doubled(LONGEST_PAUSE, unanswered.saturating_sub(PROBES_IN_A_FAILOVER));
+                let due =
+                    trouble.next_try().max(*probed_at + doubled(SHORTEST_PAUSE, unanswered).min(longest));
                 (*probing_bytes < MAX_PROBING_BYTES).then_some(due)
             }
             Self::Ajar { since, window_bytes, flying_bytes } => {

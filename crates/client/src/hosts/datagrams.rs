@@ -1,6 +1,7 @@
 //! Sends a small write straight to its owner as a datagram, by the rules in [`anabranch_wire::datagram`].
 //!
 //! It is sent once. If that fails, its lane starts again, soon by a connection, which is how a lost host is noticed.
+//! A slow write is asked after first, ever more seldom. Otherwise a throttled store would be sent everything again.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,8 +15,13 @@ use super::post::Expected;
 use super::shortcuts::Shortcut;
 use super::{Hosts, Need};
 
-/// An answer is awaited for this share of the client's patience.
-const WAITS_PER_PATIENCE: u32 = 5;
+/// An answer is awaited for this share of the client's patience, and as long again after an enquiry.
+const WAITS_PER_PATIENCE: u32 = 10;
+/// An enquiry comes only after this many times as long as writes have lately taken, up to a limit.
+const WAIT_GROWTH: u32 = 4;
+const LONGEST_WAIT_PATIENCES: u32 = 16;
+/// A host that has said that it holds a write is asked this many times before it counts as silent.
+const ENQUIRIES_ONCE_HELD: u32 = 3;
 /// All terminals hear of new routes at once, and must not all ask for them at once.
 const HINTS_PER_LOOK: u64 = 8;
 
@@ -38,18 +44,18 @@ impl Hosts {
             Shortcut::Open(cluster) => cluster,
             Shortcut::Closed => return None,
             Shortcut::WorthProbing => {
-                self.env.spawn(self.clone().probe(owner, self.post.expect(&self.env)?)).detach();
+                self.env.spawn(self.clone().probe(self.post.expect(&self.env, &owner)?)).detach();
                 return None;
             }
         };
-        let expected = self.post.expect(&self.env)?;
+        let expected = self.post.expect(&self.env, &owner)?;
         let datagram =
             Datagram::Write { id: expected.id, cluster, appends: appends.to_vec() }.encode(events)?;
         // A client that sends many datagrams has larger writes too, and those are worth a socket to the owner.
         state.routing.is_heavy_with(container, bytes, now);
         let hosts = self.clone();
         Some(async move {
-            let Some(answer) = hosts.exchange(&owner, &datagram, expected).await else {
+            let Some(answer) = hosts.exchange(&datagram, expected).await else {
                 hosts.env.count("datagram_unanswered");
                 hosts.state.lock().shortcuts.note_silence(&owner, now, hosts.env.now());
                 return Err(Error::Interrupted(format!("{owner} did not answer a datagram")));
@@ -58,17 +64,45 @@ impl Hosts {
         })
     }
 
-    async fn probe(self: Arc<Self>, host: Address, expected: Expected) {
-        self.post.forget(&host);
+    async fn probe(self: Arc<Self>, mut expected: Expected) {
+        self.post.forget(&expected.host);
         let probe = Datagram::Probe(expected.id).encode(&[]).expect("a probe is small");
-        if let Some(answer) = self.exchange(&host, &probe, expected).await {
-            self.state.lock().shortcuts.note_probe_answered(&host, answer.cluster);
+        let exchange = self.post.exchange(&self.env, &probe, &mut expected);
+        if let Some(Some(answer)) = self.env.timeout(self.settings.patience, exchange).await {
+            self.state.lock().shortcuts.note_probe_answered(&expected.host, answer.cluster);
         }
     }
 
-    async fn exchange(&self, host: &Address, datagram: &[u8], expected: Expected) -> Option<Answer> {
-        let wait = self.usual_wait() * self.state.lock().shortcuts.stretch(self.env.now());
-        self.env.timeout(wait, self.post.exchange(&self.env, host, datagram, expected)).await?
+    async fn exchange(&self, datagram: &[u8], mut expected: Expected) -> Option<Answer> {
+        let Self { env, post, .. } = self;
+        let (sent, (wait, pause)) = (env.now(), self.waits());
+        if let Some(answer) = env.timeout(pause, post.exchange(env, datagram, &mut expected)).await {
+            return answer;
+        }
+        let enquiry = Datagram::Enquiry(expected.id).encode(&[]).expect("an enquiry is small");
+        let mut enquiries_left = 1;
+        while enquiries_left > 0 {
+            enquiries_left -= 1;
+            if let Some(answer) = env.timeout(wait, post.exchange(env, &enquiry, &mut expected)).await {
+                return answer;
+            }
+            if expected.take_held() {
+                enquiries_left = ENQUIRIES_ONCE_HELD;
+                self.state.lock().shortcuts.note_held(env.now() - sent);
+                if let Some(answer) = env.timeout(self.waits().1, expected.answer()).await {
+                    return answer;
+                }
+            }
+        }
+        None
+    }
+
+    /// How long to wait after an enquiry, and before one.
+    fn waits(&self) -> (Duration, Duration) {
+        let shortcuts = &self.state.lock().shortcuts;
+        let wait = self.usual_wait() * shortcuts.stretch(self.env.now());
+        let longest = self.settings.patience * LONGEST_WAIT_PATIENCES;
+        (wait, (shortcuts.recent_wait() * WAIT_GROWTH).clamp(wait, longest))
     }
 
     fn usual_wait(&self) -> Duration {
@@ -87,9 +121,7 @@ impl Hosts {
             true => state.shortcuts.note_write_failed(owner, now),
             false => state.shortcuts.note_write_served(owner),
         }
-        if now - sent > self.usual_wait() / 2 {
-            state.shortcuts.note_slow_answer(sent, now);
-        }
+        state.shortcuts.note_answer(sent, now, now - sent > self.usual_wait());
         let is_news = routes_version > state.routing.version();
         // One that is wary would wait long for a host that has gone.
         let is_urgent = has_failed || state.shortcuts.stretch(now) > 1;

@@ -381,6 +381,7 @@ impl Hosts {
         for host in state.routing.learn(routes) {
             state.wariness = Wariness::default();
             state.routing.note_failure(&host, now);
+            self.post.abandon(&host);
             if let Some(peer) = state.peers.remove(&host) {
                 peer.disconnect();
             }

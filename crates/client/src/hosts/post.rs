@@ -12,9 +12,15 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 /// Nothing else holds back a client that sends datagrams faster than they are answered.
-const MOST_UNANSWERED: usize = 32;
+const MOST_UNANSWERED: usize = 256;
 
-type Awaited = Arc<Mutex<FxHashMap<DatagramId, oneshot::Sender<Answer>>>>;
+type Awaited = Arc<Mutex<FxHashMap<DatagramId, Waiter>>>;
+
+struct Waiter {
+    host: Address,
+    answer: oneshot::Sender<Answer>,
+    is_held: bool,
+}
 
 #[derive(Default)]
 pub struct Post {
@@ -27,42 +33,53 @@ pub struct Post {
 /// A place among the answers that are awaited, which is given up when this is dropped.
 pub struct Expected {
     pub id: DatagramId,
+    pub host: Address,
     answer: oneshot::Receiver<Answer>,
     awaited: Awaited,
 }
 
+impl Expected {
+    /// Gives whether the host has said, since this was last asked, that it holds the write.
+    pub fn take_held(&self) -> bool {
+        self.awaited.lock().get_mut(&self.id).is_some_and(|waiter| std::mem::take(&mut waiter.is_held))
+    }
+
+    /// It may wait for ever. `None` means that no answer will come.
+    pub async fn answer(&mut self) -> Option<Answer> {
+        (&mut self.answer).await.ok()
+    }
+}
+
 impl Post {
     /// `None` if too many are unanswered.
-    pub fn expect(&self, env: &Env) -> Option<Expected> {
+    pub fn expect(&self, env: &Env, host: &Address) -> Option<Expected> {
         let (id, (sender, answer)) = (DatagramId(env.random()), oneshot::channel());
         let mut awaited = self.awaited.lock();
         (awaited.len() < MOST_UNANSWERED).then(|| {
-            awaited.insert(id, sender);
-            Expected { id, answer, awaited: self.awaited.clone() }
+            awaited.insert(id, Waiter { host: host.clone(), answer: sender, is_held: false });
+            Expected { id, host: host.clone(), answer, awaited: self.awaited.clone() }
         })
     }
 
-    /// Sends a datagram once, and waits for its answer, perhaps for ever. `None` means that none will come.
-    pub async fn exchange(
-        &self,
-        env: &Env,
-        host: &Address,
-        datagram: &[u8],
-        mut expected: Expected,
-    ) -> Option<Answer> {
-        let known = self.endpoints.lock().get(host).copied();
-        let to = match known {
-            Some(to) => to,
-            None => env
-                .resolve(host)
-                .await
-                .ok()
-                .inspect(|&to| _ = self.endpoints.lock().insert(host.clone(), to))?,
-        };
-        // It may have been closed meanwhile.
-        self.awaited.lock().get(&expected.id)?;
-        self.open(env, to)?.send(to, datagram);
-        (&mut expected.answer).await.ok()
+    /// Sends a datagram, and waits for the answer as [`Expected::answer`] does.
+    pub async fn exchange(&self, env: &Env, datagram: &[u8], expected: &mut Expected) -> Option<Answer> {
+        let to = self.endpoint(env, &expected.host).await?;
+        if self.awaited.lock().contains_key(&expected.id) {
+            self.open(env, to)?.send(to, datagram);
+        }
+        expected.answer().await
+    }
+
+    async fn endpoint(&self, env: &Env, host: &Address) -> Option<SocketAddr> {
+        if let Some(&known) = self.endpoints.lock().get(host) {
+            return Some(known);
+        }
+        env.resolve(host).await.ok().inspect(|&found| _ = self.endpoints.lock().insert(host.clone(), found))
+    }
+
+    /// Stops waiting for a host that is down.
+    pub fn abandon(&self, host: &Address) {
+        self.awaited.lock().retain(|_, waiter| waiter.host != *host);
     }
 
     /// Has a host's name looked up again.
@@ -91,10 +108,15 @@ async fn hand_out_answers(mailbox: Arc<dyn Mailbox>, awaited: Awaited) {
     while arrivals.next().await.is_some() {
         let mut room = [0; MAX_DATAGRAM_BYTES];
         while let Some((bytes, _)) = mailbox.take(&mut room) {
-            if let Ok((Datagram::Answer(answer), _)) = Datagram::decode(&room[..bytes])
-                && let Some(caller) = awaited.lock().remove(&answer.id)
-            {
-                _ = caller.send(answer);
+            match Datagram::decode(&room[..bytes]) {
+                Ok((Datagram::Answer(answer), _)) => {
+                    let waiter = awaited.lock().remove(&answer.id);
+                    waiter.map(|waiter| waiter.answer.send(answer));
+                }
+                Ok((Datagram::Held(id), _)) => {
+                    _ = awaited.lock().entry(id).and_modify(|it| it.is_held = true)
+                }
+                _ => {}
             }
             // Anyone can send to this port, and must not be able to keep the application's thread here.
             tokio::task::coop::consume_budget().await;

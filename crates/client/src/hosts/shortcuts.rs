@@ -32,6 +32,8 @@ pub struct Shortcuts {
     doubts: FxHashMap<Address, Doubt>,
     wariness: Wariness,
     last_silent: Option<Address>,
+    /// The longest that a write has been known to take, halved for each that has been answered since.
+    recent_wait: Duration,
 }
 
 #[derive(Default)]
@@ -84,8 +86,19 @@ impl Shortcuts {
         self.wariness.stretch(now)
     }
 
-    pub fn note_slow_answer(&mut self, sent: Instant, now: Instant) {
-        self.wariness.note_slow_call(sent, now, false);
+    pub fn recent_wait(&self) -> Duration {
+        self.recent_wait
+    }
+
+    pub fn note_held(&mut self, so_far: Duration) {
+        self.recent_wait = self.recent_wait.max(so_far);
+    }
+
+    pub fn note_answer(&mut self, sent: Instant, now: Instant, is_slow: bool) {
+        self.recent_wait = (self.recent_wait / 2).max(now - sent);
+        if is_slow {
+            self.wariness.note_slow_call(sent, now, false);
+        }
     }
 
     pub fn note_silence(&mut self, host: &Address, sent: Instant, now: Instant) {

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anabranch_client::{Settings, Stream};
 use anabranch_world::Conditions;
+use futures::future::try_join_all;
 
 use crate::cluster::{Cluster, run_with};
-use crate::events::{read, require_exactly, write};
+use crate::events::{key, payload, read, require_exactly, write};
 use crate::meter::Meter;
 use crate::{MILLISECOND, SECOND};
 
@@ -110,5 +111,27 @@ fn a_terminal_hears_of_a_takeover_from_other_hosts_and_never_waits_for_the_lost_
         trickle(&cluster, &one, 0..150).await;
         trickle(&cluster, &all, 10..60).await;
         assert_eq!(cluster.world.count("datagram_unanswered"), 0);
+    });
+}
+
+#[test]
+fn a_terminal_that_waits_long_for_a_slow_store_sends_nothing_twice_and_seldom_asks() {
+    run_with(true, 3, 3, async |cluster| {
+        cluster.stream("events", 6).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        trickle(&cluster, &stream, 0..10).await;
+        let disks = ["log-0", "log-1", "log-2"];
+        let stall = |stalled| disks.map(|name| cluster.world.node(name).disk().stall(stalled));
+        stall(true);
+        let (received_bytes, mut acks) = (meter.received_bytes(), Vec::new());
+        for number in 10..110 {
+            acks.push(stream.writer().write(key(number), payload(number)).await.unwrap());
+            env.sleep(SECOND / 10).await;
+        }
+        stall(false);
+        try_join_all(acks).await.unwrap();
+        assert_eq!((cluster.world.count("datagram_unanswered"), meter.received_bytes()), (0, received_bytes));
+        assert!((1..100).contains(&cluster.world.count("datagram_held")), "{:?}", cluster.world.counts());
     });
 }

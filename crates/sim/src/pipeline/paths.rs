@@ -24,6 +24,7 @@ pub const UNCOMMON: &[&str] = &[
     "container_moved",
     "controller_deposed",
     "controller_took_over",
+    "datagram_held",
     "datagram_repeated",
     "datagram_told_of_new_routes",
     "datagram_turned_away",
