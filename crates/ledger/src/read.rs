@@ -17,6 +17,8 @@ use crate::{LogClient, Stopped};
 const READ_BYTES: u64 = 2 << 20;
 /// The next server is asked too, after this share of the patience.
 const HEDGES_PER_PATIENCE: u32 = 4;
+/// Heads are small, and a takeover is waiting for them.
+const HEDGES_OF_HEADS_PER_PATIENCE: u32 = 16;
 /// Heads lie far apart on a server's disk, so a replay asks for several stretches of them at once.
 const ENTRIES_PER_STRETCH: u64 = 256;
 const STRETCHES_AT_ONCE: usize = 4;
@@ -111,11 +113,12 @@ impl LedgerRead<'_> {
         let LogClient { env, settings, .. } = self.client;
         let max_bytes = max_bytes.min(READ_BYTES) as u32;
         let request = Read { log: self.log, ledger: self.ledger, entries, parts, max_bytes };
+        let hedges = if parts == Parts::Heads { HEDGES_OF_HEADS_PER_PATIENCE } else { HEDGES_PER_PATIENCE };
         let mut untried = self.servers.iter();
         let mut reads = FuturesUnordered::new();
         loop {
             reads.extend(untried.next().map(|server| self.read_from(server, &request)));
-            match env.timeout(settings.patience / HEDGES_PER_PATIENCE, reads.next()).await {
+            match env.timeout(settings.patience / hedges, reads.next()).await {
                 Some(Some(Ok(entries))) if !entries.is_empty() => return Ok(entries),
                 Some(Some(_)) | None => env.count("ledger_read_passed_over"),
                 Some(None) => {
