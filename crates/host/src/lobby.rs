@@ -1,9 +1,8 @@
-//! Where transactions' appends wait while their container is being taken over.
+//! Where appends wait while their container is being taken over.
 //!
-//! Every wide commit needs that container. Sent away, hundreds of workers would try again and again, and slow the
-//! takeover with their bytes. It is open only at first, since a takeover that is slow may be made elsewhere instead.
+//! Sent away, hundreds of workers and thousands of terminals would try again and again, and slow the takeover with
+//! their packets. It is open only at first, since a takeover that is slow may be made elsewhere instead.
 
-use anabranch_wire::calls::events::Source;
 use bytes::Bytes;
 
 use crate::write::Pending;
@@ -18,10 +17,7 @@ pub(crate) struct Lobby {
 impl Lobby {
     /// Gives the append back if it cannot wait here.
     pub fn admit(&mut self, mut pending: Pending, limit_bytes: u64) -> Option<Pending> {
-        if self.is_closed
-            || self.held_bytes > limit_bytes
-            || matches!(pending.append.source, Source::Writer(_))
-        {
+        if self.is_closed || self.held_bytes > limit_bytes {
             return Some(pending);
         }
         // It would otherwise keep all of its connection's read buffer.
