@@ -3,6 +3,7 @@
 //! It is sent once. If that fails, its lane starts again, soon by a connection, which is how a lost host is noticed.
 //! A slow write is asked after first, ever more seldom. Otherwise a throttled store would be sent everything again.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -75,21 +76,22 @@ impl Hosts {
 
     async fn exchange(&self, datagram: &[u8], mut expected: Expected) -> Option<Answer> {
         let Self { env, post, .. } = self;
-        let (sent, (wait, pause)) = (env.now(), self.waits());
-        if let Some(answer) = env.timeout(pause, post.exchange(env, datagram, &mut expected)).await {
+        let sent = env.now();
+        if let Some(answer) = self.until_worth_asking(post.exchange(env, datagram, &mut expected)).await {
             return answer;
         }
         let enquiry = Datagram::Enquiry(expected.id).encode(&[]).expect("an enquiry is small");
         let mut enquiries_left = 1;
         while enquiries_left > 0 {
             enquiries_left -= 1;
-            if let Some(answer) = env.timeout(wait, post.exchange(env, &enquiry, &mut expected)).await {
+            if let Some(answer) = env.timeout(self.wait(), post.exchange(env, &enquiry, &mut expected)).await
+            {
                 return answer;
             }
             if expected.take_held() {
                 enquiries_left = ENQUIRIES_ONCE_HELD;
                 self.state.lock().shortcuts.note_held(env.now() - sent);
-                if let Some(answer) = env.timeout(self.waits().1, expected.answer()).await {
+                if let Some(answer) = self.until_worth_asking(expected.answer()).await {
                     return answer;
                 }
             }
@@ -97,12 +99,21 @@ impl Hosts {
         None
     }
 
-    /// How long to wait after an enquiry, and before one.
-    fn waits(&self) -> (Duration, Duration) {
-        let shortcuts = &self.state.lock().shortcuts;
-        let wait = self.usual_wait() * shortcuts.stretch(self.env.now());
-        let longest = self.settings.patience * LONGEST_WAIT_PATIENCES;
-        (wait, (shortcuts.recent_wait() * WAIT_GROWTH).clamp(wait, longest))
+    /// The wait is thought over again and again, since many answers are lost just when a slow store recovers.
+    async fn until_worth_asking<T>(&self, answer: impl Future<Output = T>) -> Option<T> {
+        let (began, patience, mut answer) = (self.env.now(), self.settings.patience, pin!(answer));
+        loop {
+            let likely = self.state.lock().shortcuts.recent_wait() * WAIT_GROWTH;
+            let due = began + likely.clamp(self.wait(), patience * LONGEST_WAIT_PATIENCES);
+            let left = due.checked_duration_since(self.env.now()).filter(|left| !left.is_zero())?;
+            if let Some(answer) = self.env.timeout(left.min(patience), &mut answer).await {
+                return Some(answer);
+            }
+        }
+    }
+
+    fn wait(&self) -> Duration {
+        self.usual_wait() * self.state.lock().shortcuts.stretch(self.env.now())
     }
 
     fn usual_wait(&self) -> Duration {
