@@ -90,7 +90,7 @@ impl Hosts {
             }
             if expected.take_held() {
                 enquiries_left = ENQUIRIES_ONCE_HELD;
-                self.state.lock().shortcuts.note_held(env.now() - sent);
+                self.state.lock().shortcuts.note_held(sent, env.now());
                 if let Some(answer) = self.until_worth_asking(expected.answer()).await {
                     return answer;
                 }
@@ -103,7 +103,7 @@ impl Hosts {
     async fn until_worth_asking<T>(&self, answer: impl Future<Output = T>) -> Option<T> {
         let (began, patience, mut answer) = (self.env.now(), self.settings.patience, pin!(answer));
         loop {
-            let likely = self.state.lock().shortcuts.recent_wait() * WAIT_GROWTH;
+            let likely = self.state.lock().shortcuts.recent_wait(began) * WAIT_GROWTH;
             let due = began + likely.clamp(self.wait(), patience * LONGEST_WAIT_PATIENCES);
             let left = due.checked_duration_since(self.env.now()).filter(|left| !left.is_zero())?;
             if let Some(answer) = self.env.timeout(left.min(patience), &mut answer).await {

@@ -16,6 +16,8 @@ use super::wariness::Wariness;
 const TRIES_WHILE_WARY: u32 = 3;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(64);
+/// A write that is sent later than this after another was slow is expected to be prompt.
+const WAITS_RECALLED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Shortcut {
@@ -34,6 +36,7 @@ pub struct Shortcuts {
     last_silent: Option<Address>,
     /// The longest that a write has been known to take, halved for each that has been answered since.
     recent_wait: Duration,
+    wait_noted_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -86,16 +89,18 @@ impl Shortcuts {
         self.wariness.stretch(now)
     }
 
-    pub fn recent_wait(&self) -> Duration {
-        self.recent_wait
+    /// How long writes had been taking, for one that is awaited `since` then.
+    pub fn recent_wait(&self, since: Instant) -> Duration {
+        let is_recent = self.wait_noted_at.is_some_and(|at| since < at + WAITS_RECALLED_FOR);
+        if is_recent { self.recent_wait } else { Duration::ZERO }
     }
 
-    pub fn note_held(&mut self, so_far: Duration) {
-        self.recent_wait = self.recent_wait.max(so_far);
+    pub fn note_held(&mut self, sent: Instant, now: Instant) {
+        (self.recent_wait, self.wait_noted_at) = (self.recent_wait(sent).max(now - sent), Some(now));
     }
 
     pub fn note_answer(&mut self, sent: Instant, now: Instant, is_slow: bool) {
-        self.recent_wait = (self.recent_wait / 2).max(now - sent);
+        (self.recent_wait, self.wait_noted_at) = ((self.recent_wait(sent) / 2).max(now - sent), Some(now));
         if is_slow {
             self.wariness.note_slow_call(sent, now, false);
         }

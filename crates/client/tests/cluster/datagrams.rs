@@ -7,6 +7,7 @@ use anabranch_world::Conditions;
 use futures::future::try_join_all;
 
 use crate::cluster::{Cluster, run_with};
+use crate::connections::STALL_LIMIT;
 use crate::events::{key, payload, read, require_exactly, write};
 use crate::meter::Meter;
 use crate::{MILLISECOND, SECOND};
@@ -133,5 +134,28 @@ fn a_terminal_that_waits_long_for_a_slow_store_sends_nothing_twice_and_seldom_as
         try_join_all(acks).await.unwrap();
         assert_eq!((cluster.world.count("datagram_unanswered"), meter.received_bytes()), (0, received_bytes));
         assert!((1..100).contains(&cluster.world.count("datagram_held")), "{:?}", cluster.world.counts());
+    });
+}
+
+#[test]
+fn a_slow_spell_that_is_long_past_does_not_keep_a_terminal_waiting_for_a_lost_host() {
+    run_with(true, 3, 3, async |cluster| {
+        let container = cluster.stream("events", 1).await.map().await.unwrap().segments[0].container;
+        let client = cluster.client("terminal").await;
+        let (stream, routes) = (client.stream("events").await.unwrap(), client.routes().await.unwrap());
+        trickle(&cluster, &stream, 0..10).await;
+        let disks = ["log-0", "log-1", "log-2"];
+        let stall = |stalled| disks.map(|name| cluster.world.node(name).disk().stall(stalled));
+        stall(true);
+        let slow = stream.writer().write(key(10), payload(10)).await.unwrap();
+        cluster.world.sleep(4 * SECOND).await;
+        stall(false);
+        slow.await.unwrap();
+        cluster.world.sleep(60 * SECOND).await;
+
+        let (owner, _) = routes.hosts.iter().find(|(_, containers)| containers.contains(&container)).unwrap();
+        cluster.world.node(owner.host()).crash();
+        let waits = trickle(&cluster, &stream, 11..12).await;
+        assert!(waits[0] < STALL_LIMIT, "{waits:?}");
     });
 }
