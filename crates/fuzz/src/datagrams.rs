@@ -1,7 +1,7 @@
 //! Datagrams with right checksums and bent contents, against a host.
 //!
-//! It may store what it is sent. But it must answer only writes of its own cluster and probes, each at most once and
-//! at little more than its size, and every stream must stay fit to use, also once the logs have been replayed.
+//! It may store what it is sent. But it must answer only writes of its own cluster, probes and enquiries, each at most once
+//! and at little more than its size, and every stream must stay fit to use, also once the logs have been replayed.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -46,7 +46,9 @@ pub fn datagrams(mut dice: Dice) {
             let (id, segment) = (DatagramId(number), dice.pick(&segments));
             let (events, count) = (event_in(segment.range), dice.pick(&[1, 1, 2, 0, 12]));
             let appends = vec![append(segment, events.len(), number, &mut dice); count];
-            let datagram = match dice.below(8) {
+            let datagram = match dice.below(12) {
+                2 | 3 => Datagram::Enquiry(DatagramId(number - 1)),
+                4 => Datagram::Held(id),
                 0 => Datagram::Probe(id),
                 1 => Datagram::Answer(answer.clone()),
                 _ => Datagram::Write { id, cluster, appends },
@@ -107,7 +109,7 @@ impl Sender {
             matches!(append.source, Source::Writer(Sequenced { writer: WriterId::Anonymous(_), .. }))
         };
         let answerable = match datagram {
-            Ok(Datagram::Probe(id)) => Some(id),
+            Ok(Datagram::Probe(id) | Datagram::Enquiry(id)) => Some(id),
             Ok(Datagram::Write { id, cluster, appends }) => {
                 (cluster == own_cluster && appends.iter().all(is_anonymous)).then_some(id)
             }
@@ -121,14 +123,15 @@ impl Sender {
     fn take_answers(&mut self) -> Option<Answer> {
         let (mut room, mut last) = ([0; MAX_DATAGRAM_BYTES], None);
         while let Some((bytes, _)) = self.mailbox.take(&mut room) {
-            let Ok((Datagram::Answer(answer), [])) = Datagram::decode(&room[..bytes]) else {
-                panic!("a host sent something other than an answer")
+            let id = match Datagram::decode(&room[..bytes]) {
+                Ok((Datagram::Answer(answer), [])) => last.insert(answer).id,
+                Ok((Datagram::Held(id), [])) => id,
+                other => panic!("a host sent {other:?}"),
             };
-            let sizes = self.answerable.entry(answer.id.0).or_default();
+            let sizes = self.answerable.entry(id.0).or_default();
             sizes.sort_unstable();
             let cause = sizes.iter().position(|size| bytes <= size * MOST_AMPLIFICATION);
-            sizes.remove(cause.unwrap_or_else(|| panic!("nothing called for {bytes} bytes of {answer:?}")));
-            last = Some(answer);
+            sizes.remove(cause.unwrap_or_else(|| panic!("nothing called for {bytes} bytes about {id:?}")));
         }
         last
     }
