@@ -44,6 +44,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [floor](floor.md): the program with no logic that the score is measured against.
 - [kafka-comparison](kafka-comparison.md): running Kafka fairly, and the search for its settings.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
+- [datagrams](datagrams.md): why a terminal's write is one UDP packet, and three ways in which that went wrong under stress.
 - [bypassing-the-log](bypassing-the-log.md): why a long transaction's events go straight into objects.
 - [shared-disk](shared-disk.md): latency that was blamed on a thread, and came from bursts at the disk.
 - [gather-time](gather-time.md): how long a batch is gathered, and where its appends wait.
@@ -57,7 +58,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [separate-machines](separate-machines.md): what latency and relaying really cost over a network, and four cures that were not.
 - [relay-timing](relay-timing.md): a relay that needs no agreeing clocks, and a window that follows the distance to the log.
 - [terminals-in-trouble](terminals-in-trouble.md): leaving a home that is cut off, without a storm of connections.
-- [eighty-machines](eighty-machines.md): why Fenwick's evening missed its limits at full size.
+- [eighty-machines](eighty-machines.md): why Fenwick's evening first missed its limits at full size, and each step from there.
 - [wide-commits](wide-commits.md): what workers and commits sent at 80 hosts, and vouchers in place of verifying.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
 
