@@ -23,7 +23,7 @@ const MOST_SOCKETS: usize = 16;
 
 pub(crate) struct RealMailbox {
     sockets: Vec<Arc<UdpSocket>>,
-    /// The socket that is being emptied. Those before it have been found empty.
+    /// The socket that last had something, and is tried first.
     turn: AtomicUsize,
 }
 
@@ -68,10 +68,11 @@ impl Mailbox for RealMailbox {
     }
 
     fn take(&self, room: &mut [u8]) -> Option<(usize, SocketAddr)> {
-        let mut unemptied = self.sockets.iter().enumerate().skip(self.turn.load(Relaxed));
-        let found = unemptied.find_map(|(turn, socket)| Some((turn, socket.recv_from(room).ok()?)));
-        self.turn.store(found.map_or(0, |(turn, _)| turn), Relaxed);
-        found.map(|(_, datagram)| datagram)
+        let (first, count) = (self.turn.load(Relaxed), self.sockets.len());
+        let take = |turn: usize| Some((turn, self.sockets[turn].recv_from(room).ok()?));
+        let (turn, datagram) = (first..count).chain(0..first).find_map(take)?;
+        self.turn.store(turn, Relaxed);
+        Some(datagram)
     }
 
     fn arrivals(&self) -> io::Result<BoxStream<'static, ()>> {
