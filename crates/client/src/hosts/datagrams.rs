@@ -21,6 +21,8 @@ const WAITS_PER_PATIENCE: u32 = 10;
 /// An enquiry comes only after this many times as long as writes have lately taken, up to a limit.
 const WAIT_GROWTH: u32 = 4;
 const LONGEST_WAIT_PATIENCES: u32 = 16;
+/// So many cost little, and a client with few writes unanswered soon finds out that a slow host has died.
+const ENQUIRIES_PER_PATIENCE: u32 = 2;
 /// A host that has said that it holds a write is asked this many times before it counts as silent.
 const ENQUIRIES_ONCE_HELD: u32 = 3;
 /// All terminals hear of new routes at once, and must not all ask for them at once.
@@ -104,7 +106,9 @@ impl Hosts {
         let (began, patience, mut answer) = (self.env.now(), self.settings.patience, pin!(answer));
         loop {
             let likely = self.state.lock().shortcuts.recent_wait(began) * WAIT_GROWTH;
-            let due = began + likely.clamp(self.wait(), patience * LONGEST_WAIT_PATIENCES);
+            let patiences =
+                (self.post.unanswered() / ENQUIRIES_PER_PATIENCE).clamp(1, LONGEST_WAIT_PATIENCES);
+            let due = began + likely.clamp(self.wait(), patience * patiences);
             let left = due.checked_duration_since(self.env.now()).filter(|left| !left.is_zero())?;
             if let Some(answer) = self.env.timeout(left.min(patience), &mut answer).await {
                 return Some(answer);

@@ -61,6 +61,10 @@ impl Post {
         })
     }
 
+    pub fn unanswered(&self) -> u32 {
+        self.awaited.lock().len() as u32
+    }
+
     /// Sends a datagram, and waits for the answer as [`Expected::answer`] does.
     pub async fn exchange(&self, env: &Env, datagram: &[u8], expected: &mut Expected) -> Option<Answer> {
         let to = self.endpoint(env, &expected.host).await?;

@@ -138,7 +138,11 @@ fn a_terminal_that_waits_long_for_a_slow_store_sends_nothing_twice_and_seldom_as
 }
 
 #[test]
-fn a_slow_spell_that_is_long_past_does_not_keep_a_terminal_waiting_for_a_lost_host() {
+fn a_slow_spell_does_not_keep_a_terminal_waiting_for_a_host_that_is_lost_soon_or_long_after() {
+    [SECOND, 60 * SECOND].into_iter().for_each(lose_the_owner_after_a_slow_spell);
+}
+
+fn lose_the_owner_after_a_slow_spell(calm: Duration) {
     run_with(true, 3, 3, async |cluster| {
         let container = cluster.stream("events", 1).await.map().await.unwrap().segments[0].container;
         let client = cluster.client("terminal").await;
@@ -151,7 +155,7 @@ fn a_slow_spell_that_is_long_past_does_not_keep_a_terminal_waiting_for_a_lost_ho
         cluster.world.sleep(4 * SECOND).await;
         stall(false);
         slow.await.unwrap();
-        cluster.world.sleep(60 * SECOND).await;
+        cluster.world.sleep(calm).await;
 
         let (owner, _) = routes.hosts.iter().find(|(_, containers)| containers.contains(&container)).unwrap();
         cluster.world.node(owner.host()).crash();
