@@ -1,6 +1,7 @@
 # Eighty machines
 
-Fenwick's evening ran at full size, kept every promise, and [missed its limits by far](../docs/scale.md). The machines were to be had for 35 minutes, so this is a diagnosis, and no cure was tried at that size.
+At d485da2, Fenwick's evening ran at full size, kept every promise, and missed its limits by far. This is the diagnosis, and then [the cures](#the-cures), which brought it [to the edge of them](../docs/scale.md).
+The first runs' reports are in `docs/reports/scale` as of 528da1a.
 
 ## What binds
 
@@ -23,7 +24,7 @@ Workers that are late then have more to send, and commits came in waves.
 **The second guess was that a few bad machines were all of it.** So 64 hosts ran without the 21 worst. Commits kept up, but the p99s were still 593 and 2,919 ms, and a bare round trip from a client
 machine took 16 ms at the median. Which machines are bad also changes within minutes. The packets that our design sends at this size are too many for these machines.
 
-## Where the design makes it worse
+## Where the design made it worse
 
 - **A takeover doubles one host's traffic,** since a host has one container by default. Several would be shared out. That was not tried.
 - **The stand-in is chosen by load alone,** so it may be a machine that is barely coping. In all three runs the frozen host's container went to one of the worst. At full load taking over then took 4.1 s, and at
@@ -33,12 +34,43 @@ machine took 16 ms at the median. Which machines are bad also changes within min
 - **The bypass mostly fails.** A worker has about 37 KB for each host in a transaction, and the logs took 11.8 bytes for each byte, against 5.0 on five hosts.
 - **Sixteen segments use few of the hosts,** so a backlog that is left when the evening ends drains slowly.
 
-## What was changed
+## What had been changed
 
-Before the full-size runs: [when a relay sends, and the window for transactions](relay-timing.md), and [the brakes on terminals](terminals-in-trouble.md). A busy log server also stopped watching
+Before those runs: [when a relay sends, and the window for transactions](relay-timing.md), and [the brakes on terminals](terminals-in-trouble.md). A busy log server also stopped watching
 its own name in the registry, which had cost etcd a probe a second for each. That saving was not measured.
 
 ## A slip that found a hazard
 
 Two benchmark runs were once started on overlapping machines, and hosts of one joined the other's registry, with a longer list of file store instances. They were accepted, took over containers, and
 could not find their objects, so workers failed with "the long-term object does not exist". That run was thrown away. Nothing checked that a host's long-term storage is its cluster's. [That is fixed](bugs.md).
+
+## The cures
+
+The first thought was to share a stand-in's load, and to gather more in relays. Both tune a relay that [need not be there](datagrams.md). With that gone, hosts had room, and the client machines were the fullest.
+
+**Counting packets on the machines themselves found more than any model of them.** Three seconds of one client machine's traffic, sorted by the first bytes of each packet:
+
+| packets a second | with datagrams | no stray heartbeat | workers not taken for a crowd |
+| --- | --- | --- | --- |
+| terminals' writes and answers | 25,100 | 25,000 | 25,000 |
+| workers' writes, with their size | 5,800 of 5 KB | 6,100 of 5 KB | 2,300 of 20 KB |
+| heartbeats | 6,400 | 460 | 570 |
+| bare acknowledgements | 14,900 | 9,300 | 5,900 |
+| all | 61,400 | 50,300 | 37,600 |
+
+Three guesses at why the bypass failed were each a real fault, [were mended](wide-commits.md), and changed nothing there. Then ten seconds of one connection showed a small write every two seconds, where one large one was due. The benchmark itself had told
+the client that its workers ticked together. Mending that took the logs from 12.2 bytes for each byte to 5.5, and the score from 5,746 to 7,252.
+
+**A takeover took 220 to 650 ms, and the guess was the replay's CPU.** That was 47 ms at most. The rest was waiting for the network, in the worst case for 0.8 s. The stand-in was moving 44,000 packets a second, where it had had 13,000, and losing some,
+because everyone whom it turned away came back at once. It now keeps their appends until it serves. It also surveys the log servers while it fences, reads several stretches at once, and asks a second server sooner. A frozen host's
+container was then served 280 to 420 ms after the verdict, where it had been 600 and 990, and the longest commit went from 4.6 s to about 2.
+
+**The steadiest machines do not stay so.** Clients were placed by the CPU that each machine had lost in the last run, and four of those 24 lost a core or more in the next but one. Ranking by all earlier runs avoided that, once.
+
+## What to try next
+
+- Have a container's next owner read its log *before* a planned move. Going home would then stop commits for a fence, and not a replay.
+- Keep a scale's successors off slow hosts, as stand-ins are, and batch the calls that carry late commits.
+- Find a cut-off host sooner for workers whose home it is. That is the one fault that still stalls commits for 3 s.
+- Pace a host's answers when a throttle ends.
+- Two containers a host were never tried at this size. A stand-in now has room for a second.
