@@ -65,12 +65,14 @@ the client that its workers ticked together. Mending that took the logs from 12.
 because everyone whom it turned away came back at once. It now keeps their appends until it serves. It also surveys the log servers while it fences, reads several stretches at once, and asks a second server sooner. A frozen host's
 container was then served 280 to 420 ms after the verdict, where it had been 600 and 990, and the longest commit went from 4.6 s to about 2.
 
+**A host that was cut off still stalled commits for 3 s,** though its container was served after 1.3. The simulator showed why: a worker whose home it was waited a second for each call there, and asked that same home for routes.
+It now asks another host four times a second while its home has been erring. There the longest commit went from 2.6 s, in the second seed tried, to 1.45 s in twelve. That came after the last run on separate machines.
+
 **The steadiest machines do not stay so.** Clients were placed by the CPU that each machine had lost in the last run, and four of those 24 lost a core or more in the next but one. Ranking by all earlier runs avoided that, once.
 
 ## What to try next
 
 - Have a container's next owner read its log *before* a planned move. Going home would then stop commits for a fence, and not a replay.
 - Keep a scale's successors off slow hosts, as stand-ins are, and batch the calls that carry late commits.
-- Find a cut-off host sooner for workers whose home it is. That is the one fault that still stalls commits for 3 s.
 - Pace a host's answers when a throttle ends.
 - Two containers a host were never tried at this size. A stand-in now has room for a second.

@@ -194,7 +194,10 @@ impl Hosts {
                 self.ask_for_routes(self.peer(&owner));
                 self.ask_for_routes(peer.clone());
             }
-            Some(Owner::Unknown) if self.may_ask(&mut state, Wait::Suspicious) => {
+            // A home in doubt may have old routes, and asking it would take the place of a second opinion.
+            Some(Owner::Unknown)
+                if !self.doubts_home(&state) && self.may_ask(&mut state, Wait::Suspicious) =>
+            {
                 self.ask_for_routes(peer.clone());
             }
             None if container.is_some()
@@ -228,9 +231,10 @@ impl Hosts {
         if route.is_relayed() && wait == Wait::Suspicious {
             return reply.await.inspect_err(|error| self.note_error(route, error));
         }
-        let wait = if route.direct { wait } else { Wait::Expected };
+        let is_doubted = !route.direct && wait == Wait::Suspicious && self.doubts_home(&self.state.lock());
+        let wait = if route.direct || is_doubted { wait } else { Wait::Expected };
         let mut reply = pin!(reply);
-        let mut pause = self.settings.patience;
+        let mut pause = self.settings.patience / if is_doubted { 4 } else { 1 };
         let result = loop {
             match self.env.timeout(pause, &mut reply).await {
                 Some(result) => break result,
@@ -241,6 +245,10 @@ impl Hosts {
             }
         };
         result.inspect_err(|error| self.note_error(route, error))
+    }
+
+    fn doubts_home(&self, state: &State) -> bool {
+        state.routing.has_home_erred_within(self.env.now(), 2 * self.settings.patience)
     }
 
     fn note_delay(&self, peer: &Peer, sent: Instant, error: Option<&Error>) {

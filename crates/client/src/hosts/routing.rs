@@ -175,6 +175,10 @@ impl Routing {
         other.map(|other| self.home = Some(other)).is_some()
     }
 
+    pub fn has_home_erred_within(&self, now: Instant, span: Duration) -> bool {
+        self.home_errors.is_some_and(|run| now < run.latest + span)
+    }
+
     pub fn has_just_begun_to_err(&self, host: &Address, now: Instant, span: Duration) -> bool {
         self.home.as_ref() == Some(host)
             && self.home_errors.is_some_and(|run| now < run.at_this_home_since + span)

@@ -1,12 +1,14 @@
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anabranch_client::{
     AbortReason, CommitMode, Error, ReadOptions, Result, ScalePlan, Step, StoredEvent, Stream, Tick, Worker,
     WorkerOptions,
 };
 use anabranch_platform::Task;
+use futures::future::join_all;
 
-use crate::cluster::{Cluster, run};
+use crate::cluster::{Cluster, run, run_with};
 use crate::events::{key, payload, read, require_exactly, write};
 use crate::{MILLISECOND, SECOND};
 
@@ -231,5 +233,45 @@ fn a_position_that_moves_without_events_is_committed_in_the_end() {
         cluster.until(async || admin.group("out").await.unwrap().position == tail).await;
         cluster.world.sleep(SECOND * 200).await;
         assert_eq!(cluster.world.count("worker_committed_idle_position"), 1);
+    });
+}
+
+/// Gives the longest that any of the worker's commits took from its tick, over some seconds.
+async fn longest_commit(cluster: &Cluster, name: String) -> Duration {
+    let options = WorkerOptions { commit_every: 3 * SECOND, ..options(&name, CommitMode::Worker) };
+    let (mut worker, output) = join(cluster, "in", "out", options).await;
+    let (env, mut longest) = (cluster.world.env(), Duration::ZERO);
+    while cluster.world.elapsed() < 18 * SECOND {
+        let tick = copy_until_tick(&mut worker, &output).await;
+        worker.commit().await.unwrap();
+        longest = longest.max(env.now() - tick.due);
+    }
+    longest
+}
+
+#[test]
+fn commits_resume_soon_when_a_host_that_is_some_workers_home_is_cut_off() {
+    run_with(true, 4, 3, async |cluster| {
+        let (input, _) = (cluster.stream("in", 32).await, cluster.stream("out", 32).await);
+        let mut writer = input.writer();
+        let feed = cluster.world.env().spawn({
+            let world = cluster.world.clone();
+            async move {
+                for number in 0_u64.. {
+                    drop(writer.write(number.to_le_bytes(), payload(number)).await.unwrap());
+                    world.sleep(MILLISECOND).await;
+                }
+            }
+        });
+        let workers = join_all((0..32).map(|index| longest_commit(&cluster, format!("worker-{index}"))));
+        let strike = async {
+            cluster.world.sleep(10 * SECOND).await;
+            cluster.isolate(&cluster.hosts[3]);
+        };
+        let mut longest = futures::join!(workers, strike).0;
+        drop(feed);
+        longest.sort();
+        println!("{longest:.2?}");
+        assert!(longest.iter().all(|took| *took < 2 * SECOND), "{longest:.2?}");
     });
 }
