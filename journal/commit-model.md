@@ -53,6 +53,8 @@ With the counterexamples for 24 rules, these took 10 s on 8 cores of a busy mach
 `specs/src/main.rs` also hold, in about 3 minutes for each model. They include a failover during two scales (30 million
 states), a failover during a split, a write and a cut (25 million), and positions with four joins (87 million).
 
+The model verifies every receipt. [Vouchers](wide-commits.md#no-round-of-verifying) came later, and are not in it.
+
 Positions are a model of their own, because they meet the rest only in the one record that decides. Progress is checked as
 "every unfinished state has a step that is no fault and no timeout". That is enough, since every such step uses up
 something finite.

@@ -38,8 +38,8 @@ Each was a client machine, or all of them, whose retries kept its network full a
 
 | what happened, on 104 machines | why | the cure |
 | --- | --- | --- |
-| One starved machine fell behind, and stayed so for 90 s. Acknowledgements took up to 54 s | After 250 ms every write went by a connection, at three times the packets | When a second host seems silent too, the client waits longer and keeps to datagrams |
-| Long-term storage was slow, and all 24 went from 38,000 packets a second to 97,000. Up to 71 s | A connection has heartbeats, so a held write just waits. A datagram timed out, and its terminal then probed 80 containers twice a second | The client asks after the write, at four times what writes have lately taken, and the host says that it holds it |
+| One starved machine fell behind, and stayed so for 90 s. Acknowledgements took up to 55 s | After 250 ms every write went by a connection, at three times the packets | When a second host seems silent too, the client waits longer and keeps to datagrams |
+| Long-term storage was slow, and all 24 went from 38,000 packets a second to 97,000. Up to 87 s | A connection has heartbeats, so a held write just waits. A datagram timed out, and its terminal then probed 80 containers twice a second | The client asks after the write, at four times what writes have lately taken, and the host says that it holds it |
 | With that, the storm ended by itself, but some writes waited 16 s after it | Hosts answered seconds' worth at once, and some answers were lost | The wait is cut short once other answers are prompt |
 
 A heartbeat for each held write was ruled out on paper: a machine's backlog is a hundred thousand writes or more.
@@ -51,4 +51,5 @@ in place of the second opinion that would have helped, and writes stalled for 3.
 
 - **A secure cluster has none,** so its terminals are relayed as before, and its figures at 80 hosts would be worse. It would take a key for each client, handed out over TLS, and a ticket that any host can open.
 - Events over about 1,300 bytes go by a connection, as does one that follows its writer's last to the same segment before that is acknowledged.
+- A client that has many writes unanswered, and whose last answers were slow, waits up to 16 s before it asks after one. If the owner has died meanwhile, it finds that out late.
 - The end of a long throttle is still a storm, as hosts answer their whole backlog at once.

@@ -26,6 +26,8 @@ machine took 16 ms at the median. Which machines are bad also changes within min
 
 ## Where the design made it worse
 
+This is how it was at d485da2.
+
 - **A takeover doubles one host's traffic,** since a host has one container by default. Several would be shared out. That was not tried.
 - **The stand-in is chosen by load alone,** so it may be a machine that is barely coping. In all three runs the frozen host's container went to one of the worst. At full load taking over then took 4.1 s, and at
   half load over 5 s, after which it was moved again. That log also had a slow machine as one of its two remaining servers.

@@ -56,3 +56,4 @@ with a load average near 100, so the latencies are rough.
 | 8 | 4,000 | 3,814 | 0.17 | 3 ms | 14 ms |
 
 Between machines a call costs several times what it does on loopback, so the rate is set with room to spare. It is `host_calls_per_s`.
+[Vouchers](wide-commits.md#no-round-of-verifying) have since taken the place of verifying in most commits, and the rate is now 2,000.

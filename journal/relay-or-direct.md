@@ -1,7 +1,7 @@
 # Through the home host, or straight to the owner
 
 **The problem.** 40,000 terminals with a socket to each of 80 hosts would make 3.2 million. But a relayed event is received
-and sent once more, and server CPU is the score.
+and sent once more, and server CPU is the score. This is about connections: without security, a small write now goes [as a datagram](datagrams.md) instead.
 
 100 clients each wrote 100 events of 1 KB a second for 10 s, to three real hosts. This is the hosts' CPU time for each event.
 The machine was shared and heavily loaded, so compare only within a run.

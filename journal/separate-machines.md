@@ -32,7 +32,7 @@ The first four share their machines, and so do the last two.
 - **Keeping each stream on a quarter of the hosts** would make every message larger. It was not tried: the streams peak at different times, and
   Fenwick's commits are to span 60 hosts.
 
-So the fall in the score with size is not cured. [eighty-machines](eighty-machines.md) has the full size.
+So the fall in the score with size was not cured here. [eighty-machines](eighty-machines.md) has the full size, and the cures.
 
 ## What else the machines showed
 

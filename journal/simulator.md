@@ -1,6 +1,6 @@
 # The simulator
 
-The failures in the brief need several things to go wrong within milliseconds of each other. Real processes reach
+The failures that matter most need several things to go wrong within milliseconds of each other. Real processes reach
 such a moment rarely, and never twice. So whole clusters run on one thread, where one seed decides everything.
 
 ```
