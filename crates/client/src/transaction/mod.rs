@@ -1,5 +1,6 @@
 //! Transactions: events for any streams, which appear all together or not at all.
 
+mod lane;
 mod pacing;
 mod shadows;
 #[cfg(test)]

@@ -8,14 +8,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Epoch, Error, Event, EventHeader, Offset, SegmentId, StreamMap};
+use anabranch_model::{Epoch, Error, Event, Offset, SegmentId, StreamMap};
 use anabranch_wire::calls::control::Enlisted;
 use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome, Source};
 use anabranch_wire::voucher::Voucher;
 use bytes::Bytes;
 
+use super::lane::Lane;
 use super::pacing::{Pacing, SCOUTING_TIME};
-use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, Ticket, smaller_append_bytes};
+use crate::append::{Appender, Dose, Gates, Layout, Parcel, Ticket, smaller_append_bytes};
 
 /// Beyond this, the fuller half of what is being gathered is sent.
 const MAX_GATHERED_BYTES: usize = 4 << 20;
@@ -30,6 +31,8 @@ const MOST_EXTENSIONS: u8 = 15;
 /// What goes on gathering may be left for the flush, and a crowd's flushes add up. Over many containers it is more,
 /// since calls then cost more than bytes do.
 const MOST_EXTENDED_IN_CROWD_BYTES: usize = 128 << 10;
+
+const LANES_STAY: &str = "a lane that has had an append stays";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Halt {
@@ -59,19 +62,6 @@ pub struct Shadows {
     hurry_at: Option<Instant>,
     scout_at: Option<Instant>,
     halt: Option<Halt>,
-}
-
-struct Lane {
-    container: ContainerId,
-    acknowledged: Offset,
-    voucher: Option<Voucher>,
-    /// The appends in the window, which follow what is acknowledged, and how many of them this pass has sent.
-    appends: VecDeque<Bytes>,
-    sent: usize,
-    pass: Pass,
-    /// Its host may be holding them.
-    is_at_leisure: bool,
-    gathered: Vec<u8>,
 }
 
 impl Shadows {
@@ -157,8 +147,8 @@ impl Shadows {
         (self.is_hurried, self.hurry_at) = (!self.is_flushed(), None);
         let mut told = BTreeSet::new();
         for (&segment, lane) in &mut self.lanes {
-            if std::mem::take(&mut lane.is_at_leisure) && lane.sent > 0 && told.insert(lane.container) {
-                lane.sent -= 1;
+            if lane.end_leisure() && told.insert(lane.container) {
+                lane.repeat_last();
                 self.gates.enqueue(lane.container, segment, now);
             }
         }
@@ -177,9 +167,7 @@ impl Shadows {
     /// Drops all that is unacknowledged, and takes no more.
     pub fn stop(&mut self, halt: Halt) {
         let mut lanes = std::mem::take(&mut self.lanes);
-        for lane in lanes.values_mut() {
-            *lane = Lane { acknowledged: lane.acknowledged, ..Lane::new(lane.container) };
-        }
+        lanes.values_mut().for_each(Lane::abandon);
         let halt = self.halt.take().or(Some(halt));
         *self = Self { lanes, halt, ..Self::new(self.who, self.map.clone(), self.pacing) };
     }
@@ -239,11 +227,11 @@ impl Shadows {
             && self.window_bytes <= limit_bytes
             && let Some((segment, bytes)) = self.queued.pop_front()
         {
-            let lane = self.lanes.get_mut(&segment).expect("a lane that has had an append stays");
+            let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
             self.gates.enqueue(lane.container, segment, now);
             self.window_bytes += bytes.len();
             self.moved_at.get_or_insert(now);
-            lane.appends.push_back(bytes);
+            lane.enter_window(bytes);
             self.hurry_at = None;
         }
         if !self.queued.is_empty() && !self.is_hurried {
@@ -262,9 +250,8 @@ impl Shadows {
     }
 
     fn start_again(&mut self, now: Instant, segment: SegmentId) {
-        let lane = self.lanes.get_mut(&segment).expect("a lane that has had an append stays");
-        lane.sent = 0;
-        lane.pass.advance();
+        let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
+        lane.start_again();
         self.gates.enqueue(lane.container, segment, now);
     }
 }
@@ -293,7 +280,7 @@ impl Appender for Shadows {
         let (mut parcels, leisure) = (Vec::new(), self.leisure(now));
         self.gates.release(now, |segment, dose| {
             let before = parcels.len();
-            let lane = self.lanes.get_mut(&segment).expect("a lane that has had an append stays");
+            let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
             let leisure = if dose == Dose::All { leisure } else { Duration::ZERO };
             lane.send(self.who, segment, dose, leisure, &mut parcels);
             parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()
@@ -309,13 +296,10 @@ impl Appender for Shadows {
         self.gates.answered(ticket, matches!(outcome, Outcome::Shadow { .. }), now);
         let Some(lane) = self.lanes.get_mut(&segment).filter(|_| self.halt.is_none()) else { return };
         let was_cut = smaller_append_bytes(&outcome).is_some_and(|most_bytes| lane.cut_down(most_bytes));
-        let current = was_cut || ticket.pass == Some(lane.pass);
+        let current = was_cut || lane.is_current(ticket);
         match outcome {
             Outcome::Shadow { mark, sealed, voucher, .. } => {
-                let stored_bytes = lane.acknowledge_through(mark);
-                if stored_bytes > 0 {
-                    lane.voucher = voucher;
-                }
+                let stored_bytes = lane.acknowledge_through(mark, voucher);
                 self.outdated |= sealed && self.map.segments.iter().any(|known| known.id == segment);
                 self.acknowledge(now, stored_bytes);
                 if current && mark < offset + bytes.into() {
@@ -345,7 +329,7 @@ impl Appender for Shadows {
         self.unacknowledged_bytes -= std::mem::take(&mut self.gathered_bytes);
         self.lanes.retain(|segment, lane| {
             let is_queued = || self.queued.iter().any(|(queued, _)| queued == segment);
-            lane.acknowledged > Offset(0) || !lane.appends.is_empty() || is_queued()
+            lane.is_begun() || is_queued()
         });
         (self.map, self.outdated) = (layout.map, false);
         for mut events in gathered {
@@ -368,87 +352,4 @@ impl Appender for Shadows {
 
 fn is_thin(bytes: usize, appends: usize) -> bool {
     appends > FEW_APPENDS && bytes < appends * SMALL_APPEND_BYTES
-}
-
-impl Lane {
-    fn new(container: ContainerId) -> Self {
-        let (appends, pass) = (VecDeque::new(), Pass::default());
-        Self {
-            container,
-            acknowledged: Offset(0),
-            voucher: None,
-            appends,
-            sent: 0,
-            pass,
-            is_at_leisure: false,
-            gathered: Vec::new(),
-        }
-    }
-
-    /// Makes an append of what has been gathered, and gives its size.
-    fn queue(&mut self, segment: SegmentId, queued: &mut VecDeque<(SegmentId, Bytes)>) -> usize {
-        let bytes = self.gathered.len();
-        if bytes > 0 {
-            queued.push_back((segment, std::mem::take(&mut self.gathered).into()));
-        }
-        bytes
-    }
-
-    fn send(
-        &mut self,
-        who: Enlisted,
-        segment: SegmentId,
-        dose: Dose,
-        leisure: Duration,
-        parcels: &mut Vec<Parcel>,
-    ) {
-        let (wanted, pass) = match dose {
-            _ if self.sent == self.appends.len() => return,
-            Dose::All => (std::mem::replace(&mut self.sent, self.appends.len())..self.sent, Some(self.pass)),
-            Dose::One => {
-                self.sent += 1;
-                (self.sent - 1..self.sent, Some(self.pass))
-            }
-            Dose::Probe => (0..1, None),
-        };
-        self.is_at_leisure = !leisure.is_zero();
-        let mut offset = self.acknowledged;
-        for (index, bytes) in self.appends.iter().enumerate().take(wanted.end) {
-            if index >= wanted.start {
-                let source = Source::Shadow { txn: who.txn, participant: who.participant, offset };
-                let append = Append { container: self.container, segment, bytes: bytes.len() as u32, source };
-                parcels.push(Parcel { ticket: Ticket { append, pass }, body: vec![bytes.clone()], leisure });
-            }
-            offset += bytes.len() as u64;
-        }
-    }
-
-    /// Splits the appends between events. Tells whether any was, in which case the lane must start again.
-    fn cut_down(&mut self, most_bytes: usize) -> bool {
-        let count = self.appends.len();
-        for mut rest in std::mem::take(&mut self.appends) {
-            let mut end = 0;
-            while let Some(header) = EventHeader::peek(&rest[end..]) {
-                if end > 0 && end + header.event_bytes() > most_bytes {
-                    self.appends.push_back(rest.split_to(std::mem::take(&mut end)));
-                }
-                end += header.event_bytes();
-            }
-            self.appends.push_back(rest);
-        }
-        self.appends.len() > count
-    }
-
-    /// Gives the bytes newly acknowledged. Appends are never joined, so a mark never splits one.
-    fn acknowledge_through(&mut self, mark: Offset) -> usize {
-        let before = self.acknowledged;
-        while let Some(end) = self.appends.front().map(|bytes| self.acknowledged + bytes.len() as u64)
-            && end <= mark
-        {
-            self.appends.pop_front();
-            self.acknowledged = end;
-            self.sent = self.sent.saturating_sub(1);
-        }
-        (self.acknowledged - before) as usize
-    }
 }

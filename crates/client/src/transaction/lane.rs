@@ -1,0 +1,144 @@
+//! One shadow, as its participant sees it: what is acknowledged, what is in the window, and what is being gathered.
+//!
+//! An append names its offset in the shadow, so it may be sent any number of times and is stored once.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anabranch_model::{ContainerId, EventHeader, Offset, SegmentId};
+use anabranch_wire::calls::control::Enlisted;
+use anabranch_wire::calls::events::{Append, Source};
+use anabranch_wire::voucher::Voucher;
+use bytes::Bytes;
+
+use crate::append::{Dose, Parcel, Pass, Ticket};
+
+pub struct Lane {
+    pub container: ContainerId,
+    pub acknowledged: Offset,
+    /// For what is acknowledged.
+    pub voucher: Option<Voucher>,
+    /// The appends in the window, which follow what is acknowledged, and how many of them this pass has sent.
+    appends: VecDeque<Bytes>,
+    sent: usize,
+    pass: Pass,
+    /// Its host may be holding them.
+    is_at_leisure: bool,
+    /// Whole events that are in no append yet.
+    pub gathered: Vec<u8>,
+}
+
+impl Lane {
+    pub fn new(container: ContainerId) -> Self {
+        let (appends, pass) = (VecDeque::new(), Pass::default());
+        Self {
+            container,
+            acknowledged: Offset(0),
+            voucher: None,
+            appends,
+            sent: 0,
+            pass,
+            is_at_leisure: false,
+            gathered: Vec::new(),
+        }
+    }
+
+    /// Keeps only how much is acknowledged.
+    pub fn abandon(&mut self) {
+        *self = Self { acknowledged: self.acknowledged, ..Self::new(self.container) };
+    }
+
+    /// Whether any append has entered the window.
+    pub fn is_begun(&self) -> bool {
+        self.acknowledged > Offset(0) || !self.appends.is_empty()
+    }
+
+    /// Makes an append of what has been gathered, and gives its size.
+    pub fn queue(&mut self, segment: SegmentId, queued: &mut VecDeque<(SegmentId, Bytes)>) -> usize {
+        let bytes = self.gathered.len();
+        if bytes > 0 {
+            queued.push_back((segment, std::mem::take(&mut self.gathered).into()));
+        }
+        bytes
+    }
+
+    pub fn enter_window(&mut self, append: Bytes) {
+        self.appends.push_back(append);
+    }
+
+    pub fn send(
+        &mut self,
+        who: Enlisted,
+        segment: SegmentId,
+        dose: Dose,
+        leisure: Duration,
+        parcels: &mut Vec<Parcel>,
+    ) {
+        let (wanted, pass) = match dose {
+            _ if self.sent == self.appends.len() => return,
+            Dose::All => (std::mem::replace(&mut self.sent, self.appends.len())..self.sent, Some(self.pass)),
+            Dose::One => {
+                self.sent += 1;
+                (self.sent - 1..self.sent, Some(self.pass))
+            }
+            Dose::Probe => (0..1, None),
+        };
+        self.is_at_leisure = !leisure.is_zero();
+        let mut offset = self.acknowledged;
+        for (index, bytes) in self.appends.iter().enumerate().take(wanted.end) {
+            if index >= wanted.start {
+                let source = Source::Shadow { txn: who.txn, participant: who.participant, offset };
+                let append = Append { container: self.container, segment, bytes: bytes.len() as u32, source };
+                parcels.push(Parcel { ticket: Ticket { append, pass }, body: vec![bytes.clone()], leisure });
+            }
+            offset += bytes.len() as u64;
+        }
+    }
+
+    /// Ends its leisure, and tells whether its host may be holding any of its appends.
+    pub fn end_leisure(&mut self) -> bool {
+        std::mem::take(&mut self.is_at_leisure) && self.sent > 0
+    }
+
+    pub fn repeat_last(&mut self) {
+        self.sent -= 1;
+    }
+
+    pub fn start_again(&mut self) {
+        self.sent = 0;
+        self.pass.advance();
+    }
+
+    pub fn is_current(&self, ticket: Ticket) -> bool {
+        ticket.pass == Some(self.pass)
+    }
+
+    /// Splits the appends between events. Tells whether any was, in which case the lane must start again.
+    pub fn cut_down(&mut self, most_bytes: usize) -> bool {
+        let count = self.appends.len();
+        for mut rest in std::mem::take(&mut self.appends) {
+            let mut end = 0;
+            while let Some(header) = EventHeader::peek(&rest[end..]) {
+                if end > 0 && end + header.event_bytes() > most_bytes {
+                    self.appends.push_back(rest.split_to(std::mem::take(&mut end)));
+                }
+                end += header.event_bytes();
+            }
+            self.appends.push_back(rest);
+        }
+        self.appends.len() > count
+    }
+
+    /// Gives the bytes newly acknowledged. Appends are never joined, so a mark never splits one.
+    pub fn acknowledge_through(&mut self, mark: Offset, voucher: Option<Voucher>) -> usize {
+        let before = self.acknowledged;
+        while let Some(end) = self.appends.front().map(|bytes| self.acknowledged + bytes.len() as u64)
+            && end <= mark
+        {
+            self.appends.pop_front();
+            (self.acknowledged, self.voucher) = (end, voucher);
+            self.sent = self.sent.saturating_sub(1);
+        }
+        (self.acknowledged - before) as usize
+    }
+}
