@@ -145,6 +145,7 @@ impl Commits {
             for of in receipt.iter().filter(|&of| !attempt.gathered.contains(of)) {
                 let step = if attempt.verified.contains(of) { Action::FinishCarry } else { Action::Verify };
                 actions.push(step(Shadow { txn, of }));
+                actions.extend(self.false_receipts.then_some(Action::TakeVoucher(Shadow { txn, of })));
             }
         }
         actions.extend(self.aborts.then_some(Action::Sweep));
@@ -163,6 +164,18 @@ impl Commits {
         if self.epochs.segments(attempt.epoch).contains(shadow.of) {
             attempt.gather(shadow, [Piece { shadow, segment: shadow.of, length }]);
         }
+        Some(())
+    }
+
+    /// A voucher proves only that the shadow is at least as long as the receipt says. For a true receipt that is
+    /// the same step as verifying. A shadow that must be carried is verified all the same.
+    pub(super) fn take_voucher(&self, state: &mut State, shadow: Shadow) -> Option<()> {
+        let length = state.txns[shadow.txn].receipt_length(shadow.of);
+        require(self.container(state, state.home(shadow.of)).mark(shadow.of, shadow) >= length)?;
+        let attempt = state.attempts[shadow.txn].as_mut()?;
+        require(self.epochs.segments(attempt.epoch).contains(shadow.of))?;
+        attempt.verified.insert(shadow.of);
+        attempt.gather(shadow, [Piece { shadow, segment: shadow.of, length }]);
         Some(())
     }
 
