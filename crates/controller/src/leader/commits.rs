@@ -1,24 +1,25 @@
 //! Sees each commit through verifying and carrying to its decision, and tells its outcome.
 //!
-//! None of this is logged. Verifying and carrying can be repeated, so a new leader does them again.
+//! None of this is logged. Verifying and carrying can be repeated, so a new leader does them again, without
+//! the vouchers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use anabranch_model::{AbortReason, Participant, Result, StreamId, TxnId};
+use anabranch_model::{AbortReason, ContainerId, Participant, Result, StreamId, TxnId};
 use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::control::{Commit, GetOutcome};
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, Piece, Verify};
 use anabranch_wire::rpc::Responder;
-use anabranch_wire::voucher::Voucher;
+use anabranch_wire::voucher::{Voucher, VoucherKey};
 
 use super::Leader;
 use crate::state::{Carried, Change, Record, Step};
 
 #[derive(Default)]
 pub struct Commits {
-    /// What came with the receipt that has just been taken.
-    pub voucher: Option<Voucher>,
+    /// Of the host that last said that it serves each container.
+    voucher_keys: BTreeMap<ContainerId, VoucherKey>,
     preparations: BTreeMap<TxnId, Preparation>,
     awaiting_publication: BTreeMap<StreamId, BTreeSet<TxnId>>,
     /// Commits that a scale has sent back to carry again. The stream's next scale waits for them, and they wait only
@@ -40,6 +41,10 @@ struct Preparation {
 }
 
 impl Commits {
+    pub fn note_voucher_key(&mut self, container: ContainerId, key: VoucherKey) {
+        self.voucher_keys.insert(container, key);
+    }
+
     pub fn await_outcome(&mut self, txn: TxnId, responder: Responder<Commit>, now: Instant) {
         self.callers.entry(txn).or_default().push((responder, now));
     }
@@ -65,25 +70,24 @@ impl Leader {
             open.map(|(txn, it)| (txn, it.receipts.keys().copied().collect())).collect();
         for (txn, participants) in open.into_iter().filter(|(_, participants)| !participants.is_empty()) {
             self.around.env.count("commit_resumed");
-            participants.into_iter().for_each(|participant| self.verify(txn, participant));
+            participants.into_iter().for_each(|participant| self.verify(txn, participant, None));
             self.take_step(txn);
         }
     }
 
-    pub(super) fn verify(&mut self, txn: TxnId, participant: Participant) {
+    /// Has containers check a receipt that has been handed in, unless its voucher makes that needless.
+    pub(super) fn verify(&mut self, txn: TxnId, participant: Participant, voucher: Option<Voucher>) {
         let state = self.journal.state();
         let Ok(transaction) = state.transactions.get(txn) else { return };
         let receipt = &transaction.receipts[&participant];
         let preparation = self.commits.preparations.entry(txn).or_default();
-        if let Some(voucher) = self.commits.voucher.take() {
-            if state.voucher_for(txn, receipt, |container| self.couriers.voucher_key(container))
-                == Some(voucher)
-            {
+        if voucher.is_some() {
+            if voucher == state.voucher_for(txn, receipt, &self.commits.voucher_keys) {
                 return;
             }
             self.around.env.count("voucher_did_not_add_up");
         }
-        for (container, shadow, length) in state.shadows_to_verify(txn, receipt) {
+        for (container, shadow, length) in state.unsealed_shadows(txn, receipt) {
             self.couriers.verify(container, shadow, length);
             preparation.outstanding += 1;
         }

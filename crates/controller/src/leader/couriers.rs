@@ -1,28 +1,23 @@
 //! Takes orders, verifications and carries to containers.
 //!
 //! A container has few batches of each kind out at a time (`Sorties`), so batches grow with load and a dead host holds
-//! up only its own. A call follows its container: it is given up and made again as soon as that moves. Only what is
-//! durable in the controller's log is sent.
+//! up only its own. Only what is durable in the controller's log is sent.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::{ContainerId, Error, Lsn, Offset, OrderNumber, OwnerEpoch, Result, ShadowId, TxnId};
-use anabranch_platform::{Backoff, Env, Task};
+use anabranch_model::{ContainerId, Error, Lsn, Offset, OrderNumber, Result, ShadowId, TxnId};
+use anabranch_platform::Task;
 use anabranch_wire::calls::orders::{Assign, Carry, CarryAhead, Obey, Obeyed, Verify};
-use anabranch_wire::rpc::{Call, Peer};
-use anabranch_wire::voucher::VoucherKey;
 use tokio::sync::watch;
 
 use super::journal::Journal;
+use super::route::{Route, deliver, insist};
 use super::sorties::{Sortie, Sorties};
 use super::{Event, Events, Surroundings};
 use crate::policy::Pace;
 use crate::state::{Progress, Queue, State};
-
-/// The host of a container, if it has one that is up.
-type Route = Option<(Peer, OwnerEpoch)>;
 
 pub struct Couriers {
     around: Surroundings,
@@ -47,8 +42,7 @@ struct Horizon {
 #[derive(Default)]
 struct Courier {
     route: watch::Sender<Route>,
-    /// Of the host that last said that it serves the container.
-    voucher_key: Option<VoucherKey>,
+    /// The last order that may be sent, and the last whose result the container need not keep.
     durable: OrderNumber,
     logged: OrderNumber,
     obeying: Sorties,
@@ -121,14 +115,6 @@ impl Couriers {
     /// Cuts short the pause of calls that found the container still being taken over.
     pub fn note_serving(&self, container: ContainerId) {
         self.couriers.get(&container).into_iter().for_each(|courier| courier.route.send_modify(|_| ()));
-    }
-
-    pub fn note_voucher_key(&mut self, container: ContainerId, key: VoucherKey) {
-        self.couriers.entry(container).or_default().voucher_key = Some(key);
-    }
-
-    pub fn voucher_key(&self, container: ContainerId) -> Option<VoucherKey> {
-        self.couriers.get(&container)?.voucher_key
     }
 
     pub fn require_room(&self) -> Result<()> {
@@ -241,41 +227,5 @@ impl Courier {
             let false_receipts = insist(&env, route, &request).await;
             events.send(Event::Verified(Arc::new(request), sortie, false_receipts)).ok();
         });
-    }
-}
-
-/// For a call that no host has a right to refuse.
-async fn insist<C: Call + Sync>(env: &Env, route: watch::Receiver<Route>, request: &C) -> C::Reply {
-    loop {
-        match deliver(env, route.clone(), request).await {
-            Ok(reply) => return reply,
-            Err(error) => tracing::error!(%error, "a host refused the controller"),
-        }
-        env.sleep(std::time::Duration::from_secs(1)).await;
-    }
-}
-
-/// Calls a container, wherever it goes, until it answers or refuses.
-async fn deliver<C: Call + Sync>(
-    env: &Env,
-    mut route: watch::Receiver<Route>,
-    request: &C,
-) -> Result<C::Reply> {
-    let mut backoff = Backoff::default();
-    loop {
-        let peer = route.borrow_and_update().as_ref().map(|(peer, _)| peer.clone());
-        let attempt = async {
-            let Some(peer) = peer else { return std::future::pending().await };
-            match peer.call(request).await {
-                Err(error) if !error.is_refusal() => backoff.wait(env).await,
-                settled => return Some(settled),
-            }
-            None
-        };
-        tokio::select! {
-            biased;
-            settled = attempt => if let Some(settled) = settled { return settled },
-            Ok(()) = route.changed() => env.count("call_followed_container"),
-        }
     }
 }

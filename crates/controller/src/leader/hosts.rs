@@ -70,7 +70,7 @@ impl Leader {
         containers.iter().for_each(|container| self.hosts.meter.note(container));
         let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
         let serving: Vec<_> = serving.map(|report| report.container).collect();
-        serving.iter().for_each(|&container| self.couriers.note_voucher_key(container, voucher_key));
+        serving.iter().for_each(|&container| self.commits.note_voucher_key(container, voucher_key));
         // A container that was serving when first heard of has no calls waiting for it to be.
         if let Some(before) = self.hosts.serving.insert(host.clone(), serving.clone()) {
             serving

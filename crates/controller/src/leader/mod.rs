@@ -13,6 +13,7 @@ mod hosts;
 mod journal;
 mod monitor;
 mod nodes;
+mod route;
 mod scales;
 mod sorties;
 mod status;
@@ -337,7 +338,6 @@ impl Leader {
             match change {
                 Change::Stream(stream) => self.wake_stream(stream),
                 Change::Cut(id, cut) => self.waits.answer_cut(id, &cut),
-                Change::HandedIn(txn, participant) => self.verify(txn, participant),
                 Change::Complete(txn) => self.take_step(txn),
                 Change::Ended(txn) => self.announce_outcome(txn, is_certain),
                 Change::Member(member) => self.note_member_changed(member),

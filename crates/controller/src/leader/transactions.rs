@@ -56,6 +56,7 @@ impl Leader {
     }
 
     fn take_receipt(&mut self, txn: TxnId, receipt: Receipt, voucher: Option<Voucher>) -> Result<()> {
+        let participant = receipt.participant;
         let record = self.state().admit_receipt(txn, receipt, &self.around.settings.limits)?;
         match record {
             Some(Record::Abort(_, reason)) => {
@@ -65,8 +66,8 @@ impl Leader {
             }
             Some(_) => {
                 self.couriers.require_room()?;
-                self.commits.voucher = voucher;
                 self.propose_any(record);
+                self.verify(txn, participant, voucher);
                 Ok(())
             }
             None => Ok(()),

@@ -12,7 +12,7 @@ use anabranch_wire::voucher::{Voucher, VoucherKey};
 
 use super::groups::Conflict;
 use super::transactions::Transaction;
-use super::{Change, Record, State};
+use super::{Record, State};
 use crate::Limits;
 
 /// What a complete transaction needs next, once the shadows of its unsealed segments are verified.
@@ -83,8 +83,9 @@ impl State {
         Some(Record::Abort(txn, if deleted { AbortReason::StreamDeleted } else { AbortReason::FalseReceipt }))
     }
 
-    /// A receipt's shadows of segments that are not sealed. The rest are verified by being carried.
-    pub fn shadows_to_verify<'a>(
+    /// A receipt's shadows of segments that are not sealed, which are merged where they lie. The rest are carried,
+    /// and verified by that.
+    pub fn unsealed_shadows<'a>(
         &'a self,
         txn: TxnId,
         receipt: &'a Receipt,
@@ -100,10 +101,10 @@ impl State {
         &self,
         txn: TxnId,
         receipt: &Receipt,
-        key_of: impl Fn(ContainerId) -> Option<VoucherKey>,
+        keys: &BTreeMap<ContainerId, VoucherKey>,
     ) -> Option<Voucher> {
         let vouch = |(shadow, length): (ShadowId, _)| {
-            Some(key_of(self.streams.segment(shadow.origin)?.segment.container)?.vouch(shadow, length))
+            Some(keys.get(&self.streams.segment(shadow.origin)?.segment.container)?.vouch(shadow, length))
         };
         shadows_in(txn, receipt).map(vouch).sum()
     }
@@ -169,7 +170,6 @@ impl State {
     }
 
     pub(super) fn hand_in(&mut self, txn: TxnId, receipt: Receipt) {
-        self.changes.push(Change::HandedIn(txn, receipt.participant));
         let transaction = self.transactions.open_mut(txn);
         transaction.pieces += pieces_in(&receipt);
         transaction.receipts.insert(receipt.participant, receipt);
@@ -181,7 +181,7 @@ impl State {
         self.transactions.last_commit = commit;
         let mut merges = BTreeMap::<_, Vec<_>>::new();
         for receipt in std::mem::take(&mut self.transactions.open_mut(txn).receipts).values() {
-            for (container, shadow, length) in self.shadows_to_verify(txn, receipt) {
+            for (container, shadow, length) in self.unsealed_shadows(txn, receipt) {
                 merges.entry(container).or_default().push(Piece { segment: shadow.origin, shadow, length });
             }
             receipt.advances.iter().for_each(|advance| self.groups.advance(advance));

@@ -22,8 +22,7 @@ mod transactions;
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, ClientName, ContainerId, Cut, GroupName, KeyRange, Participant, StreamId, StreamSettings,
-    TxnId,
+    AbortReason, ClientName, ContainerId, Cut, GroupName, KeyRange, StreamId, StreamSettings, TxnId,
 };
 use anabranch_wire::calls::control::{Attempt, Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt};
 use anabranch_wire::calls::orders::{Order, Piece};
@@ -95,7 +94,6 @@ pub enum Change {
     /// The stream has published an epoch, has all its planned segments, or is gone.
     Stream(StreamId),
     Cut(CutId, Cut),
-    HandedIn(TxnId, Participant),
     /// Joining is closed, and every receipt is in.
     Complete(TxnId),
     /// It is aborted, or committed and merged everywhere.
