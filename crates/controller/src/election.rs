@@ -82,7 +82,7 @@ pub async fn run(
             None => call.fail(&Error::NotLeader),
         })
         .serve(move |StandbyCall::Follow(call)| {
-            tasks.spawn(vouch(call, for_standbys.clone(), standbys.subscribe())).detach()
+            tasks.spawn(tell_standing(call, for_standbys.clone(), standbys.subscribe())).detach()
         });
     let mut candidate = Candidate { around, node, term, post: Post::new(env), duels: 0 };
     tokio::select! {
@@ -93,7 +93,7 @@ pub async fn run(
 }
 
 /// Keeps a standby told of this controller's standing, for as long as it has a term.
-async fn vouch(
+async fn tell_standing(
     Inbound { request, responder, .. }: Inbound<Follow>,
     mut term: watch::Receiver<Option<Term>>,
     _counted: watch::Receiver<()>,

@@ -1,12 +1,11 @@
-//! What a leader does unasked: timeouts, sweeps, retention, autoscaling and evening out load.
+//! What a leader does unasked: timeouts, sweeps, retention, and sampling and evening out load.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Autoscale, KeyRange, StreamId, TxnId};
+use anabranch_model::StreamId;
 
 use super::Leader;
-use crate::policy::{Autoscaler, Sample, Spread};
+use crate::policy::Spread;
 use crate::state::{PlacementChange, Record, State, Stream, Uptime};
 
 pub struct Chores {
@@ -14,22 +13,12 @@ pub struct Chores {
     swept: Uptime,
     sampled: Uptime,
     retained: Uptime,
-    autoscalers: BTreeMap<StreamId, Autoscaler>,
-    /// The ranges that streams are to have after their next commits.
-    put_off: BTreeMap<StreamId, Vec<KeyRange>>,
 }
 
 impl Chores {
     pub fn new(state: &State, now: Instant) -> Self {
         let uptime = state.clock.uptime;
-        Self {
-            next_tick: now,
-            swept: uptime,
-            sampled: uptime,
-            retained: uptime,
-            autoscalers: BTreeMap::new(),
-            put_off: BTreeMap::new(),
-        }
+        Self { next_tick: now, swept: uptime, sampled: uptime, retained: uptime }
     }
 }
 
@@ -99,61 +88,6 @@ impl Leader {
             self.propose(record);
         }
         cuts.into_iter().for_each(|cut| self.propose(cut));
-    }
-
-    /// What a throttled store takes says nothing of the load, so such times are left out.
-    fn autoscale(&mut self) {
-        if self.hosts.meter.was_throttled() {
-            return;
-        }
-        let mut autoscalers = std::mem::take(&mut self.chores.autoscalers);
-        let goals =
-            self.state().streams.iter().filter_map(|stream| Some((stream.id(), stream.settings.autoscale?)));
-        for (id, goal) in goals.collect::<Vec<(StreamId, Autoscale)>>() {
-            let mut autoscaler = autoscalers.remove(&id).unwrap_or_default();
-            let stream = self.state().streams.get(id).expect("it was just listed");
-            let bytes = stream.latest.segments.iter().map(|it| self.hosts.meter.reading(it.id).sampled_bytes);
-            let (appended, readable) = bytes.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-            autoscaler.note_bytes(appended, readable);
-            let sample = stream.latest.segments.iter().map(|segment| {
-                let reading = self.hosts.meter.reading(segment.id);
-                let (events_per_s, hottest_key_share) =
-                    (reading.sampled_events_per_s, reading.hottest_key_share);
-                Sample { range: segment.range, events_per_s, hottest_key_share }
-            });
-            if let Some(ranges) =
-                autoscaler.step(&sample.collect::<Vec<_>>(), goal, self.around.settings.sample_interval)
-            {
-                self.chores.put_off.insert(id, ranges);
-            }
-            if !autoscaler.awaits_commit() {
-                self.scale_with_load(id);
-            }
-            self.chores.autoscalers.insert(id, autoscaler);
-        }
-        self.chores.put_off.retain(|id, _| self.chores.autoscalers.contains_key(id));
-    }
-
-    /// The streams whose scales wait for a commit, of those that an undecided transaction has written to.
-    pub(super) fn scales_awaiting(&self, txn: TxnId) -> Vec<StreamId> {
-        let State { transactions, streams, .. } = self.state();
-        let is_written = |id: &StreamId| {
-            let receipts = transactions.get(txn).into_iter().flat_map(|it| it.receipts.values());
-            let mut lives = receipts.flat_map(|it| &it.shadows).filter_map(|it| streams.segment(it.0));
-            lives.any(|life| life.stream == *id)
-        };
-        self.chores.put_off.keys().copied().filter(is_written).collect()
-    }
-
-    pub(super) fn scale_with_load(&mut self, id: StreamId) {
-        let Some(ranges) = self.chores.put_off.remove(&id) else { return };
-        let Some(stream) = self.state().streams.get(id).ok().filter(|it| it.may_scale()) else { return };
-        tracing::info!(stream = %stream.name, segments = ranges.len(), "scaling with the load");
-        let successors = stream.lacking(ranges);
-        if !successors.is_empty() && self.begin_scale(id, None, &successors).is_ok() {
-            self.around.env.count("stream_autoscaled");
-            self.chores.autoscalers.entry(id).and_modify(Autoscaler::note_scale);
-        }
     }
 
     /// Moves segments when a container comes into use or is retired, and at no other time.

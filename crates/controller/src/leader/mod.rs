@@ -5,6 +5,7 @@
 //! All that is kept here beside the state can be rebuilt from it, and is, by the next leader.
 
 mod access;
+mod autoscaling;
 mod chores;
 mod commits;
 mod couriers;
@@ -99,6 +100,7 @@ struct Leader {
     waits: streams::Waits,
     commits: commits::Commits,
     scales: scales::Scales,
+    autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
     chores: chores::Chores,
 }
@@ -162,6 +164,7 @@ impl Leader {
             waits: streams::Waits::default(),
             commits: commits::Commits::default(),
             scales: scales::Scales::new(),
+            autoscaling: autoscaling::Autoscaling::default(),
             attendance: groups::Attendance::default(),
             chores: chores::Chores::new(state, now),
             journal: Journal::new(replicated, around.settings.log_writes_per_s, now),

@@ -1,4 +1,4 @@
-//! Takes a planned scale to its seals.
+//! Takes a scale from its plan to its seals.
 //!
 //! Between the two, hosts carry open transactions' shadows to the successors, while commits still go to the
 //! predecessors and wait for nothing. So a commit after the seals has only the last moments to carry, however large it
@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::{ContainerId, StreamId, StreamMap};
+use anabranch_model::{ContainerId, KeyRange, Result, StreamId, StreamMap};
 use anabranch_platform::Task;
+use anabranch_wire::calls::control::Attempt;
 use anabranch_wire::calls::orders::CarryAhead;
 
 use super::Leader;
@@ -23,6 +24,20 @@ pub struct Preparation {
 }
 
 impl Leader {
+    pub(super) fn begin_scale(
+        &mut self,
+        stream: StreamId,
+        attempt: Option<Attempt>,
+        ranges: &[KeyRange],
+    ) -> Result<()> {
+        let (in_use, state) = (self.containers_in_use(), self.journal.state());
+        let successors =
+            self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &in_use)?;
+        state.queues.require_room(successors.iter().map(|site| site.1), &self.around.settings.limits)?;
+        self.propose(Record::PlanScale { stream, attempt, successors });
+        Ok(())
+    }
+
     pub(super) fn resume_scales(&mut self) {
         for stream in self.streams_where(|stream| stream.plan.is_some()) {
             self.advance_scale(stream);

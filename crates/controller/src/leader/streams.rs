@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use anabranch_model::{Cut, Error, KeyRange, Result, StreamId, StreamMap, StreamName};
+use anabranch_model::{Cut, Error, StreamId, StreamMap, StreamName};
 use anabranch_wire::calls::control::{
-    Attempt, ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, GetHead, GetMap,
-    GetSegments, ListStreams, OpenStream, Scale, SegmentDescription, StreamDescription, StreamSummary,
-    TakeCut,
+    ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, GetHead, GetMap, GetSegments,
+    ListStreams, OpenStream, Scale, SegmentDescription, StreamDescription, StreamSummary, TakeCut,
 };
 use anabranch_wire::rpc::{Call, Inbound, Responder};
 
@@ -124,20 +123,6 @@ impl Leader {
                 Err(error) => self.journal.answer(call.responder, Err(error)),
             },
         }
-    }
-
-    pub(super) fn begin_scale(
-        &mut self,
-        stream: StreamId,
-        attempt: Option<Attempt>,
-        ranges: &[KeyRange],
-    ) -> Result<()> {
-        let (in_use, state) = (self.containers_in_use(), self.journal.state());
-        let successors =
-            self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &in_use)?;
-        state.queues.require_room(successors.iter().map(|site| site.1), &self.around.settings.limits)?;
-        self.propose(Record::PlanScale { stream, attempt, successors });
-        Ok(())
     }
 
     pub(super) fn take_cut(&mut self, call: Inbound<TakeCut>) {
