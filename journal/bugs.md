@@ -70,7 +70,7 @@ What it was, what found it, and why earlier tests had not.
 - A host stopped on an assertion, by reading a log entry that was not yet acknowledged. While a shadow was being carried ahead, its commit merged it, a late copy of its append made another of the same name, and the carry's next step read that one. Nothing was lost. Found by the `pipeline` scenario (seeds 66969 and 75668); `a_carry_does_not_read_a_shadow_that_a_late_append_has_made_again_after_its_merge`. Until carrying began before the seals, no shadow that was being carried could be merged. It came in 2 seeds of 82,000, and a change is usually tried on 1,000.
 - A worker with a backlog took some 20 MB into each transaction, more than a throttled log could take in its life, so one that kept being killed seldom committed. Nothing was lost or repeated. Found by the audit (seeds 815 and 820); `a_worker_that_is_replaced_every_few_seconds_gets_through_its_backlog_on_a_throttled_log`. A worker cut its transactions down only after it had seen two fail, and the earlier test's worker lived to see that.
 - A host that was given another `--long-term`, such as a longer list of file stores, was let in. It could not find its containers' objects, and would have put new ones where no other host looks, and truncated the log. A slip in a script on separate machines found it. No test had given hosts different settings. A host now looks for the cluster's badge before it puts or deletes anything, and stops without it. Comparing the locations as text was the other way, but one store may have several addresses, and one path may be a different folder on each machine.
-- Full log servers stayed full for good. A container had tiered everything, but counted that as durable only with a later entry, of orders, which was waiting for the room. Nothing was lost. Found by the `pipeline` scenario (seed 491, once more uploads went at once); it needs a full log, and an entry that overflows just after a tiering record. The mend changes that seed's course, and no other test has the case.
+- Full log servers stayed full for good. A container had tiered everything, but counted that as durable only with a later entry, of orders, which was waiting for the room. Nothing was lost. Found by the `pipeline` scenario (seed 491, once more uploads went at once); it needs a full log, and an entry that overflows just after a tiering record. The mend changes that seed's course, so `a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room` builds the case by hand.
 - Until it had found the badge, a host still read from its storage. With the wrong one, it could have told a reader that an object was missing for good, or served another cluster's object of the same name. And one unreachable file store in its list could hide that the others were wrong. Reading the code found both: the only test gave storage that answered at once. Reads now need the badge too, and each place is looked at by itself.
 - A writer could be told "refused" of an event that was stored and had been read. Its datagram's answer was lost, the stream was deleted, and a copy of the datagram reached a host that had restarted, or came over a second late. Found by reading, in an independent check; `an_event_that_has_been_read_is_not_called_refused_because_a_copy_is`. The rules guarded "stale" against an earlier copy, but took a refusal to hold for all copies, when it holds only for later ones. No test had placed a copy at a chosen moment.
 - A terminal whose last write had been slow waited up to 16 s for an owner that had since died, however long ago that write was. Nothing was lost. Found by reading, in an independent check; `a_slow_spell_does_not_keep_a_terminal_waiting_for_a_host_that_is_lost_soon_or_long_after`. What it knew of slow writes faded only with answers, and no test had a slow spell and then a failure.

@@ -4,6 +4,8 @@
 //! has been replaced, and does not know it, can say nothing at all.
 
 mod bypassing;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
