@@ -9,6 +9,7 @@ mod batch;
 mod census;
 mod client;
 mod feed;
+mod heads;
 mod log;
 mod ownership;
 mod ranges;

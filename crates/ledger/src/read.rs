@@ -8,7 +8,7 @@ use anabranch_model::{Error, LedgerNumber, LogId, Lsn, NodeName, Result};
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::log_server::{Entry, Parts, Read};
 use futures::StreamExt;
-use futures::stream::{self, FuturesUnordered, Stream};
+use futures::stream::FuturesUnordered;
 
 use crate::log::Shared;
 use crate::{LogClient, Stopped};
@@ -17,11 +17,8 @@ use crate::{LogClient, Stopped};
 const READ_BYTES: u64 = 2 << 20;
 /// The next server is asked too, after this share of the patience.
 const HEDGES_PER_PATIENCE: u32 = 4;
-/// Heads are small, and a takeover is waiting for them.
+/// A takeover is waiting for heads, and most are small.
 const HEDGES_OF_HEADS_PER_PATIENCE: u32 = 16;
-/// Heads lie far apart on a server's disk, so a replay asks for several stretches of them at once.
-const ENTRIES_PER_STRETCH: u64 = 256;
-const STRETCHES_AT_ONCE: usize = 4;
 
 /// Reads a log's acknowledged entries.
 #[derive(Clone)]
@@ -63,40 +60,21 @@ impl LogReader {
             .await
     }
 
-    /// Gives the heads of all of `entries`, in order, however long that takes. `waiting` is told what for.
-    pub(crate) fn heads(
+    /// Gives one or more heads from the start of `entries`, however long that takes. `waiting` is told what for.
+    pub(crate) async fn read_heads_patiently(
         &self,
         entries: Range<Lsn>,
         waiting: &(dyn Fn(String) + Sync),
-    ) -> impl Stream<Item = Result<Vec<Entry>, Stopped>> {
-        let starts = (entries.start.0..entries.end.0).step_by(ENTRIES_PER_STRETCH as usize).map(Lsn);
-        let stretches = starts.map(move |start| start..entries.end.min(start + ENTRIES_PER_STRETCH));
-        stream::iter(stretches)
-            .map(move |stretch| self.all_heads(stretch, waiting))
-            .buffered(STRETCHES_AT_ONCE)
-    }
-
-    async fn all_heads(
-        &self,
-        mut unread: Range<Lsn>,
-        waiting: &(dyn Fn(String) + Sync),
     ) -> Result<Vec<Entry>, Stopped> {
-        let (mut heads, mut backoff) =
-            (Vec::new(), Backoff::new(Duration::from_millis(20), Duration::from_millis(500)));
-        while !unread.is_empty() {
+        let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
+        loop {
             self.0.progress.borrow().stopped.clone().map_or(Ok(()), Err)?;
-            match self.read(unread.clone(), Parts::Heads).await {
-                Ok(entries) => {
-                    unread.start += entries.len() as u64;
-                    heads.extend(entries);
-                }
-                Err(error) => {
-                    waiting(error.to_string());
-                    backoff.wait(&self.0.client.env).await;
-                }
+            match self.read(entries.clone(), Parts::Heads).await {
+                Ok(heads) => return Ok(heads),
+                Err(error) => waiting(error.to_string()),
             }
+            backoff.wait(&self.0.client.env).await;
         }
-        Ok(heads)
     }
 }
 

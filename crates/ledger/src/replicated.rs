@@ -4,17 +4,14 @@
 //! therefore runs ahead of the log, and **nothing learned from it may be told to anyone until the entries behind it
 //! are durable**. If the owner is fenced first, the state is thrown away, and the next owner replays what the log has.
 
-use std::pin::pin;
-
 use anabranch_model::{Error, Lsn, codec};
-use anabranch_wire::calls::log_server::Urgency;
+use anabranch_wire::calls::log_server::{Entry, Urgency};
 use bytes::{Bytes, BytesMut};
-use futures::StreamExt;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::batch::{self, Assembler, Contents};
 use crate::selection::is_cramped;
-use crate::{Log, Stopped};
+use crate::{Log, Stopped, heads};
 
 /// What reading one more entry costs a replay, as if it were this many bytes of records.
 const REPLAY_BYTES_PER_ENTRY: u64 = 1024;
@@ -97,17 +94,14 @@ impl<M: Machine> Replicated<M> {
             log,
         };
         let mut assembler = Assembler::default();
-        let mut heads = pin!(reader.heads(unread, waiting));
-        while let Some(entries) = heads.next().await {
-            for entry in entries? {
-                replicated.snapshots.note_entry(entry.head.len(), entry.info.body_bytes as usize);
-                if let Some((contents, batch)) = assembler.add(M::VERSION, &entry.head)? {
-                    replicated.replay(entry.info.lsn, contents, batch)?;
-                }
+        let replay = |entry: Entry| {
+            replicated.snapshots.note_entry(entry.head.len(), entry.info.body_bytes as usize);
+            match assembler.add(M::VERSION, &entry.head)? {
+                Some((contents, batch)) => replicated.replay(entry.info.lsn, contents, batch),
+                None => Ok(()),
             }
-            // The process has other work, such as asking for the next heads.
-            tokio::task::yield_now().await;
-        }
+        };
+        heads::for_each(unread, |entries| reader.read_heads_patiently(entries, waiting), replay).await?;
         Ok(replicated)
     }
 
