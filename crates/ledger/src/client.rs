@@ -8,16 +8,12 @@ use anabranch_model::{Address, ClusterId, Error, Machine, NodeName, Result};
 use anabranch_platform::{Backoff, Env, Task};
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogServerRecord;
-use anabranch_wire::calls::log_server::{Holdings, Identity, Survey};
+use anabranch_wire::calls::log_server::Identity;
 use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use tokio::sync::watch;
 
 use crate::LogSettings;
-
-/// How long a survey that has enough answers waits for the rest.
-const STRAGGLERS_WAIT: Duration = Duration::from_millis(50);
 
 /// The process that will own logs.
 #[derive(Clone, Debug)]
@@ -28,7 +24,6 @@ pub struct Node {
 }
 
 pub(crate) type Roster = Arc<BTreeMap<NodeName, LogServerRecord>>;
-pub(crate) type Answers = BTreeMap<NodeName, Holdings>;
 
 #[derive(Clone)]
 pub struct LogClient {
@@ -103,30 +98,6 @@ impl LogClient {
     fn address_of(&self, server: &NodeName) -> Result<Address> {
         let address = self.roster.borrow().get(server).map(|record| record.address.clone());
         address.ok_or_else(|| Error::Unavailable(format!("log server {server} is not in the registry")))
-    }
-
-    /// Surveys `servers`, until all have answered or failed, or a moment after `enough` have answered.
-    pub(crate) async fn survey(&self, survey: Survey, servers: Vec<NodeName>, enough: usize) -> Answers {
-        let call = |name: NodeName| {
-            let reply = self.prompt_peer(&name).ok()?.call(&survey);
-            Some(reply.map(|reply| (name, reply)))
-        };
-        let mut calls: FuturesUnordered<_> = servers.into_iter().filter_map(call).collect();
-        let mut answers = Answers::new();
-        let mut stragglers_wait = self.env.sleep(STRAGGLERS_WAIT);
-        loop {
-            tokio::select! {
-                biased;
-                reply = calls.next() => match reply {
-                    Some((name, Ok(holdings))) if self.is_current(&name, holdings.identity) => {
-                        answers.insert(name, holdings);
-                    }
-                    Some(_) => {}
-                    None => return answers,
-                },
-                () = &mut stragglers_wait, if answers.len() >= enough => return answers,
-            }
-        }
     }
 }
 

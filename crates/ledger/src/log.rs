@@ -250,7 +250,7 @@ impl Shared {
         result
     }
 
-    pub fn survey(&self) -> Survey {
+    pub fn survey_request(&self) -> Survey {
         let record = self.record();
         Survey {
             log: self.id,

@@ -8,19 +8,18 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_model::{Error, LedgerNumber, LogId, Lsn, NodeName, OwnerEpoch, Result};
+use anabranch_model::{Error, Lsn, NodeName, Result};
 use anabranch_registry::records::{Ledger, LogRecord, Member};
-use anabranch_wire::calls::log_server::{Entry, Parts, Stored, Urgency, WriteBack};
+use anabranch_wire::calls::log_server::{Parts, Urgency};
 
-use crate::client::Answers;
+use crate::copier::Copier;
 use crate::log::Shared;
 use crate::ranges::missing_from;
-use crate::roll::candidates;
 use crate::selection::{is_cramped, on_distinct_machines};
 use crate::settings::quorum;
+use crate::survey::Answers;
 use crate::{LogClient, LogReader, Stopped};
 
-const COPY_BYTES: usize = 2 << 20;
 /// A server that takes this long over one batch of copies is left until the next round.
 const COPY_PATIENCES: u32 = 10;
 
@@ -35,8 +34,7 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
             continue;
         }
         // One survey serves the whole round, since each waits for every server that is away.
-        let servers = log.client.roster().keys().cloned().collect();
-        let answers = log.client.survey(log.survey(), servers, usize::MAX).await;
+        let answers = log.client.survey_all(log.survey_request(), usize::MAX).await;
         for (ledger, entries) in record.closed_ledgers() {
             let is_whole = |server: &&NodeName| {
                 answers
@@ -85,7 +83,7 @@ async fn add_stand_ins(log: &Shared, ledger: &Ledger, answers: &Answers) -> Resu
     let roster = client.roster();
     let holders = ledger.servers().filter_map(|server| roster.get(server));
     let taken: Vec<_> = holders.filter(|holder| !holder.draining).map(|holder| &holder.machine).collect();
-    let mut spares = candidates(client, answers, &[], |_| false);
+    let mut spares = client.candidates(answers);
     spares.retain(|spare| !spare.shunned);
     let wanted =
         ledger.copies.saturating_sub(spares.iter().filter(|spare| !is_new(&spare.member.server)).count());
@@ -129,44 +127,5 @@ async fn fill(log: &Arc<Shared>, ledger: &Ledger, target: &Member, mut gap: Rang
         sent.unwrap_or_else(|| Err(Error::Unavailable("the server is too slow".into())))?;
         client.env.count("ledger_repaired");
         gap.start += entries.len() as u64;
-    }
-}
-
-/// Gives servers copies of one ledger's entries.
-pub(crate) struct Copier<'a> {
-    pub client: &'a LogClient,
-    pub log: LogId,
-    pub owner: OwnerEpoch,
-    pub ledger: LedgerNumber,
-    pub acknowledged: Lsn,
-    pub urgency: Urgency,
-}
-
-impl Copier<'_> {
-    /// Sends in order, and stops at the first failure. A gap would hide from a later takeover that the server
-    /// lacks the entries in it.
-    pub async fn send(&self, target: &Member, mut entries: &[Entry]) -> Result<()> {
-        let Self { client, log, owner, ledger, acknowledged, urgency } = *self;
-        let peer = client.bulk_peer(&target.server)?;
-        while !entries.is_empty() {
-            let mut bytes = 0;
-            let overflows = |entry: &Entry| {
-                bytes += entry.bytes();
-                bytes > COPY_BYTES
-            };
-            let (batch, rest) =
-                entries.split_at(entries.iter().position(overflows).unwrap_or(entries.len()).max(1));
-            entries = rest;
-            let body: Vec<_> =
-                batch.iter().flat_map(|entry| [entry.head.clone(), entry.body.clone()]).collect();
-            let entries = batch.iter().map(|entry| entry.info).collect();
-            let request =
-                WriteBack { log, owner, ledger, boot: target.identity.boot, acknowledged, urgency, entries };
-            match peer.call_with(&request, &body).await?.0 {
-                Stored::Durable(_) => {}
-                refused => return Err(Error::Unavailable(format!("{} answered {refused:?}", target.server))),
-            }
-        }
-        Ok(())
     }
 }

@@ -10,9 +10,8 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::NodeName;
 use anabranch_platform::Task;
-use anabranch_registry::records::{Ledger, Member};
+use anabranch_registry::records::Ledger;
 
-use crate::client::Answers;
 use crate::log::Shared;
 use crate::selection::{Candidate, choose, is_better, is_cramped, on_distinct_machines, ring};
 use crate::window::{Follower, Health};
@@ -57,22 +56,21 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
     if is_ideal(client, &followers(), shunned) {
         return None;
     }
-    let servers = client.roster().keys().cloned().collect();
-    let answers = client.survey(log.survey(), servers, copies).await;
+    let answers = client.survey_all(log.survey_request(), copies).await;
 
     let followers = followers();
     for follower in followers.iter().filter(|follower| follower.health == Health::LeftBehind) {
         env.count("ledger_member_left_behind");
         shunned.add(follower.member.server.clone(), env.now(), client.settings.upkeep_interval);
     }
-    let mut candidates =
-        candidates(client, &answers, &followers, |server| shunned.contains(server, env.now()));
+    let answering = client.candidates_with(&answers, &followers);
+    let mut candidates = shunning(answering.clone(), |server| shunned.contains(server, env.now()));
     // Without a third copy, trouble at either of the others stalls the log. So a doubtful one is soon tried again.
     let fit = candidates.iter().filter(|candidate| !candidate.shunned);
     if on_distinct_machines(fit, |candidate| candidate.machine.clone()).len() < copies {
         let is_shunned =
             |server: &NodeName| shunned.failed_within(server, client.settings.upkeep_interval, env.now());
-        candidates = self::candidates(client, &answers, &followers, is_shunned);
+        candidates = shunning(answering, is_shunned);
     }
     let is_usable = |candidate: &&Candidate| {
         followers.iter().any(|follower| follower.member == candidate.member && !follower.health.is_final())
@@ -99,26 +97,9 @@ fn is_ideal(client: &LogClient, followers: &[Follower], shunned: &Shunned) -> bo
     })
 }
 
-/// The servers that answered, in ring order. A member that is taking appends need not have answered in time.
-pub(crate) fn candidates(
-    client: &LogClient,
-    answers: &Answers,
-    followers: &[Follower],
-    is_shunned: impl Fn(&NodeName) -> bool,
-) -> Vec<Candidate> {
-    let roster = client.roster();
-    let candidates = ring(&roster, &client.node.machine).into_iter().filter_map(|server| {
-        let answered = answers.get(&server.name).map(|holdings| (holdings.identity, holdings.room));
-        let following = followers
-            .iter()
-            .find(|follower| follower.member.server == server.name && follower.health == Health::Well)
-            .map(|follower| (follower.member.identity, follower.room));
-        let (identity, room) = answered.or(following)?;
-        let member = Member { server: server.name.clone(), identity };
-        let shunned = server.draining || is_shunned(&server.name);
-        Some(Candidate { member, machine: server.machine.clone(), room, shunned })
-    });
-    candidates.collect()
+fn shunning(mut candidates: Vec<Candidate>, is_shunned: impl Fn(&NodeName) -> bool) -> Vec<Candidate> {
+    candidates.iter_mut().for_each(|candidate| candidate.shunned |= is_shunned(&candidate.member.server));
+    candidates
 }
 
 async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) -> Result<(), Stopped> {

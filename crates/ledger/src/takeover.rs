@@ -14,19 +14,19 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use crate::absence::Evidence;
-use crate::client::Answers;
+use crate::copier::Copier;
 use crate::ownership::Ownership;
 use crate::ranges::missing;
 use crate::read::LedgerRead;
-use crate::repair::Copier;
-use crate::roll::candidates;
 use crate::selection::{choose, on_distinct_machines};
 use crate::settings::quorum;
+use crate::survey::Answers;
 use crate::vigil::Vigil;
 use crate::{LogClient, Stopped};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// Servers are surveyed while the old ledger is being ended, and again if that takes this long.
+/// Servers are surveyed while the old ledger is being ended, and again if that takes this long. An older answer
+/// would be safe too, but a member that has gone or restarted since costs a roll.
 const ANSWERS_KEPT: Duration = Duration::from_millis(250);
 /// A server that takes this long over its copies is tried again, with whatever others have come up since.
 const WRITE_BACK_PATIENCES: u32 = 10;
@@ -41,28 +41,11 @@ pub(crate) async fn open_next_ledger(
     let record = ownership.record().clone();
     let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
     let (copies, began) = (client.settings.copies, client.env.now());
-    let settle = async {
-        match record.ledgers.last() {
-            Some(ledger) => takeover.settle(ledger).await,
-            None => Ok((Lsn(0), Vec::new())),
-        }
-    };
     let survey = takeover.survey(quorum(copies)).map(Ok);
-    let ((first, stand_ins), answers) = futures::try_join!(settle, survey)?;
-    let mut recent = (client.env.now() < began + ANSWERS_KEPT).then_some(answers);
-    let (answers, chosen) = loop {
-        let answers = match recent.take() {
-            Some(answers) => answers,
-            None => takeover.survey(quorum(copies)).await,
-        };
-        if let Some(chosen) = choose(candidates(client, &answers, &[], |_| false), copies) {
-            break (answers, chosen);
-        }
-        waiting(format!("log servers on {} machines; {} have answered", quorum(copies), answers.len()));
-        client.env.sleep(RETRY_AFTER).await;
-    };
+    let ((first, stand_ins), answers) = futures::try_join!(takeover.settle(), survey)?;
+    let recent = (client.env.now() < began + ANSWERS_KEPT).then_some(answers);
+    let (members, answers) = takeover.choose_members(recent).await;
     require_current_registry(client, &answers).await?;
-    let members = chosen.into_iter().map(|candidate| candidate.member).collect();
     let next =
         Ledger { number: ownership.next_ledger_number(), first, copies, members, stand_ins: Vec::new() };
     let close_and_open = |record: &mut LogRecord| {
@@ -76,6 +59,8 @@ pub(crate) async fn open_next_ledger(
 }
 
 /// A stale registry would have the log end where an older ledger did. Each server that has answered is a witness.
+///
+/// The answers need only be later than the claim. A registry that loses the claim refuses the next write.
 async fn require_current_registry(client: &LogClient, answers: &Answers) -> Result<()> {
     let marks = client.registry.list_patiently::<JournalMark>().await?.entries;
     answers.iter().try_for_each(|(server, holdings)| {
@@ -93,8 +78,9 @@ struct Takeover<'a> {
 }
 
 impl Takeover<'_> {
-    /// Gives the ledger's end, once all before it is on a quorum, and the stand-ins that it took.
-    async fn settle(&self, ledger: &Ledger) -> Result<(Lsn, Vec<NodeName>), Stopped> {
+    /// Gives the open ledger's end, once all before it is on a quorum, and the stand-ins that it took.
+    async fn settle(&self) -> Result<(Lsn, Vec<NodeName>), Stopped> {
+        let Some(ledger) = self.record.ledgers.last() else { return Ok((Lsn(0), Vec::new())) };
         let LogClient { env, settings, .. } = self.client;
         self.client.roster_known().await;
         let mut evidence = Evidence::new(ledger, self.record.checkpoint);
@@ -174,7 +160,7 @@ impl Takeover<'_> {
         let copies = copies?;
 
         let is_member = |server: &NodeName| ledger.servers().any(|member| member == server);
-        let mut targets = candidates(self.client, &answers, &[], |_| false);
+        let mut targets = self.client.candidates(&answers);
         targets.sort_by_key(|target| !is_member(&target.member.server));
         let mut targets = on_distinct_machines(targets, |target| target.machine.clone());
         targets.truncate(ledger.copies);
@@ -221,19 +207,26 @@ impl Takeover<'_> {
         Ok(read)
     }
 
+    /// Waits until a quorum can be had. Gives the next ledger's members, and the survey by which they were chosen.
+    async fn choose_members(&self, mut recent: Option<Answers>) -> (Vec<Member>, Answers) {
+        let copies = self.client.settings.copies;
+        let needed = quorum(copies);
+        loop {
+            let answers = match recent.take() {
+                Some(answers) => answers,
+                None => self.survey(needed).await,
+            };
+            if let Some(chosen) = choose(self.client.candidates(&answers), copies) {
+                return (chosen.into_iter().map(|candidate| candidate.member).collect(), answers);
+            }
+            (self.waiting)(format!("log servers on {needed} machines; {} have answered", answers.len()));
+            self.client.env.sleep(RETRY_AFTER).await;
+        }
+    }
+
     async fn survey(&self, enough: usize) -> Answers {
         self.client.roster_known().await;
-        let servers = self.client.roster().keys().cloned().collect();
-        self.client
-            .survey(
-                Survey {
-                    start: self.record.log_start(),
-                    snapshot_bytes: self.record.snapshot_bytes,
-                    ..Survey::of(self.log)
-                },
-                servers,
-                enough,
-            )
-            .await
+        let (start, snapshot_bytes) = (self.record.log_start(), self.record.snapshot_bytes);
+        self.client.survey_all(Survey { start, snapshot_bytes, ..Survey::of(self.log) }, enough).await
     }
 }

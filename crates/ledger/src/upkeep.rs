@@ -57,7 +57,7 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
         let holders: BTreeSet<_> =
             record.servers().chain(followers.iter().map(|one| &one.member.server)).cloned().collect();
         let servers: Vec<_> = holders.union(&last_surveyed).cloned().collect();
-        let answers = client.survey(log.survey(), servers, usize::MAX).await;
+        let answers = client.survey(log.survey_request(), servers, usize::MAX).await;
 
         if let Some(epoch) =
             answers.values().map(|holdings| holdings.fence).max().filter(|epoch| *epoch > log.epoch)
