@@ -5,8 +5,8 @@
 //! | | |
 //! | --- | --- |
 //! | decides, without I/O | `store`, on top of `index`, `budget` and `journal` |
-//! | starts | `boot`, `recovery`, `mark` |
-//! | serves | `server`, `queue`, `writer`, `reader`, `rate_limit` |
+//! | starts | `boot`, `folder`, `recovery`, `mark` |
+//! | serves | `server`, `queue`, `writer`, `company`, `rate_limit`, `reader`, `marking` |
 
 mod boot;
 mod budget;
@@ -15,6 +15,7 @@ mod folder;
 mod index;
 mod journal;
 mod mark;
+mod marking;
 mod queue;
 mod rate_limit;
 mod reader;

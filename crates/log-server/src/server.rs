@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +9,7 @@ use std::time::Duration;
 use anabranch_model::{ClusterId, Error, LogId, NodeName, Result};
 use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
 use anabranch_registry::Registry;
-use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord};
+use anabranch_registry::records::LogRecord;
 use anabranch_wire::calls::log_server::{Holdings, LogServerCall, MarkNumber, Read, Survey};
 use anabranch_wire::rpc::{Inbound, Server};
 use parking_lot::Mutex;
@@ -19,12 +18,12 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::boot::{Booted, boot};
 use crate::company::Company;
 use crate::folder::{Folder, Manifests, disk_failed};
-use crate::mark::{MarkFile, Noted, name_taken};
+use crate::mark::{MarkFile, Noted};
+use crate::marking::{guard_name_when_idle, note_marks, remember_marks};
 use crate::queue::{Queue, Writer};
 use crate::store::{Store, Write};
 use crate::{Settings, reader, writer};
 
-const MARK_INTERVAL: Duration = Duration::from_secs(1);
 const LAST_MARK_PATIENCE: Duration = Duration::from_secs(2);
 /// A log that has not been surveyed for this long is looked up in the registry.
 const SURVEY_PATIENCE: Duration = Duration::from_secs(5);
@@ -125,7 +124,7 @@ pub(crate) struct Shared {
     pub job_queued: Notify,
     pub file_wanted: Notify,
     pub write_limit: watch::Sender<Option<u64>>,
-    confirmed_mark: watch::Sender<MarkNumber>,
+    pub confirmed_mark: watch::Sender<MarkNumber>,
     reads: Semaphore,
 }
 
@@ -201,72 +200,6 @@ impl State {
     fn take_unsurveyed(&mut self) -> BTreeSet<LogId> {
         let pinning: BTreeSet<_> = self.store.journal.files.full().flat_map(|file| file.logs()).collect();
         &pinning - &std::mem::take(&mut self.surveyed)
-    }
-}
-
-async fn note_marks(
-    shared: &Shared,
-    registry: &Registry,
-    name: &NodeName,
-    mut noted: Noted,
-    stopping: &Notify,
-) -> Result<()> {
-    loop {
-        let is_last = shared.env.timeout(MARK_INTERVAL, stopping.notified()).await.is_some();
-        let (durable, has_news) = {
-            let store = &mut shared.state.lock().store;
-            (store.journal.durable(), std::mem::take(&mut store.has_news))
-        };
-        if has_news || durable.0 != noted.mark.position {
-            noted.advance(registry, name, durable).await?;
-            shared.confirmed_mark.send_replace(noted.mark.number);
-        }
-        if is_last {
-            return Ok(());
-        }
-    }
-}
-
-async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infallible> {
-    let mut marks = shared.confirmed_mark.subscribe();
-    loop {
-        let number = *marks.borrow_and_update();
-        file.write(number).await?;
-        marks.changed().await.expect("the server outlives its tasks");
-    }
-}
-
-/// A busy server learns from its marks that it has been replaced, and spares the registry a watch.
-async fn guard_name_when_idle(
-    shared: &Shared,
-    registry: &Registry,
-    name: &NodeName,
-    first: JournalMark,
-) -> Error {
-    let mut marks = shared.confirmed_mark.subscribe();
-    loop {
-        tokio::select! {
-            biased;
-            error = guard_name(&shared.env, registry, name, first) => return error,
-            _ = marks.changed() => {}
-        }
-        while shared.env.timeout(2 * MARK_INTERVAL, marks.changed()).await.is_some() {}
-    }
-}
-
-async fn guard_name(env: &Env, registry: &Registry, name: &NodeName, first: JournalMark) -> Error {
-    loop {
-        if let Ok(Some(record)) = registry.get::<LogServerRecord>(name).await {
-            if record.value.identity.boot != first.identity.boot {
-                let Ok(mark) = registry.get_patiently::<JournalMark>(name).await else {
-                    return name_taken(name);
-                };
-                let found = JournalMark::require(mark.map(|mark| mark.value), name, first.number);
-                return found.err().unwrap_or_else(|| name_taken(name));
-            }
-            registry.watch_one::<LogServerRecord>(name, record.revision).await.ok();
-        }
-        env.sleep(MARK_INTERVAL).await;
     }
 }
 
