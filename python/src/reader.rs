@@ -1,12 +1,12 @@
 //! Readers. Nothing is read ahead on Python's side, so a position is exactly what Python has been given.
 
+use anabranch_model::Token;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
 use crate::call::Call;
 use crate::event::Event;
 use crate::process::{Exclusive, Local};
-use crate::stream::token;
 
 #[pyclass(frozen, module = "anabranch._native")]
 pub struct Reader(Exclusive<anabranch_client::Reader>);
@@ -33,6 +33,6 @@ impl Reader {
 
     fn position(&self) -> PyResult<String> {
         let in_use = |_| PyRuntimeError::new_err("another thread or task is reading; ask between reads");
-        Ok(token(self.0.get()?.try_lock().map_err(in_use)?.position()))
+        Ok(Token::from(self.0.get()?.try_lock().map_err(in_use)?.position()).to_string())
     }
 }

@@ -1,7 +1,7 @@
 //! A handle on one stream. Positions and cuts cross to Python as the tokens that the command line uses.
 
 use anabranch_client::{
-    Autoscale, CommitMode, Cut, Error, KeyRange, Position, ReadOptions, Result, Retention, ScalePlan, Start,
+    Autoscale, CommitMode, Error, KeyRange, Position, ReadOptions, Result, Retention, ScalePlan, Start,
     StreamSettings, WorkerOptions,
 };
 use anabranch_model::Token;
@@ -150,10 +150,6 @@ impl Stream {
         let stream = self.get()?;
         Ok(Call::new(async move { stream.worker(&group, options).await.map(Worker::new) }))
     }
-}
-
-pub fn token(position: Position) -> String {
-    Token(Cut { positions: vec![position] }).to_string()
 }
 
 fn keys((index, count): (u32, u32)) -> Result<KeyRange> {

@@ -91,13 +91,18 @@ pub fn summary(stream: &StreamSummary) -> Value {
     })
 }
 
-/// The summary, and the present segments in key order.
+/// The summary, and the present segments.
 pub fn description(stream: &StreamDescription) -> Value {
+    let mut json = summary(&stream.summary);
+    json["active"] = active_segments(stream).into_iter().map(segment).collect();
+    json
+}
+
+/// Those that are not sealed, in key order.
+pub fn active_segments(stream: &StreamDescription) -> Vec<&SegmentDescription> {
     let mut active: Vec<_> = stream.segments.iter().filter(|segment| segment.sealed.is_none()).collect();
     active.sort_by_key(|described| described.segment.range);
-    let mut json = summary(&stream.summary);
-    json["active"] = active.into_iter().map(segment).collect();
-    json
+    active
 }
 
 fn segment(SegmentDescription { segment, created, length, .. }: &SegmentDescription) -> Value {

@@ -23,6 +23,12 @@ impl Token {
     }
 }
 
+impl From<Position> for Token {
+    fn from(position: Position) -> Self {
+        Self(Cut { positions: vec![position] })
+    }
+}
+
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = codec::encode_versioned(VERSION, &self.0);

@@ -1,7 +1,7 @@
 //! `anabranch group`.
 
 use anabranch_client::GroupDescription;
-use anabranch_model::{Cut, GroupName, KeyRange, Token};
+use anabranch_model::{GroupName, KeyRange, Token};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
@@ -73,5 +73,5 @@ fn json(group: &GroupDescription) -> Value {
 }
 
 fn position(group: &GroupDescription) -> Token {
-    Token(Cut { positions: vec![group.position.clone()] })
+    group.position.clone().into()
 }

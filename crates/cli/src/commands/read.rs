@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream};
-use anabranch_model::{Cut, StreamName, Token};
+use anabranch_model::{StreamName, Token};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures::FutureExt;
@@ -128,7 +128,7 @@ impl Settings {
 
     fn note_position(&self, reader: &Reader) -> Result<()> {
         let Some(path) = &self.position_file else { return Ok(()) };
-        let token = Token(Cut { positions: vec![reader.position()] });
+        let token = Token::from(reader.position());
         replace(path, &format!("{token}\n")).with_context(|| format!("cannot write {}", path.display()))
     }
 }

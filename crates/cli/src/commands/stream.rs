@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_client::{Client, ScalePlan, SegmentDescription, StreamDescription, StreamSummary};
-use anabranch_http::json::{description, summary};
+use anabranch_http::json::{active_segments, description, summary};
 use anabranch_model::{Autoscale, Epoch, KeyRange, SegmentId, StreamName, StreamSettings};
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
@@ -171,11 +171,10 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
 }
 
 fn describe(stream: &StreamDescription, output: Output) -> Result<()> {
-    let mut segments: Vec<_> = stream.segments.iter().filter(|segment| segment.sealed.is_none()).collect();
-    segments.sort_by_key(|described| described.segment.range);
-    let rows = segments.iter().map(|SegmentDescription { segment, created, length, .. }| {
-        format!("{}\t{}\t{}\t{created}\t{}", segment.id, segment.range, segment.container, size(length.0))
-    });
+    let rows =
+        active_segments(stream).into_iter().map(|SegmentDescription { segment, created, length, .. }| {
+            format!("{}\t{}\t{}\t{created}\t{}", segment.id, segment.range, segment.container, size(length.0))
+        });
     let rows = table("SEGMENT\tKEYS\tCONTAINER\tSINCE EPOCH\tLENGTH", rows);
     output.show(&description(stream), format!("{}\n\n{rows}", table(HEADING, [summary_row(&stream.summary)])))
 }

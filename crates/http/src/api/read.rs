@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{ReadOptions, Reader, Start, Stream};
-use anabranch_model::{Cut, Error, Position, Result, Token};
+use anabranch_model::{Error, Result, Token};
 use anabranch_platform::Env;
 use axum::body::Body;
 use axum::extract::State;
@@ -139,11 +139,7 @@ impl Pages {
     }
 
     fn render(&self, Page { events, done }: &Page) -> String {
-        let (events, position) = (events.join(","), token(self.reader.position()));
+        let (events, position) = (events.join(","), Token::from(self.reader.position()));
         format!("{{\"events\":[{events}],\"position\":\"{position}\",\"done\":{done}}}\n")
     }
-}
-
-pub fn token(position: Position) -> Token {
-    Token(Cut { positions: vec![position] })
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_client::ScalePlan;
-use anabranch_model::{Autoscale, Result, Retention, StreamName, StreamSettings};
+use anabranch_model::{Autoscale, Result, Retention, StreamName, StreamSettings, Token};
 use axum::Json;
 use axum::http::StatusCode;
 use serde::Deserialize;
@@ -11,7 +11,6 @@ use serde_json::{Value, json};
 
 use super::body::Received;
 use super::caller::{Caller, Target};
-use super::read::token;
 use crate::failure::{Answer, Failure};
 use crate::json::{self, invalid};
 
@@ -81,7 +80,7 @@ pub async fn scale(target: Target, body: Received) -> Answer {
 
 pub async fn cut(target: Target) -> Answer {
     let tail = target.open().await?.tail().await.map_err(Failure::harmless)?;
-    Ok(Json(json!({ "cut": token(tail).to_string() })))
+    Ok(Json(json!({ "cut": Token::from(tail).to_string() })))
 }
 
 pub async fn delete(target: Target) -> Answer<StatusCode> {
