@@ -35,12 +35,14 @@ audit: build tools
 	target/release/anabranch-audit run --python $(VENV)/python --clusters 2 $(AUDIT)
 
 # Many more simulated clusters and real faults than `make test` runs. SIM_THREADS limits the simulator's cores.
-SEEDS = 100000
+# Without FIRST_SEED, the simulator starts at 0 and the audit draws its own. Under 100,000 SEEDS need not reach the rarest paths.
+SEEDS ?= 100000
+FROM_SEED = $(FIRST_SEED:%=--seed %)
 soak: build tools
-	cargo run --profile sim --locked -p anabranch-sim -- ledger --seeds $(SEEDS)
-	cargo run --profile sim --locked -p anabranch-sim -- pipeline --seeds $(SEEDS)
+	cargo run --profile sim --locked -p anabranch-sim -- ledger $(FROM_SEED) --seeds $(SEEDS)
+	cargo run --profile sim --locked -p anabranch-sim -- pipeline $(FROM_SEED) --seeds $(SEEDS)
 	@python/tools/install dev
-	target/release/anabranch-audit run --python $(VENV)/python --clusters 4 --faults 60
+	target/release/anabranch-audit run --python $(VENV)/python $(FROM_SEED) --clusters 4 --faults 60
 
 # Plants protocol bugs one at a time, and requires that each is caught. MUTANTS names some to run only those.
 mutants:

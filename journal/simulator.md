@@ -5,6 +5,7 @@ such a moment rarely, and never twice. So whole clusters run on one thread, wher
 
 ```
 make soak                                                              # 100,000 seeds of each scenario
+make soak FIRST_SEED=300000 SEEDS=50000                                # other seeds
 make mutants                                                           # can the checks fail?
 WORLD_LOG=debug cargo run --profile sim -p anabranch-sim -- ledger --seed 7    # watch one
 ```
