@@ -22,6 +22,7 @@ mod report;
 mod scratch;
 mod servers;
 mod store;
+mod threads;
 mod workload;
 
 use std::process::exit;

@@ -4,6 +4,8 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use crate::history::{Program, Usage};
+
 /// Since the process started, in all its threads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
@@ -37,6 +39,32 @@ impl Counters {
 
     pub fn cpu_s(self) -> f64 {
         self.user_s + self.system_s
+    }
+}
+
+/// A process's use from time 0, over restarts.
+pub struct Meter {
+    pub usage: Usage,
+    latest: Counters,
+}
+
+impl Meter {
+    pub fn start(name: String, program: Program, pid: u32) -> Self {
+        let usage = Usage { name, program, user_s: 0.0, system_s: 0.0, written_bytes: 0 };
+        Self { usage, latest: Counters::of(pid).unwrap_or_default() }
+    }
+
+    pub fn update(&mut self, pid: u32) {
+        let Some(now) = Counters::of(pid) else { return };
+        let used = now.since(std::mem::replace(&mut self.latest, now));
+        self.usage.user_s += used.user_s;
+        self.usage.system_s += used.system_s;
+        self.usage.written_bytes += used.written_bytes;
+    }
+
+    /// The process has been started again, and counts from zero.
+    pub fn note_restart(&mut self) {
+        self.latest = Counters::default();
     }
 }
 

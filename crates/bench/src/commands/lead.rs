@@ -8,8 +8,9 @@ use tokio::net::TcpListener;
 
 use crate::director::{self, Venue};
 use crate::history::{History, Part};
-use crate::load::{self, Share, block_on};
+use crate::load::{self, Share};
 use crate::store::{Address, Entrance};
+use crate::threads::{Job, block_on};
 use crate::workload::Workload;
 
 /// Runs the first share of the load, and the director beside it.
@@ -35,23 +36,5 @@ pub fn lead(
             history.notes.absorb(notes?);
             Ok(history)
         }
-    }
-}
-
-/// A part that runs on a thread of this process.
-pub struct Job<T>(std::thread::JoinHandle<Result<T>>);
-
-impl<T: Send + 'static> Job<T> {
-    pub fn start(name: &str, work: impl AsyncFnOnce() -> Result<T> + Send + 'static) -> Self {
-        Self(
-            std::thread::Builder::new()
-                .name(name.into())
-                .spawn(|| block_on(work()))
-                .expect("a thread can be started"),
-        )
-    }
-
-    pub fn finish(self) -> Result<T> {
-        self.0.join().expect("a panic ends the process")
     }
 }

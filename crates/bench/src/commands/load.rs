@@ -9,8 +9,9 @@ use super::args::PartArgs;
 use super::lead::lead;
 use super::raise_file_limit;
 use crate::history::Part;
-use crate::load::{self, Share, block_on};
+use crate::load::{self, Share};
 use crate::store::{Address, Credentials, Entrance};
+use crate::threads::block_on;
 
 #[derive(Args)]
 pub struct Load {

@@ -14,16 +14,17 @@ use clap::Args;
 #[cfg(not(feature = "kafka"))]
 use super::args::NO_KAFKA;
 use super::args::{SiteArgs, StoreArgs, WorkloadArgs};
-use super::lead::{Job, lead};
+use super::lead::lead;
 use super::output::{judge, keep_logs};
 use super::raise_file_limit;
 use crate::history::{History, Part, Store};
 #[cfg(feature = "kafka")]
 use crate::kafka;
-use crate::load::{self, Share, block_on};
+use crate::load::{self, Share};
 use crate::scratch;
 use crate::servers::{self, Site};
 use crate::store::{self, Address, Entrance};
+use crate::threads::{Job, block_on};
 use crate::workload::Workload;
 
 #[derive(Args)]

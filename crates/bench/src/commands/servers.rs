@@ -6,8 +6,8 @@ use clap::Args;
 use super::args::{PartArgs, SiteArgs};
 use super::output::keep_logs;
 use crate::history::{History, Part};
-use crate::load::block_on;
 use crate::servers::{self, Machines, Site};
+use crate::threads::block_on;
 
 #[derive(Args)]
 pub struct Servers {

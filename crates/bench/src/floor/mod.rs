@@ -21,7 +21,7 @@ use self::clients::Clients;
 use self::flow::Flow;
 use crate::clock::Clock;
 use crate::history::{Program, Usage};
-use crate::servers::Account;
+use crate::meter::Meter;
 use crate::workload::Workload;
 
 const COPIES: usize = 3;
@@ -84,18 +84,18 @@ impl Cost {
         }
 
         let servers = || hosts.iter().chain(&logs).chain([&long_term]);
-        let open = |server: &Server| Account::open(server.name.clone(), server.program, server.process.id());
-        let (mut accounts, clock) = (servers().map(open).collect::<Vec<_>>(), Clock::new(SystemTime::now()));
+        let meter = |server: &Server| Meter::start(server.name.clone(), server.program, server.process.id());
+        let (mut meters, clock) = (servers().map(meter).collect::<Vec<_>>(), Clock::new(SystemTime::now()));
         std::thread::scope(|scope| {
             let running: Vec<_> =
                 clients.into_iter().map(|it| scope.spawn(|| it.run(workload, &clock))).collect();
             running.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
         })?;
         let run_s = clock.now().seconds();
-        accounts.iter_mut().zip(servers()).for_each(|(account, server)| account.update(server.process.id()));
+        meters.iter_mut().zip(servers()).for_each(|(meter, server)| meter.update(server.process.id()));
 
-        let processes: Vec<_> = accounts.into_iter().map(|account| account.usage).collect();
-        let server_cpu_s: f64 = processes.iter().map(|usage| usage.user_s + usage.system_s).sum();
+        let processes: Vec<_> = meters.into_iter().map(|meter| meter.usage).collect();
+        let server_cpu_s: f64 = processes.iter().map(Usage::cpu_s).sum();
         let written_mb = processes.iter().map(|usage| usage.written_bytes).sum::<u64>() as f64 / 1e6;
         // The operating system counts in ticks, so a very light load may seem to have cost nothing.
         let score = events as f64 / server_cpu_s.max(0.01);
@@ -126,7 +126,7 @@ impl fmt::Display for Cost {
         let [hosts, logs, long_term] =
             [Program::Host, Program::LogServer, Program::FileStore].map(|program| {
                 let its = processes.iter().filter(|usage| usage.program == program);
-                its.map(|usage| usage.user_s + usage.system_s).sum::<f64>()
+                its.map(Usage::cpu_s).sum::<f64>()
             });
         write!(f, "score {score:.0} (servers {server_cpu_s:.1} CPU s: hosts {hosts:.1}, logs {logs:.1}, ")?;
         write!(f, "long-term {long_term:.1}), in {run_s:.1} s, writing {written_mb_s:.0} MB/s")

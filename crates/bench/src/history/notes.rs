@@ -172,3 +172,9 @@ pub struct Usage {
     pub system_s: f64,
     pub written_bytes: u64,
 }
+
+impl Usage {
+    pub fn cpu_s(&self) -> f64 {
+        self.user_s + self.system_s
+    }
+}

@@ -12,9 +12,10 @@ use super::Subject;
 use crate::clock::Clock;
 use crate::events::{Planned, payload};
 use crate::history::{AttemptId, Reader, Reading, Sent};
-use crate::load::{block_on, observe, record};
+use crate::load::{observe, record};
 use crate::servers::{Registry, Site};
 use crate::store::{self, ReadOptions, Start, Stream};
+use crate::threads::block_on;
 use crate::workload::Workload;
 
 /// The client's own tasks get a turn after this many.

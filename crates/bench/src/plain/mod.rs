@@ -126,7 +126,7 @@ impl Report {
     fn new(workload: &Workload, history: History) -> Self {
         let verdict = check(workload, &history);
         let (violations, History { sent, notes, .. }) = (verdict.findings.violations(), history);
-        let server_cpu_s = notes.processes.iter().map(|usage| usage.user_s + usage.system_s).sum();
+        let server_cpu_s = notes.processes.iter().map(Usage::cpu_s).sum();
         let written_bytes: u64 = notes.processes.iter().map(|usage| usage.written_bytes).sum();
         Self {
             pass: violations.is_empty() && notes.mishaps.is_empty(),

@@ -99,7 +99,7 @@ impl Report {
         let catchups = bounds::catchup_times(workload, history);
 
         let committed = || verdict.transactions.iter().filter(|txn| txn.committed);
-        let server_cpu_s = notes.processes.iter().map(|usage| usage.user_s + usage.system_s).sum();
+        let server_cpu_s = notes.processes.iter().map(Usage::cpu_s).sum();
         let event_bytes: u64 = history.sent.iter().map(|sent| u64::from(sent.bytes)).sum();
         let written_per_byte = |program| {
             let processes = notes.processes.iter().filter(|usage| usage.program == program);

@@ -19,8 +19,8 @@ use tokio::sync::watch;
 use super::firewall::Firewall;
 use crate::affliction::Afflictions;
 use crate::clock::Clock;
-use crate::history::{Notes, Program, Usage};
-use crate::meter::Counters;
+use crate::history::{Notes, Program};
+use crate::meter::Meter;
 use crate::workload::Action;
 
 /// What a server that ends by itself had used since the last look is still there to read, until it is waited for.
@@ -48,33 +48,11 @@ struct State {
     cap_bytes_per_s: Option<u64>,
 }
 
-/// A process's use from time 0, over restarts.
-pub struct Account {
-    pub usage: Usage,
-    latest: Counters,
-}
-
-impl Account {
-    pub fn open(name: String, program: Program, pid: u32) -> Self {
-        let usage = Usage { name, program, user_s: 0.0, system_s: 0.0, written_bytes: 0 };
-        Self { usage, latest: Counters::of(pid).unwrap_or_default() }
-    }
-
-    pub fn update(&mut self, pid: u32) {
-        let Some(now) = Counters::of(pid) else { return };
-        let used = now.since(std::mem::replace(&mut self.latest, now));
-        self.usage.user_s += used.user_s;
-        self.usage.system_s += used.system_s;
-        self.usage.written_bytes += used.written_bytes;
-    }
-}
-
 impl Keeper {
     /// From the end of the drain the server is free of faults, and no longer measured. It is killed at `done`.
     pub async fn run(mut self, clock: Clock, mut done: watch::Receiver<()>) -> Result<Notes> {
         clock.until(Duration::ZERO).await;
-        let mut account =
-            Account::open(self.node.name.clone(), program(self.node.role), self.node.process.id());
+        let mut meter = Meter::start(self.node.name.clone(), program(self.node.role), self.node.process.id());
         let (mut state, mut capping, mut notes) = (State::default(), None, Notes::default());
         let (mut running, mut looks) = (true, tokio::time::interval(LOOK_EVERY));
         while running {
@@ -84,10 +62,10 @@ impl Keeper {
                 more = self.faults.change(&clock, pid) => running = more,
                 _ = looks.tick() => {}
             }
-            pid.inspect(|pid| account.update(*pid));
+            pid.inspect(|pid| meter.update(*pid));
             notes.mishaps.extend(self.unbidden_end(&clock)?);
             let (before, wanted) = (state, self.wanted());
-            self.apply(before, wanted, &mut account)?;
+            self.apply(before, wanted, &mut meter)?;
             let capped_before = before.cap_bytes_per_s.filter(|_| !before.down);
             if !wanted.down && wanted.cap_bytes_per_s != capped_before {
                 capping = Some(self.cap(wanted.cap_bytes_per_s));
@@ -97,7 +75,7 @@ impl Keeper {
         done.changed().await.ok();
         drop(capping);
         notes.mishaps.extend(self.unbidden_end(&clock)?);
-        notes.processes.push(account.usage);
+        notes.processes.push(meter.usage);
         notes.hits = self.faults.into_hits();
         Ok(notes)
     }
@@ -123,7 +101,7 @@ impl Keeper {
         }
     }
 
-    fn apply(&mut self, before: State, wanted: State, account: &mut Account) -> Result<()> {
+    fn apply(&mut self, before: State, wanted: State, meter: &mut Meter) -> Result<()> {
         if wanted.down && !before.down {
             self.pid.store(0, Relaxed);
             self.node.process.kill()?;
@@ -134,7 +112,7 @@ impl Keeper {
         if before.down && !wanted.down {
             self.node.process.restart()?;
             self.pid.store(self.node.process.id(), Relaxed);
-            account.latest = Counters::default();
+            meter.note_restart();
         }
         match (before.frozen && !before.down, wanted.frozen) {
             _ if self.pid.load(Relaxed) == 0 => {}

@@ -17,7 +17,6 @@ use anyhow::Result;
 use tokio::runtime::Builder;
 use tokio::sync::{mpsc, watch};
 
-pub use self::keeper::Account;
 use self::keeper::Keeper;
 pub use self::site::{Machines, Registry, Site, list};
 pub use self::watched::Watched;
@@ -25,7 +24,7 @@ use crate::affliction::{Afflict, Afflictions};
 use crate::clock::Clock;
 use crate::history::{Notes, Part, Program, Target};
 use crate::link::{self, Cue};
-use crate::meter;
+use crate::meter::{self, Meter};
 use crate::store::Address;
 use crate::workload::Workload;
 
@@ -55,7 +54,7 @@ async fn follow(
 
     clock.until(Duration::ZERO).await;
     let mut etcd: Vec<_> =
-        site.etcd.iter().map(|(name, pid)| Account::open(name.clone(), Program::Registry, *pid)).collect();
+        site.etcd.iter().map(|(name, pid)| Meter::start(name.clone(), Program::Registry, *pid)).collect();
     let (mut notes, mut ticks) =
         (Notes { parts: vec![part], ..Notes::default() }, tokio::time::interval(PEAKS_EVERY));
     loop {
@@ -64,7 +63,7 @@ async fn follow(
             cue = next_cue() => match cue? {
                 Cue::Fault { index, targets } => kept.hit(index, &targets),
                 Cue::Stop => {
-                    etcd.iter_mut().zip(&site.etcd).for_each(|(account, (_, pid))| account.update(*pid));
+                    etcd.iter_mut().zip(&site.etcd).for_each(|(meter, (_, pid))| meter.update(*pid));
                     kept.faults.clear();
                 }
                 Cue::Done => break,
@@ -78,8 +77,8 @@ async fn follow(
     while let Some(report) = reported.recv().await {
         notes.absorb(report?);
     }
-    for (account, (name, pid)) in etcd.into_iter().zip(&site.etcd) {
-        notes.processes.push(account.usage);
+    for (meter, (name, pid)) in etcd.into_iter().zip(&site.etcd) {
+        notes.processes.push(meter.usage);
         notes.mishaps.extend((meter::resident_bytes(*pid) == 0).then(|| format!("{name} ended by itself")));
     }
     notes.processes.sort_by(|a, b| a.name.cmp(&b.name));

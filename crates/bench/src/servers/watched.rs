@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use super::{Site, follow};
 use crate::history::{Notes, Part};
 use crate::link::Cue;
-use crate::load::block_on;
+use crate::threads::block_on;
 use crate::workload::Workload;
 
 pub struct Watched {

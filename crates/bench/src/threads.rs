@@ -1,11 +1,11 @@
-//! Threads for one kind of client, so that a burst of one kind cannot hold up another.
+//! Threads that each have a runtime of their own, so that a burst of one kind of work cannot hold up another.
 
 use anyhow::Result;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-/// Each thread has a runtime of its own, so a client instance and all its tasks stay on one.
+/// For one kind of client. An instance and all its tasks stay on one of them.
 pub struct Threads {
     runtimes: Vec<(Handle, oneshot::Sender<()>)>,
     turn: usize,
@@ -38,4 +38,22 @@ impl Threads {
 /// Makes the present thread such a one.
 pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     Builder::new_current_thread().enable_all().build()?.block_on(work)
+}
+
+/// A part that runs on a thread of this process.
+pub struct Job<T>(std::thread::JoinHandle<Result<T>>);
+
+impl<T: Send + 'static> Job<T> {
+    pub fn start(name: &str, work: impl AsyncFnOnce() -> Result<T> + Send + 'static) -> Self {
+        Self(
+            std::thread::Builder::new()
+                .name(name.into())
+                .spawn(|| block_on(work()))
+                .expect("a thread can be started"),
+        )
+    }
+
+    pub fn finish(self) -> Result<T> {
+        self.0.join().expect("a panic ends the process")
+    }
 }

@@ -1,0 +1,55 @@
+//! How many threads, readers and sockets a workload's load takes.
+
+use crate::history::Reader;
+use crate::store::KeyRange;
+use crate::workload::{Burst, Workload};
+
+/// These leave a thread mostly idle, so that it adds no latency of its own.
+const EVENTS_PER_S_PER_TERMINAL_THREAD: f64 = 10e3;
+const BYTES_PER_S_PER_TERMINAL_THREAD: f64 = 20e6;
+const CLIENTS_PER_TERMINAL_THREAD: f64 = 1000.0;
+const BYTES_PER_S_PER_READER_SHARD: f64 = 25e6;
+const MOST_READER_SHARDS: u32 = 64;
+
+/// About how many sockets the whole load opens. A terminal needs one, and a heavy client one for each host.
+pub fn sockets(workload: &Workload) -> u64 {
+    let heavy = u64::from(workload.workers()) + readers(workload, 1).len() as u64;
+    u64::from(workload.terminals.clients) * 5 / 4 + heavy * u64::from(workload.hosts + 1)
+}
+
+/// Enough for the height of a burst.
+pub fn terminal_threads(workload: &Workload) -> f64 {
+    let terminals = &workload.terminals;
+    let squeeze = |burst: Burst| 1.0 + burst.share * (burst.period.div_duration_f64(burst.width) - 1.0);
+    let events_per_s = peak_events_per_s(workload) * terminals.burst.map_or(1.0, squeeze);
+    (events_per_s / EVENTS_PER_S_PER_TERMINAL_THREAD)
+        .max(events_per_s * terminals.mean_event_bytes() / BYTES_PER_S_PER_TERMINAL_THREAD)
+        .max(f64::from(terminals.clients) / CLIENTS_PER_TERMINAL_THREAD)
+}
+
+/// Every key range of every reader, with its stream. There are a power of two, so that they seldom divide a segment.
+pub fn readers(workload: &Workload, parts: u32) -> Vec<(Reader, u32, KeyRange)> {
+    let event_bytes = workload.terminals.mean_event_bytes();
+    let wanted = peak_events_per_s(workload) * event_bytes.max(500.0) / BYTES_PER_S_PER_READER_SHARD;
+    let shards = (wanted.ceil() as u32).max(parts).min(MOST_READER_SHARDS).next_power_of_two();
+
+    let mut readers = vec![(Reader::Final, workload.last_stream(), shards)];
+    readers.extend((0..workload.tail_readers).map(|index| (Reader::Tail(index), 0, shards)));
+    readers.extend(
+        workload
+            .catchups
+            .iter()
+            .zip(0..)
+            .map(|(row, index)| (Reader::Catchup(index), row.stream, 2 * shards)),
+    );
+    let audit_expires = workload.stages.audit.is_some() && workload.retention.is_some();
+    readers.extend(audit_expires.then_some((Reader::Auditor, workload.audit_stream(), shards)));
+    readers.extend(workload.streams().map(|stream| (Reader::Inspector(stream), stream, shards)));
+    let divide =
+        |(reader, stream, shards)| KeyRange::ALL.divide(shards).map(move |keys| (reader, stream, keys));
+    readers.into_iter().flat_map(divide).collect()
+}
+
+fn peak_events_per_s(workload: &Workload) -> f64 {
+    workload.terminals.rate.extremes(0.0..=workload.duration.as_secs_f64()).1
+}
