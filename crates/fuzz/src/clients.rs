@@ -13,11 +13,10 @@ use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::*;
 use anabranch_wire::voucher::Voucher;
 use anabranch_world::World;
-use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 
 use crate::caller::Caller;
-use crate::objects::{read_all, restart};
+use crate::rig::{event_in, restart, use_every_stream};
 use crate::{Dice, SECOND};
 
 /// What a well-behaved client would know, so that its calls get far before they are bent.
@@ -68,30 +67,8 @@ pub fn calls(dice: Dice) {
     });
 }
 
-pub(crate) async fn use_every_stream(client: &Client) -> Result<()> {
-    client.create_stream("afterwards", 2, Default::default()).await?;
-    for summary in client.streams().await? {
-        let stream = client.stream(summary.name.as_str()).await?;
-        stream.configure(Default::default()).await?;
-        stream.writer().write("key", "last").await?.await?;
-        let events = read_all(&stream).await?;
-        assert_eq!(events.iter().filter(|it| it.event.payload() == b"last").count(), 1);
-    }
-    client.groups().await?;
-    let stream = client.stream("afterwards").await?;
-    let mut transaction = client.begin(60 * SECOND).await?;
-    transaction.write(&stream, "key", "committed").await?;
-    transaction.commit().await.map(drop)
-}
-
 fn name<T: std::str::FromStr<Err = Error>>(text: &str) -> T {
     text.parse().expect("it is a valid name")
-}
-
-pub(crate) fn event_in(range: KeyRange) -> Bytes {
-    let key = (0..10_000_u32).map(u32::to_le_bytes).find(|key| range.contains(KeyHash::of(key)));
-    let event = Event::encode(&mut BytesMut::new(), &key.unwrap_or_default(), &[7; 30], Timestamp(1));
-    event.expect("it is small").encoded().clone()
 }
 
 impl<'a> Scene<'a> {

@@ -13,8 +13,7 @@ use anabranch_wire::calls::events::{Append, Sequenced, Source};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES};
 use anabranch_world::World;
 
-use crate::clients::{event_in, use_every_stream};
-use crate::objects::restart;
+use crate::rig::{event_in, restart, use_every_stream};
 use crate::{Dice, SECOND};
 
 /// A sender's address can be forged, so a host must be of little use for flooding someone else.

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::caller::Caller;
-use crate::journal::small_cluster;
+use crate::rig::small_cluster;
 use crate::{Dice, PORT, SECOND};
 
 pub fn frames(mut dice: Dice) {

@@ -1,37 +1,16 @@
 //! What a log leaves behind: a log server's files, and the batches in a state machine's entries.
 
-use std::sync::Arc;
-
-use anabranch_ledger::{BodyPlace, Log, LogClient, Machine, Node, Parts, Replicated, Urgency};
-use anabranch_model::{ContainerId, LogId, Lsn, OwnerEpoch, codec};
+use anabranch_ledger::{BodyPlace, Log, Machine, Parts, Replicated, Urgency};
+use anabranch_model::{Lsn, codec};
 use anabranch_platform::{AlignedBuffer, Disk};
-use anabranch_registry::Location;
-use anabranch_sim::pipeline::Tuning;
-use anabranch_sim::{Cluster, Shape};
 use anabranch_world::World;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::objects::restart;
-use crate::{Dice, PORT, SECOND};
+use crate::rig::{restart, small_cluster, take_over};
+use crate::{Dice, SECOND};
 
 const ENTRIES: u8 = 20;
-
-pub async fn small_cluster(world: &World) -> Arc<Cluster> {
-    world.set_time_limit(600 * SECOND);
-    Cluster::start(world, Shape { file_bytes: 8 << 10, budget_bytes: 4 << 20, ..Tuning::default().shape })
-        .await
-}
-
-/// Of a log whose number no bent call is likely to hit.
-pub async fn take_over(cluster: &Cluster, epoch: u64) -> Log {
-    let (world, log) = (&cluster.world, LogId::Container(ContainerId(0xfeed_f00d)));
-    let registry = Location::Embedded(world.node("registry").address(PORT)).connect(&world.env());
-    let (name, machine) = ("owner".parse().expect("it is valid"), "owner".parse().expect("it is valid"));
-    let node = Node { name, machine, address: world.node("owner").address(PORT) };
-    let client = LogClient::new(&world.env(), &registry, cluster.id, node, Default::default());
-    Log::take_over(&client, log, OwnerEpoch(epoch), &|_| ()).await.expect("there is no rival")
-}
 
 async fn append(log: &Log, head: Vec<u8>, body: Bytes) {
     log.acknowledgement(log.append(head.into(), body, Urgency::Data)).await.expect("there is no rival");

@@ -11,6 +11,7 @@ mod dice;
 mod frames;
 mod journal;
 mod objects;
+mod rig;
 mod servers;
 mod values;
 

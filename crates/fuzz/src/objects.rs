@@ -1,13 +1,10 @@
 //! Spoils long-term objects, which hold both events and index pages. A reader gets the right events, or an error.
 
-use std::sync::Arc;
-
-use anabranch_client::{ReadOptions, StoredEvent, Stream};
-use anabranch_model::{Error, Result};
-use anabranch_sim::Process;
+use anabranch_model::Error;
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_world::World;
 
+use crate::rig::{read_all, restart};
 use crate::{Dice, SECOND};
 
 const EVENTS: u8 = 12;
@@ -44,20 +41,4 @@ pub fn blocks_and_pages(mut dice: Dice) {
             Err(error) => assert!(matches!(error, Error::Damaged(_)), "{error}"),
         }
     });
-}
-
-pub fn restart<'a>(processes: impl Iterator<Item = &'a Arc<Process>>) {
-    for process in processes {
-        process.crash();
-        process.start();
-    }
-}
-
-pub async fn read_all(stream: &Stream) -> Result<Vec<StoredEvent>> {
-    let options = ReadOptions { until: Some(stream.tail().await?), ..Default::default() };
-    let (mut reader, mut events) = (stream.reader(options).await?, Vec::new());
-    while let Some(batch) = reader.next_batch().await? {
-        events.extend(batch);
-    }
-    Ok(events)
 }

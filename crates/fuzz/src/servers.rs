@@ -10,8 +10,7 @@ use anabranch_world::World;
 use bytes::Bytes;
 
 use crate::caller::Caller;
-use crate::journal::{small_cluster, take_over};
-use crate::objects::restart;
+use crate::rig::{restart, small_cluster, take_over};
 use crate::{Dice, PORT, SECOND};
 
 pub fn log_server_calls(dice: Dice) {
