@@ -134,7 +134,7 @@ impl Hosts {
 
     pub fn disconnect_for(&self, span: Duration) {
         let mut state = self.state.lock();
-        state.offline_until = self.env.now() + span;
+        state.offline_until = state.offline_until.max(self.env.now() + span);
         state.adviser.dismiss(self.env.now());
         state.peers.drain().for_each(|(_, peer)| peer.disconnect());
         self.post.close();

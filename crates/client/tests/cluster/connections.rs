@@ -271,6 +271,19 @@ fn a_client_that_is_told_to_disconnect_stays_away_and_then_resumes() {
 }
 
 #[test]
+fn a_short_disconnection_does_not_end_a_longer_one() {
+    run(3, async |cluster| {
+        cluster.stream("events", 1).await;
+        let client = cluster.client("terminal").await;
+        let (stream, began) = (client.stream("events").await.unwrap(), cluster.world.elapsed());
+        client.disconnect_for(SECOND * 10);
+        client.disconnect_for(SECOND);
+        write(&stream, 0..1).await;
+        assert!(cluster.world.elapsed() - began >= SECOND * 10);
+    });
+}
+
+#[test]
 fn connecting_to_a_dead_cluster_names_the_address_that_cannot_be_reached() {
     World::run(0, async |world| {
         let address = world.node("nobody").address(PORT);

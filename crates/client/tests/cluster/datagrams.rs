@@ -163,3 +163,28 @@ fn lose_the_owner_after_a_slow_spell(calm: Duration) {
         assert!(waits[0] < STALL_LIMIT, "{waits:?}");
     });
 }
+
+#[test]
+fn a_disconnected_terminal_loses_the_answer_that_was_on_its_way_and_sends_again() {
+    run_with(true, 3, 3, async |cluster| {
+        let (witness, env) = (cluster.stream("events", 1).await, cluster.world.env());
+        let node = cluster.world.node("terminal");
+        let client = cluster.client_on(&node.env(), Settings::default()).await;
+        let stream = client.stream("events").await.unwrap();
+        trickle(&cluster, &stream, 0..3).await;
+
+        // Frozen hosts cannot answer, so the datagram is sure to be in flight.
+        cluster.hosts.iter().for_each(|host| host.pause());
+        cluster.world.keep_copies_from(&node);
+        let mut ack = stream.writer().write(key(3), payload(3)).await.unwrap();
+        env.sleep(10 * MILLISECOND).await;
+        client.disconnect_for(2 * SECOND);
+        cluster.hosts.iter().for_each(|host| host.resume());
+        assert!(env.timeout(SECOND * 3 / 2, &mut ack).await.is_none());
+        require_exactly(&read(&witness).await, 0..4);
+        assert_eq!(cluster.world.release_copies(), 1);
+
+        ack.await.unwrap();
+        require_exactly(&read(&witness).await, 0..4);
+    });
+}
