@@ -4,6 +4,8 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use anyhow::{Context, Result};
+
 use crate::history::{Program, Usage};
 
 /// Since the process started, in all its threads.
@@ -54,12 +56,14 @@ impl Meter {
         Self { usage, latest: Counters::of(pid).unwrap_or_default() }
     }
 
-    pub fn update(&mut self, pid: u32) {
-        let Some(now) = Counters::of(pid) else { return };
+    /// Fails rather than leave any use uncounted. A process can be read until it has been waited for.
+    pub fn update(&mut self, pid: u32) -> Result<()> {
+        let now = Counters::of(pid).with_context(|| format!("cannot measure {}", self.usage.name))?;
         let used = now.since(std::mem::replace(&mut self.latest, now));
         self.usage.user_s += used.user_s;
         self.usage.system_s += used.system_s;
         self.usage.written_bytes += used.written_bytes;
+        Ok(())
     }
 
     /// The process has been started again, and counts from zero.

@@ -152,6 +152,24 @@ fn parts_that_are_started_one_by_one_merge_into_one_report() {
 }
 
 #[test]
+fn a_load_is_spread_over_enough_processes_that_no_client_goes_without_a_socket() {
+    const OPEN_FILES: usize = 1000;
+    let folder = with_workload(
+        "duration_s = 3\nload = [[0, 2000]]\nclients = 600\nwriters = 600\nstages = []\nack_p99_ms = 0\nstall_s = 0",
+    );
+    let script = format!("ulimit -n {OPEN_FILES} && exec \"$0\" run workload.toml --report report.json");
+    let mut shell = Command::new("sh");
+    shell.current_dir(&folder).args(["-c", &script, env!("CARGO_BIN_EXE_anabranch-bench")]);
+    let (mut run, mut most_open) = (shell.spawn().unwrap(), 0);
+    let status = wait_for("the run", || {
+        most_open = most_open.max(fs::read_dir(format!("/proc/{}/fd", run.id())).map_or(0, Iterator::count));
+        Ok(run.try_wait()?)
+    });
+    assert!(status.unwrap().success());
+    assert!((1..OPEN_FILES * 9 / 10).contains(&most_open), "{most_open}");
+}
+
+#[test]
 fn a_run_that_is_interrupted_or_killed_leaves_nothing_behind() {
     for signal in [Signal::INT, Signal::KILL] {
         let folder = with_workload("duration_s = 1000\nload = [[0, 10]]");

@@ -92,7 +92,7 @@ impl Cost {
             running.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
         })?;
         let run_s = clock.now().seconds();
-        meters.iter_mut().zip(servers()).for_each(|(meter, server)| meter.update(server.process.id()));
+        meters.iter_mut().zip(servers()).try_for_each(|(meter, server)| meter.update(server.process.id()))?;
 
         let processes: Vec<_> = meters.into_iter().map(|meter| meter.usage).collect();
         let server_cpu_s: f64 = processes.iter().map(Usage::cpu_s).sum();

@@ -11,10 +11,11 @@ const CLIENTS_PER_TERMINAL_THREAD: f64 = 1000.0;
 const BYTES_PER_S_PER_READER_SHARD: f64 = 25e6;
 const MOST_READER_SHARDS: u32 = 64;
 
-/// About how many sockets the whole load opens. A terminal needs one, and a heavy client one for each host.
+/// About how many sockets the whole load opens. A terminal needs a connection, a socket for datagrams, and now and then
+/// another connection. A heavy client needs one for each host.
 pub fn sockets(workload: &Workload) -> u64 {
     let heavy = u64::from(workload.workers()) + readers(workload, 1).len() as u64;
-    u64::from(workload.terminals.clients) * 5 / 4 + heavy * u64::from(workload.hosts + 1)
+    u64::from(workload.terminals.clients) * 9 / 4 + heavy * u64::from(workload.hosts + 1)
 }
 
 /// Enough for the height of a burst.

@@ -62,7 +62,7 @@ impl Keeper {
                 more = self.faults.change(&clock, pid) => running = more,
                 _ = looks.tick() => {}
             }
-            pid.inspect(|pid| meter.update(*pid));
+            pid.map_or(Ok(()), |pid| meter.update(pid))?;
             notes.mishaps.extend(self.unbidden_end(&clock)?);
             let (before, wanted) = (state, self.wanted());
             self.apply(before, wanted, &mut meter)?;

@@ -63,7 +63,7 @@ async fn follow(
             cue = next_cue() => match cue? {
                 Cue::Fault { index, targets } => kept.hit(index, &targets),
                 Cue::Stop => {
-                    etcd.iter_mut().zip(&site.etcd).for_each(|(meter, (_, pid))| meter.update(*pid));
+                    etcd.iter_mut().zip(&site.etcd).try_for_each(|(meter, (_, pid))| meter.update(*pid))?;
                     kept.faults.clear();
                 }
                 Cue::Done => break,
