@@ -162,14 +162,14 @@ impl Host {
 
     /// An owner that has been waited for in vain is from then on waited for here, by a call of no importance.
     fn note_relay_failure(self: &Arc<Self>, peer: Peer, error: &Error, sent: Instant) {
-        if !self.was_silence(error, sent) || !self.relay.silent.lock().insert(peer.address().clone()) {
+        if !self.was_silence(&peer, error, sent) || !self.relay.silent.lock().insert(peer.address().clone()) {
             return;
         }
         let host = self.clone();
         let watch = async move {
             loop {
                 let sent = host.env.now();
-                if !peer.call(&GetRoutes).await.is_err_and(|error| host.was_silence(&error, sent)) {
+                if !peer.call(&GetRoutes).await.is_err_and(|error| host.was_silence(&peer, &error, sent)) {
                     return host.relay.silent.lock().remove(peer.address());
                 }
             }
@@ -177,8 +177,7 @@ impl Host {
         self.env.spawn(watch).detach();
     }
 
-    fn was_silence(&self, error: &Error, sent: Instant) -> bool {
-        matches!(error, Error::Unreachable { .. } | Error::ConnectionLost { .. })
-            && self.env.now() - sent > self.settings.patience / 2
+    fn was_silence(&self, peer: &Peer, error: &Error, sent: Instant) -> bool {
+        peer.is_lost_by(error) && peer.is_slow(self.env.now() - sent)
     }
 }

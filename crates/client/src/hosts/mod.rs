@@ -253,10 +253,10 @@ impl Hosts {
 
     fn note_delay(&self, peer: &Peer, sent: Instant, error: Option<&Error>) {
         let now = self.env.now();
-        if now - sent > self.settings.patience / 2 {
+        if peer.is_slow(now - sent) {
             let mut state = self.state.lock();
             let is_new =
-                error.is_some_and(|error| is_loss_of(peer, error)) && state.routing.relies_on(peer.address());
+                error.is_some_and(|error| peer.is_lost_by(error)) && state.routing.relies_on(peer.address());
             state.wariness.note_slow_call(sent, now, is_new);
         }
     }
@@ -276,7 +276,7 @@ impl Hosts {
         }
         tracing::debug!(%error, host = %route.peer.address(), "a request failed");
         match (error, route.container) {
-            _ if is_loss_of(&route.peer, error) => {
+            _ if route.peer.is_lost_by(error) => {
                 self.env.count("client_lost_host");
                 state.routing.note_failure(route.peer.address(), now);
             }
@@ -403,8 +403,4 @@ impl Hosts {
             PeerSettings { cluster: None, patience: self.settings.patience },
         )
     }
-}
-
-fn is_loss_of(peer: &Peer, error: &Error) -> bool {
-    matches!(error, Error::Unreachable { address, .. } | Error::ConnectionLost { address, .. } if address == peer.address())
 }

@@ -56,6 +56,16 @@ impl Peer {
         &self.0.address
     }
 
+    /// Whether a call's error means that this server was lost, and not that it passed on the loss of another.
+    pub fn is_lost_by(&self, error: &Error) -> bool {
+        matches!(error, Error::Unreachable { address, .. } | Error::ConnectionLost { address, .. } if address == self.address())
+    }
+
+    /// Whether a call that `took` so long was slow. A loss that is slow is a silence, where a prompt one is a closed port.
+    pub fn is_slow(&self, took: Duration) -> bool {
+        took > self.0.settings.patience / 2
+    }
+
     /// Sends `request` now, whether or not the reply is awaited.
     pub fn call<C: Call>(
         &self,
