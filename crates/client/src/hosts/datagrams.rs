@@ -12,9 +12,9 @@ use anabranch_wire::calls::events::{Append, Outcome, Written};
 use anabranch_wire::datagram::{Answer, Datagram, MAX_DATAGRAM_BYTES, is_reliable, suits};
 use bytes::Bytes;
 
+use super::Hosts;
 use super::post::Expected;
 use super::shortcuts::Shortcut;
-use super::{Hosts, Need};
 
 /// An answer is awaited for this share of the client's patience, and as long again after an enquiry.
 const WAITS_PER_PATIENCE: u32 = 10;
@@ -68,7 +68,7 @@ impl Hosts {
     }
 
     async fn probe(self: Arc<Self>, mut expected: Expected) {
-        self.post.forget(&expected.host);
+        self.post.look_up_again(&expected.host);
         let probe = Datagram::Probe(expected.id).encode(&[]).expect("a probe is small");
         let exchange = self.post.exchange(&self.env, &probe, &mut expected);
         if let Some(Some(answer)) = self.env.timeout(self.settings.patience, exchange).await {
@@ -145,23 +145,5 @@ impl Hosts {
             self.follow_hint(owner, routes_version);
         }
         written
-    }
-
-    /// Asks the home for the routes that `host` has. If that does not help, the home may be cut off, and `host` is asked.
-    fn follow_hint(self: &Arc<Self>, host: &Address, version: u64) {
-        let (mut state, now) = (self.state.lock(), self.env.now());
-        let pause = self.settings.patience / 2 * state.shortcuts.stretch(now);
-        if state.followed_hint.is_some_and(|(_, at)| now < at + pause) {
-            return;
-        }
-        let was_in_vain =
-            state.followed_hint.replace((version, now)).is_some_and(|(last, _)| last == version);
-        drop(state);
-        self.env.count("datagram_told_of_new_routes");
-        if was_in_vain {
-            self.ask_for_routes(self.peer(host));
-        } else if let Ok(home) = self.route(Need::Controller) {
-            self.ask_for_routes(home.peer);
-        }
     }
 }

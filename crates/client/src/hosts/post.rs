@@ -86,8 +86,8 @@ impl Post {
         self.awaited.lock().retain(|_, waiter| waiter.host != *host);
     }
 
-    /// Has a host's name looked up again.
-    pub fn forget(&self, host: &Address) {
+    /// A host that has been silent may have another IP address by now.
+    pub fn look_up_again(&self, host: &Address) {
         self.endpoints.lock().remove(host);
     }
 
