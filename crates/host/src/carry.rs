@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::Settings;
 use crate::container::{Container, Origin};
 use crate::host::Host;
+use crate::write::Relaying;
 
 /// How much of a shadow is copied in one step: more when there are few to copy side by side.
 const MIN_STEP_BYTES: u64 = 128 << 10;
@@ -182,7 +183,9 @@ impl Host {
         self.env.count("shadow_carried");
         let targets: Vec<_> = appends.iter().map(|(append, _)| append.segment).collect();
         let (deliver, written) = oneshot::channel();
-        self.write(appends.into_iter(), false, Duration::ZERO, |written| drop(deliver.send(written)));
+        self.write(appends.into_iter(), Relaying::Allowed, Duration::ZERO, |written| {
+            drop(deliver.send(written))
+        });
         let outcomes = written.await.expect("every write is answered").outcomes;
         let heard = |(target, outcome)| match outcome {
             Outcome::Shadow { mark, length, .. } => Ok((target, (mark, length))),

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 use crate::host::Host;
-use crate::write::with_their_events;
+use crate::write::{Relaying, with_their_events};
 
 /// So many are taken before other work gets a turn.
 const DATAGRAMS_PER_TURN: usize = 1024;
@@ -72,60 +72,61 @@ impl Host {
     pub fn take_datagrams(self: &Arc<Self>) -> bool {
         let Some(datagrams) = &self.datagrams else { return false };
         let mut room = [0; MAX_DATAGRAM_BYTES];
-        (0..DATAGRAMS_PER_TURN).all(|_| {
-            let arrival = datagrams.mailbox.take(&mut room);
-            arrival
-                .inspect(|&(bytes, from)| _ = self.take_datagram(datagrams, from, &room[..bytes]))
-                .is_some()
-        })
+        for _ in 0..DATAGRAMS_PER_TURN {
+            let Some((bytes, from)) = datagrams.mailbox.take(&mut room) else { return false };
+            self.take_datagram(datagrams, from, &room[..bytes]);
+        }
+        true
     }
 
-    /// `None` if it is dropped.
-    fn take_datagram(
+    fn take_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, from: SocketAddr, bytes: &[u8]) {
+        match Datagram::decode(bytes) {
+            Ok((Datagram::Probe(id), events)) => self.write_datagram(datagrams, from, id, Vec::new(), events),
+            Ok((Datagram::Write { id, cluster, appends }, events))
+                if cluster == datagrams.cluster && appends.iter().all(suits) =>
+            {
+                self.write_datagram(datagrams, from, id, appends, events)
+            }
+            Ok((Datagram::Enquiry(id), _)) if datagrams.unanswered.lock().contains(&id) => {
+                self.env.count("datagram_held");
+                datagrams.send(from, &Datagram::Held(id));
+            }
+            _ => {}
+        }
+    }
+
+    /// A rejection is sent only for a datagram of which no earlier copy can have been stored.
+    fn write_datagram(
         self: &Arc<Self>,
         datagrams: &Arc<Datagrams>,
         from: SocketAddr,
-        bytes: &[u8],
-    ) -> Option<()> {
-        let (id, appends, events) = match Datagram::decode(bytes).ok()? {
-            (Datagram::Probe(id), events) => (id, Vec::new(), events),
-            (Datagram::Write { id, cluster, appends }, events)
-                if cluster == datagrams.cluster && appends.iter().all(suits) =>
-            {
-                (id, appends, events)
-            }
-            (Datagram::Enquiry(id), _) if datagrams.unanswered.lock().contains(&id) => {
-                self.env.count("datagram_held");
-                datagrams.send(from, &Datagram::Held(id));
-                return Some(());
-            }
-            _ => return None,
-        };
+        id: DatagramId,
+        appends: Vec<Append>,
+        events: &[u8],
+    ) {
         if datagrams.unanswered.lock().len() as u64 * HELD_BYTES > self.settings.queue_bytes() {
-            self.env.count("datagram_turned_away");
-            return None;
+            return self.env.count("datagram_turned_away");
         }
         let arrived = self.env.now();
         let novelty = datagrams.seen.lock().note(id, arrived);
-        if novelty == Novelty::Repeat {
-            self.env.count("datagram_repeated");
-            return None;
-        }
-        let is_first = novelty == Novelty::First || appends.iter().all(|append| self.is_first_owner(append));
-        let appends = with_their_events(appends, Bytes::copy_from_slice(events)).ok()?;
+        let may_reject = match novelty {
+            Novelty::First => true,
+            Novelty::Unknown => appends.iter().all(|append| self.is_first_owner(append)),
+            Novelty::Repeat => return self.env.count("datagram_repeated"),
+        };
+        let Ok(appends) = with_their_events(appends, Bytes::copy_from_slice(events)) else { return };
         datagrams.unanswered.lock().insert(id);
         let (env, datagrams, routes_version) = (self.env.clone(), datagrams.clone(), self.routes_version());
-        self.write(appends, true, Duration::ZERO, move |written| {
+        self.write(appends, Relaying::Forbidden, Duration::ZERO, move |written| {
             datagrams.unanswered.lock().remove(&id);
             if !written.outcomes.is_empty() {
                 env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
             }
-            if is_first || !written.outcomes.iter().any(is_rejection) {
+            if may_reject || !written.outcomes.iter().any(is_rejection) {
                 let answer = Answer { id, cluster: datagrams.cluster, routes_version, written };
                 datagrams.send(from, &Datagram::Answer(answer));
             }
         });
-        Some(())
     }
 
     /// If so, no earlier process can have stored a copy.

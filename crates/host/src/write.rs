@@ -19,6 +19,14 @@ use crate::host::Host;
 const PENDING_OVERHEAD_BYTES: u64 = 1024;
 const TRICKLE_BYTES: usize = 16 << 10;
 
+/// Whether an append for another host's container may be passed on to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Relaying {
+    Allowed,
+    /// Its sender takes this host for the owner, and must find out if that is wrong.
+    Forbidden,
+}
+
 pub(crate) struct Pending {
     pub append: Append,
     pub events: Bytes,
@@ -87,7 +95,8 @@ impl Host {
         };
         let (env, arrived) = (self.env.clone(), self.env.now());
         let leisure = Duration::from_millis(request.leisure_ms.into());
-        self.write(appends, request.relayed, leisure, move |written| {
+        let relaying = if request.relayed { Relaying::Forbidden } else { Relaying::Allowed };
+        self.write(appends, relaying, leisure, move |written| {
             responder.reply(&written);
             env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
         });
@@ -97,7 +106,7 @@ impl Host {
     pub fn write(
         self: &Arc<Self>,
         appends: impl ExactSizeIterator<Item = (Append, Bytes)>,
-        relayed: bool,
+        relaying: Relaying,
         leisure: Duration,
         deliver: impl FnOnce(Written) + Send + 'static,
     ) {
@@ -112,7 +121,7 @@ impl Host {
             match self.container(append.container) {
                 Ok(container) => container.submit(pending, leisure),
                 Err(error) => match self.await_takeover(pending) {
-                    Some(pending) if relayed => pending.slot.fail(error),
+                    Some(pending) if relaying == Relaying::Forbidden => pending.slot.fail(error),
                     Some(pending) => self.relay_append(pending),
                     None => {}
                 },
