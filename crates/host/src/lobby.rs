@@ -3,8 +3,12 @@
 //! Sent away, hundreds of workers and thousands of terminals would try again and again, and slow the takeover with
 //! their packets. It is open only at first, since a takeover that is slow may be made elsewhere instead.
 
+use std::time::Duration;
+
+use anabranch_model::{ContainerId, OwnerEpoch};
 use bytes::Bytes;
 
+use crate::host::Host;
 use crate::write::Pending;
 
 #[derive(Default)]
@@ -16,7 +20,7 @@ pub(crate) struct Lobby {
 
 impl Lobby {
     /// Gives the append back if it cannot wait here.
-    pub fn admit(&mut self, mut pending: Pending, limit_bytes: u64) -> Option<Pending> {
+    fn admit(&mut self, mut pending: Pending, limit_bytes: u64) -> Option<Pending> {
         if self.is_closed || self.held_bytes > limit_bytes {
             return Some(pending);
         }
@@ -27,8 +31,30 @@ impl Lobby {
         None
     }
 
-    pub fn close(&mut self) -> Vec<Pending> {
+    fn close(&mut self) -> Vec<Pending> {
         self.is_closed = true;
         std::mem::take(&mut self.waiting)
+    }
+}
+
+impl Host {
+    /// Keeps an append until its container has been taken over here, or gives it back.
+    pub fn await_takeover(&self, pending: Pending) -> Option<Pending> {
+        match self.tenancies.lock().lobby_if_absent(pending.append.container) {
+            Some(lobby) => lobby.admit(pending, self.settings.queue_bytes() / 2),
+            None => Some(pending),
+        }
+    }
+
+    /// Closes a lobby for good. Those in it go to their container if it serves, and otherwise fail.
+    pub fn empty_lobby(&self, id: ContainerId, epoch: OwnerEpoch) {
+        let waiting = self.tenancies.lock().lobby(id, epoch).map(Lobby::close);
+        for pending in waiting.into_iter().flatten() {
+            self.env.count("append_awaited_takeover");
+            match self.container(id) {
+                Ok(container) => container.submit(pending, Duration::ZERO),
+                Err(error) => pending.slot.fail(error),
+            }
+        }
     }
 }

@@ -20,7 +20,6 @@ use rustc_hash::FxHashMap;
 use crate::container::Container;
 use crate::host::Host;
 use crate::lobby::Lobby;
-use crate::write::Pending;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -52,33 +51,28 @@ impl Drop for Tenant {
     }
 }
 
+impl Tenancies {
+    /// The lobby of a container that is assigned here, but does not serve.
+    pub fn lobby_if_absent(&mut self, id: ContainerId) -> Option<&mut Lobby> {
+        let tenancy = self.own.get_mut(&id)?;
+        matches!(tenancy.tenant, Tenant::Absent(_)).then_some(&mut tenancy.lobby)
+    }
+
+    pub fn lobby(&mut self, id: ContainerId, epoch: OwnerEpoch) -> Option<&mut Lobby> {
+        self.at_epoch(id, epoch).map(|tenancy| &mut tenancy.lobby)
+    }
+
+    /// `None` if a later assignment has replaced it.
+    fn at_epoch(&mut self, id: ContainerId, epoch: OwnerEpoch) -> Option<&mut Tenancy> {
+        self.own.get_mut(&id).filter(|tenancy| tenancy.epoch == epoch)
+    }
+}
+
 impl Host {
     pub fn container(&self, id: ContainerId) -> Result<Arc<Container>> {
         match self.tenancies.lock().own.get(&id) {
             Some(Tenancy { tenant: Tenant::Serving(container), .. }) => Ok(container.clone()),
             _ => Err(Error::NotOwner(id)),
-        }
-    }
-
-    /// Keeps an append until its container has been taken over here, or gives it back.
-    pub fn await_takeover(&self, pending: Pending) -> Option<Pending> {
-        match self.tenancies.lock().own.get_mut(&pending.append.container) {
-            Some(Tenancy { tenant: Tenant::Absent(_), lobby, .. }) => {
-                lobby.admit(pending, self.settings.queue_bytes() / 2)
-            }
-            _ => Some(pending),
-        }
-    }
-
-    fn empty_lobby(&self, id: ContainerId, epoch: OwnerEpoch) {
-        let close = |tenancy: &mut Tenancy| (tenancy.epoch == epoch).then(|| tenancy.lobby.close());
-        let waiting = self.tenancies.lock().own.get_mut(&id).and_then(close);
-        for pending in waiting.into_iter().flatten() {
-            self.env.count("append_awaited_takeover");
-            match self.container(id) {
-                Ok(container) => container.submit(pending, Duration::ZERO),
-                Err(error) => pending.slot.fail(error),
-            }
         }
     }
 
@@ -175,8 +169,7 @@ impl Host {
     }
 
     fn set_tenant(&self, id: ContainerId, epoch: OwnerEpoch, tenant: Tenant) {
-        if let Some(tenancy) = self.tenancies.lock().own.get_mut(&id).filter(|tenancy| tenancy.epoch == epoch)
-        {
+        if let Some(tenancy) = self.tenancies.lock().at_epoch(id, epoch) {
             // What a takeover waits for can go out with the next regular report.
             if !matches!(tenant, Tenant::Absent(Phase::TakingOver(_))) {
                 self.phase_changed.notify_waiters();
