@@ -4,6 +4,7 @@
 //! because the store is slow or full, and seldom changes whom it asks.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_model::Address;
 use anabranch_wire::calls::events::{GetRoutes, Routes};
@@ -15,6 +16,14 @@ use crate::append::StoreClock;
 
 /// Longer than the longest pause between two questions.
 const ADVISER_KEPT_PATIENCES: u32 = 3;
+
+/// A version of the routes that was asked for because a datagram told of it.
+pub struct FollowedHint {
+    version: u64,
+    at: Instant,
+    /// If it was the home that was asked.
+    home: Option<Address>,
+}
 
 impl Hosts {
     /// Asks for the routes of a host that is not on `route`, through a socket that is open already if there is one.
@@ -60,12 +69,17 @@ impl Hosts {
     /// Asks the home for the routes that `host` has. If that does not help, the home may be cut off, and `host` is asked.
     pub(super) fn follow_hint(self: &Arc<Self>, host: &Address, version: u64) {
         let (mut state, now) = (self.state.lock(), self.env.now());
-        let pause = self.settings.patience / 2 * state.shortcuts.stretch(now);
-        if state.followed_hint.is_some_and(|(_, at)| now < at + pause) {
+        let last = state.followed_hint.as_ref();
+        // A home that has been lost will never answer, so there is no cause to wait longer for it.
+        let is_home_lost =
+            last.and_then(|last| last.home.as_ref()).is_some_and(|home| !state.routing.is_sound(home));
+        let stretch = if is_home_lost { 1 } else { state.shortcuts.stretch(now) };
+        if last.is_some_and(|last| now < last.at + self.settings.patience / 2 * stretch) {
             return;
         }
-        let was_in_vain =
-            state.followed_hint.replace((version, now)).is_some_and(|(last, _)| last == version);
+        let was_in_vain = last.is_some_and(|last| last.version == version);
+        let home = (!was_in_vain).then(|| state.routing.home(|| self.env.random()));
+        state.followed_hint = Some(FollowedHint { version, at: now, home });
         drop(state);
         self.env.count("datagram_told_of_new_routes");
         if was_in_vain {

@@ -29,6 +29,7 @@ use crate::Settings;
 use crate::append::StoreClock;
 use adviser::Adviser;
 pub use attend::Wait;
+use lookout::FollowedHint;
 use post::Post;
 pub use retry::{Trouble, retry};
 use routing::{Owner, Routing};
@@ -55,8 +56,7 @@ struct State {
     adviser: Adviser,
     wariness: Wariness,
     shortcuts: Shortcuts,
-    /// The last version of the routes that was asked for because a datagram told of it, and when.
-    followed_hint: Option<(u64, Instant)>,
+    followed_hint: Option<FollowedHint>,
 }
 
 /// What a request is for.

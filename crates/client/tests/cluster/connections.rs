@@ -73,6 +73,28 @@ fn appends_resume_within_three_seconds_when_several_hosts_freeze_at_once() {
 }
 
 #[test]
+fn terminals_whose_home_freezes_with_several_owners_soon_get_new_routes_elsewhere() {
+    run_with(true, 9, 3, async |cluster| {
+        let mut loads = Vec::new();
+        for name in (0..60).map(|index| format!("terminal-{index}")) {
+            let client = cluster.client(&name).await;
+            let stream = client.create_stream(&name, 9, StreamSettings::default()).await.unwrap();
+            loads.push(longest_stall(&cluster, stream, MILLISECOND * 100));
+        }
+        let strike = async {
+            cluster.world.sleep(SECOND * 2).await;
+            cluster.hosts[..3].iter().for_each(|host| host.pause());
+        };
+        let longest = futures::join!(join_all(loads), strike).0.into_iter().max().unwrap();
+        println!("{longest:.2?}");
+        assert!(
+            longest < STALL_LIMIT && cluster.world.count("datagram_told_of_new_routes") > 0,
+            "{longest:?}"
+        );
+    });
+}
+
+#[test]
 fn a_client_that_cannot_reach_an_owner_relays_through_another_host() {
     appends_resume_in_time_after(|cluster| {
         (0..10).for_each(|index| {
