@@ -78,3 +78,4 @@ What it was, what found it, and why earlier tests had not.
 - A takeover could hold 512 MiB of heads at once, whatever the host's `--memory`. It read four stretches of 256 entries ahead, and counted only entries, but a snapshot's heads are 512 KiB each. So a large snapshot, and the records after it, lay in memory whole beside the copy being put together. Nothing was lost. Found by reading, in an independent check; `a_large_snapshot_is_replayed_in_order_without_being_held_whole` held 526 MB without the bound. No test had looked at a replay's memory. A stretch now stops at 8 MiB until that has been replayed.
 - When two `drop` faults overlapped on a client, the later one's end ended both, though the report showed each at its full length. Found by reading the benchmark beside its format; `a_short_disconnection_does_not_end_a_longer_one`. No test had disconnected a client twice.
 - The benchmark allowed each terminal one socket, but datagrams had made it two. With more clients in a process than half its limit on open files, it ran out, could not read the servers' CPU time, and passed with none counted. Found by reading; `a_load_is_spread_over_enough_processes_that_no_client_goes_without_a_socket`. No test had come near the limit, and no workload here does at 20,000 files. A server that cannot be measured now ends the run.
+- A relay that had found an owner silent could go on calling it once a second for ever, after it had been declared down. Nothing was lost or delayed. Found by reading; `a_relay_stops_calling_a_silent_owner_that_has_been_declared_down`. Only an answer or a prompt failure ended those calls, and no test counted them.

@@ -160,21 +160,22 @@ impl Host {
         Ok(if is_direct { &self.relay.prompt } else { &self.relay.bulk }.get(&address))
     }
 
-    /// An owner that has been waited for in vain is from then on waited for here, by a call of no importance.
     fn note_relay_failure(self: &Arc<Self>, peer: Peer, error: &Error, sent: Instant) {
-        if !self.was_silence(&peer, error, sent) || !self.relay.silent.lock().insert(peer.address().clone()) {
-            return;
+        if self.was_silence(&peer, error, sent) && self.relay.silent.lock().insert(peer.address().clone()) {
+            self.env.spawn(self.clone().await_silent_owner(peer)).detach();
         }
-        let host = self.clone();
-        let watch = async move {
-            loop {
-                let sent = host.env.now();
-                if !peer.call(&GetRoutes).await.is_err_and(|error| host.was_silence(&peer, &error, sent)) {
-                    return host.relay.silent.lock().remove(peer.address());
-                }
+    }
+
+    /// Waits for it in clients' stead, by calls of no importance, until it is heard or owns nothing.
+    async fn await_silent_owner(self: Arc<Self>, peer: Peer) {
+        while self.has_route_to(peer.address()) {
+            self.env.count("relay_called_silent_owner");
+            let sent = self.env.now();
+            if !peer.call(&GetRoutes).await.is_err_and(|error| self.was_silence(&peer, &error, sent)) {
+                break;
             }
-        };
-        self.env.spawn(watch).detach();
+        }
+        self.relay.silent.lock().remove(peer.address());
     }
 
     fn was_silence(&self, peer: &Peer, error: &Error, sent: Instant) -> bool {

@@ -80,6 +80,10 @@ impl Host {
         self.tenancies.lock().routes.get(&id).cloned()
     }
 
+    pub fn has_route_to(&self, host: &Address) -> bool {
+        self.tenancies.lock().routes.values().any(|owner| owner == host)
+    }
+
     /// A host that the controller can reach, and yet leaves out, has been drained.
     pub fn is_drained(&self) -> bool {
         self.tenancies.lock().assigned.hosts.iter().all(|host| host.host != self.name)

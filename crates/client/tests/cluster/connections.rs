@@ -4,7 +4,7 @@ use anabranch_client::{Client, Error, ErrorKind, Settings, Stream, StreamSetting
 use anabranch_world::World;
 use futures::future::join_all;
 
-use crate::cluster::{Cluster, PORT, run, run_on};
+use crate::cluster::{Cluster, PORT, run, run_on, run_with};
 use crate::events::{key, payload, read, require_exactly, write};
 use crate::meter::Meter;
 use crate::{MILLISECOND, SECOND};
@@ -117,6 +117,33 @@ fn a_home_that_cannot_reach_an_owner_is_left() {
         require_exactly(&read(&stream).await, 0..80);
         assert!(cluster.world.count("client_left_home") > 0);
     });
+}
+
+#[test]
+fn a_relay_stops_calling_a_silent_owner_that_has_been_declared_down() {
+    // The news may come at any point in one of those calls.
+    for delay in [0, 1, 2, 3].map(|quarters| SECOND / 4 * quarters) {
+        run_with(false, 3, 1, async |cluster| {
+            let (stream, world) = (cluster.stream("events", 6).await, &cluster.world);
+            let calls = || world.count("relay_called_silent_owner");
+            let (client, lost) = (cluster.client("admin").await, &cluster.hosts[1]);
+            world.cut(&cluster.hosts[0], lost);
+            let mut written = 0;
+            while calls() == 0 {
+                let terminal = cluster.client("terminal").await.stream("events").await.unwrap();
+                write(&terminal, written..written + 10).await;
+                written += 10;
+            }
+            world.sleep(delay).await;
+            lost.pause();
+            cluster.until(async || client.routes().await.unwrap().hosts.len() == 2).await;
+            world.sleep(SECOND * 5).await;
+            let before = calls();
+            world.sleep(SECOND * 30).await;
+            assert_eq!(calls(), before);
+            require_exactly(&read(&stream).await, 0..written);
+        });
+    }
 }
 
 #[test]
