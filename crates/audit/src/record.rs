@@ -100,11 +100,24 @@ pub enum Fact {
         what: String,
         times: usize,
     },
+    /// All the UDP packets that were seen on the cluster's network.
+    Tapped {
+        is_secure: bool,
+        seen: Datagrams,
+    },
     /// A fault or a healing, for whoever reads the record.
     Note {
         at: Time,
         text: String,
     },
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Datagrams {
+    pub to_nodes: usize,
+    pub to_clients: usize,
+    /// Those that the audit sent again.
+    pub copies: usize,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -8,8 +8,9 @@ use anabranch_processes::Process;
 use anyhow::{Context, Result};
 use strum::VariantArray;
 
-use crate::cluster::{self, Clock, Cluster};
+use crate::cluster::{self, Clock, Cluster, Tap, Weather};
 use crate::load::Load;
+use crate::record::Fact;
 use crate::schedule::{Kind, Schedule};
 use crate::storm::Storm;
 use crate::{check, record};
@@ -47,7 +48,8 @@ pub struct Run {
 
 impl Run {
     pub fn passes(self) -> Result<bool> {
-        let seed = self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
+        // Only a multiple of three has datagrams, and the next seed has TLS.
+        let seed = self.seed.unwrap_or_else(|| 3 * fastrand::u64(..300_000));
         let binary = self.binary.clone().unwrap_or(env::current_exe()?.with_file_name("anabranch"));
         let binary = binary.canonicalize().with_context(|| format!("build {} first", binary.display()))?;
         match self.isolated {
@@ -59,7 +61,9 @@ impl Run {
     fn run_all(&self, first_seed: u64, binary: PathBuf) -> Result<bool> {
         let (program, is_isolated) = (env::current_exe()?, cluster::can_isolate());
         if !is_isolated {
-            println!("NOT TESTED: partitions and full disks. They need root, iproute2 and nftables.");
+            println!(
+                "NOT TESTED: partitions, datagrams and full disks. They need root, iproute2 and nftables."
+            );
         }
         if Clock::library().is_none() {
             println!("NOT TESTED: clock jumps. They need libfaketime.");
@@ -116,8 +120,24 @@ impl Run {
 
         let data = tempfile::tempdir_in(&evidence)?;
         let mut cluster = Cluster::start(&binary, schedule.shape, data.path(), &evidence, is_isolated)?;
+        let tap = start_tap(&cluster, seed);
         let load = Load::start(cluster.access(self.python.clone())?, &evidence, seed)?;
-        let counts = Storm { seed, cluster: &mut cluster, load: &load, chore: None }.run(&schedule)?;
+        let is_secure = schedule.shape.is_secure;
+        let mut storm = Storm {
+            seed,
+            cluster: &mut cluster,
+            load: &load,
+            chore: None,
+            tap: tap.as_ref().filter(|_| !is_secure),
+        };
+        let counts = storm.run(&schedule)?;
+        // A copy may rightly be stored at any time, so none may come once the stages are catching up.
+        if let Some(seen) = tap.map(Tap::stop).transpose()? {
+            load.recorder().add(Fact::Tapped { is_secure, seen });
+            if !is_secure && seen.copies == 0 {
+                println!("seed {seed}: NOT TESTED: no datagram was sent again.");
+            }
+        }
         load.finish()?;
         for what in AIMED_AT {
             if !cluster.nodes.iter().any(|node| node.occurrences.get(what) > Some(&0)) {
@@ -133,4 +153,10 @@ impl Run {
         }
         Ok(verdict.passed())
     }
+}
+
+/// `None` where datagrams cannot be both dropped and copied.
+fn start_tap(cluster: &Cluster, seed: u64) -> Option<Tap> {
+    let tap = cluster.network.as_ref()?.lose_datagrams(Weather::default()).and_then(|()| Tap::start(seed));
+    tap.inspect_err(|error| println!("seed {seed}: NOT TESTED: datagrams. {error:#}")).ok()
 }

@@ -8,7 +8,7 @@ use anabranch_processes::wait_for;
 use anyhow::{Context, Result};
 
 use crate::chore::{Chore, Step};
-use crate::cluster::{Cluster, Disk, End, Network, Node};
+use crate::cluster::{Cluster, Disk, End, Network, Node, Tap, Weather};
 use crate::load::{Load, STALLED_AFTER};
 use crate::record::Fact;
 use crate::schedule::{Fault, Harm, Kind, Schedule};
@@ -22,6 +22,8 @@ pub struct Storm<'a> {
     pub cluster: &'a mut Cluster,
     pub load: &'a Load,
     pub chore: Option<Chore>,
+    /// Without one, datagrams are left alone.
+    pub tap: Option<&'a Tap>,
 }
 
 impl Storm<'_> {
@@ -35,6 +37,7 @@ impl Storm<'_> {
             if number % COPY_EVERY_ROUNDS == 0 {
                 schedule.frail.iter().try_for_each(|&node| keep_copy(&mut self.cluster.nodes[node]))?;
             }
+            self.change_weather(schedule.weathers[number])?;
             self.run_round(round)?;
             round.iter().for_each(|fault| *counts.entry(fault.kind).or_default() += 1);
             if !self.finishes_chore()? {
@@ -44,6 +47,14 @@ impl Storm<'_> {
         self.chore = Some(Chore::new(&[Step::Wait]));
         self.finishes_chore()?;
         Ok(counts)
+    }
+
+    /// It is not healed with the round's faults, since progress must not need datagrams.
+    fn change_weather(&self, weather: Weather) -> Result<()> {
+        let Some(tap) = self.tap else { return Ok(()) };
+        self.say(format!("{weather:?}"));
+        tap.copy_up_to(weather.most_copies);
+        self.network()?.lose_datagrams(weather)
     }
 
     /// With the other faults healed, no step may hang.

@@ -45,6 +45,7 @@ pub enum Promise {
     ExpiresInOrder,
     NothingWithoutRight,
     RightsWork,
+    NoDatagramsIfSecure,
     Progress,
 }
 
@@ -101,6 +102,13 @@ impl Verdict {
                 };
                 self.count(what, describe_answer(*answer), 1);
                 self.require(*answer != wrong, promise, || format!("{fact:?}"));
+            }
+            Fact::Tapped { is_secure, seen } => {
+                self.count("datagrams", "to nodes", seen.to_nodes);
+                self.count("datagrams", "to clients", seen.to_clients);
+                self.count("datagrams", "copies sent later", seen.copies);
+                let holds = !is_secure || seen.to_nodes + seen.to_clients == 0;
+                self.require(holds, Promise::NoDatagramsIfSecure, || format!("{seen:?}"));
             }
             Fact::Reached { .. } => self.count("reads", "cuts", 1),
             Fact::Began { .. }

@@ -8,7 +8,7 @@ use strum::VariantArray;
 use super::Promise::{self, *};
 use super::judge;
 use crate::event::{Author, EventId, Key, Topic};
-use crate::record::{Answer, Call, Fact, Given, ReaderId, Remains, Request, Sighting, Time};
+use crate::record::{Answer, Call, Datagrams, Fact, Given, ReaderId, Remains, Request, Sighting, Time};
 use crate::rights::{Deed, Guise};
 
 const FINAL: ReaderId = ReaderId(0);
@@ -394,4 +394,15 @@ fn a_hole_a_silent_skip_or_a_deleted_streams_event_is_caught() {
     let Some(Fact::Remained(remains)) = story.facts.last_mut() else { unreachable!() };
     remains.events.insert(0, id(8, 400));
     story.breaks(&[ExpiresInOrder]);
+}
+
+#[test]
+fn a_datagram_is_caught_only_on_a_secure_cluster() {
+    let tapped = |is_secure, to_nodes, to_clients| {
+        Story::sound().add(Fact::Tapped { is_secure, seen: Datagrams { to_nodes, to_clients, copies: 0 } })
+    };
+    tapped(false, 1, 1).breaks(&[]);
+    tapped(true, 0, 0).breaks(&[]);
+    tapped(true, 1, 0).breaks(&[NoDatagramsIfSecure]);
+    tapped(true, 0, 1).breaks(&[NoDatagramsIfSecure]);
 }

@@ -1,6 +1,7 @@
 //! A cluster of real processes on three etcd members, started only as `anabranch --help` describes.
 
 mod clock;
+mod datagrams;
 mod disk;
 mod network;
 mod node;
@@ -14,6 +15,7 @@ use anabranch_processes::{Port, Process, wait_for};
 use anyhow::{Context, Result, ensure};
 
 pub use self::clock::Clock;
+pub use self::datagrams::{Tap, Weather};
 pub use self::disk::Disk;
 pub use self::network::{End, Network, can_isolate, isolated};
 use self::node::State;

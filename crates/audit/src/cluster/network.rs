@@ -11,6 +11,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
+use super::datagrams::{COPY_TTL, Weather};
+
 /// One end of a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum End {
@@ -31,7 +33,9 @@ pub fn isolated(program: impl AsRef<Path>) -> Command {
     command
 }
 
-pub struct Network(());
+pub struct Network {
+    nodes: usize,
+}
 
 impl Network {
     pub fn build(nodes: usize) -> Result<Self> {
@@ -52,11 +56,15 @@ impl Network {
             run(format_args!("ip -n {name} link set lo up"))?;
             run(format_args!("ip -n {name} route add default via {router}"))?;
         }
-        Ok(Self(()))
+        Ok(Self { nodes })
     }
 
     pub fn ip(node: usize) -> Ipv4Addr {
         Ipv4Addr::new(10, 0, node as u8, 2)
+    }
+
+    pub fn is_node(ip: Ipv4Addr) -> bool {
+        ip == Self::ip(ip.octets()[2].into())
     }
 
     /// A command that runs `program` in a node's namespace, under the same process id.
@@ -87,6 +95,23 @@ impl Network {
 
     pub fn mend(&self, id: usize) -> Result<()> {
         run(format_args!("nft delete table ip cut{id}"))
+    }
+
+    /// From now on, every receiver drops its share of the datagrams that reach it.
+    pub fn lose_datagrams(&self, weather: Weather) -> Result<()> {
+        let script = |percent: u8| {
+            let chance =
+                if percent < 100 { format!("numgen random mod 100 < {percent}") } else { String::new() };
+            format!(
+                "add table ip weather ; add chain ip weather on_input {{ type filter hook input priority 0 ; }} ; \
+                 flush chain ip weather on_input ; add rule ip weather on_input \
+                 ip protocol udp ip ttl != {COPY_TTL} {chance} drop"
+            )
+        };
+        for node in 0..self.nodes {
+            super::succeed(self.command(node, Path::new("nft")).arg(script(weather.writes_lost_percent)))?;
+        }
+        super::succeed(Command::new("nft").arg(script(weather.answers_lost_percent)))
     }
 }
 

@@ -30,6 +30,8 @@ use crate::rights::Guise;
 
 /// Long enough that only a hang reaches it, however slow the machine.
 pub const STALLED_AFTER: Duration = Duration::from_secs(120);
+/// Of each temper, for each stream.
+const TERMINALS: u8 = 3;
 const SEGMENTS_AT_FIRST: u32 = 4;
 /// No run comes near these, so nothing may be removed, whatever the clocks do.
 const AMPLE: Retention = Retention { age: Some(Duration::from_secs(7 * 86_400)), bytes: Some(1 << 40) };
@@ -89,7 +91,18 @@ impl Load {
         if load.shared.access.ca.is_some() {
             load.add_other_clients()?;
         }
+        load.add_terminals();
         Ok(load)
+    }
+
+    fn add_terminals(&mut self) {
+        for temper in Temper::ALL {
+            for topic in Topic::WRITTEN {
+                for pace in (0..TERMINALS).map(Pace::Terminal) {
+                    self.producers.add(temper, writers::Anonymous { topic, pace });
+                }
+            }
+        }
     }
 
     fn add_http(&mut self) {

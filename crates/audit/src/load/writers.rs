@@ -13,6 +13,8 @@ const MOST_IN_FLIGHT: usize = 500;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pace {
+    /// So light that its events go as datagrams. Now and then it rests for longer than some clusters keep its mark.
+    Terminal(u8),
     Easy,
     /// So steady that hosts read its socket on their beat.
     Busy,
@@ -23,6 +25,8 @@ pub enum Pace {
 impl Pace {
     async fn keep(self, life: &mut Life) {
         let (one_in, ms) = match self {
+            Self::Terminal(_) if life.one_in(60) => (1, 3000..6000),
+            Self::Terminal(_) => (1, 10..200),
             Self::Easy => (4, 1..80),
             Self::Busy => (1, 1..2),
             Self::Bursts => (20, 1000..4000),

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use strum::VariantArray;
 
 use crate::chore::Step;
-use crate::cluster::{End, Role, Shape};
+use crate::cluster::{End, Role, Shape, Weather};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
 pub enum Kind {
@@ -108,6 +108,8 @@ pub struct Schedule {
     /// The log servers that may lose data.
     pub frail: Vec<usize>,
     pub rounds: Vec<Vec<Fault>>,
+    /// One for each round.
+    pub weathers: Vec<Weather>,
 }
 
 impl Schedule {
@@ -132,7 +134,8 @@ impl Schedule {
                 None => rounds.push(vec![fault]),
             }
         }
-        Self { shape, frail: draw.frail, rounds }
+        let weathers = rounds.iter().map(|_| Weather::draw(&mut draw.rng)).collect();
+        Self { shape, frail: draw.frail, rounds, weathers }
     }
 }
 
