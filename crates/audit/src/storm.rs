@@ -38,7 +38,7 @@ impl Storm<'_> {
                 schedule.frail.iter().try_for_each(|&node| keep_copy(&mut self.cluster.nodes[node]))?;
             }
             self.change_weather(schedule.weathers[number])?;
-            self.run_round(round)?;
+            if schedule.resets[number] { self.run_round_with_resets(round) } else { self.run_round(round) }?;
             round.iter().for_each(|fault| *counts.entry(fault.kind).or_default() += 1);
             if !self.finishes_chore()? {
                 return Ok(counts);
@@ -101,6 +101,17 @@ impl Storm<'_> {
         self.cluster.record_occurrences(self.load.recorder())?;
         self.cluster.nodes.iter_mut().for_each(|node| node.may_stop = false);
         Ok(progressed)
+    }
+
+    fn run_round_with_resets(&mut self, round: &[Fault]) -> Result<()> {
+        let id = round.len();
+        if let Err(error) = self.network().and_then(|network| network.reset_connections(id)) {
+            self.say(format!("NOT TESTED: resets. {error:#}"));
+            return self.run_round(round);
+        }
+        self.say("connections are reset throughout this round".into());
+        self.run_round(round)?;
+        self.network()?.mend(id)
     }
 
     fn run_round(&mut self, round: &[Fault]) -> Result<()> {
@@ -207,7 +218,7 @@ impl Storm<'_> {
     }
 
     fn network(&self) -> Result<&Network> {
-        self.cluster.network.as_ref().context("partitions need network namespaces")
+        self.cluster.network.as_ref().context("there are no network namespaces")
     }
 
     fn describe(&self, harm: &Harm) -> String {

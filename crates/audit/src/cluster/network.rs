@@ -13,6 +13,8 @@ use anyhow::{Context, Result, ensure};
 
 use super::datagrams::{COPY_TTL, Weather};
 
+const HOOKS: [&str; 3] = ["input", "output", "forward"];
+
 /// One end of a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum End {
@@ -76,11 +78,7 @@ impl Network {
 
     /// Silently drops every packet that goes from the first end of a pair to the second.
     pub fn cut(&self, id: usize, pairs: &[(End, End)]) -> Result<()> {
-        let mut script = format!("add table ip cut{id} ;");
-        for hook in ["input", "output", "forward"] {
-            script +=
-                &format!(" add chain ip cut{id} on_{hook} {{ type filter hook {hook} priority 0 ; }} ;");
-        }
+        let mut script = table(id);
         for &pair in pairs {
             let rule = match pair {
                 (End::Node(from), End::Node(to)) => format!("on_forward iifname node{from} oifname node{to}"),
@@ -91,6 +89,13 @@ impl Network {
             script += &format!(" add rule ip cut{id} {rule} drop ;");
         }
         run(format_args!("nft {script}"))
+    }
+
+    /// Answers one TCP packet in 200 with a reset, and drops it. So only its sender knows at first.
+    pub fn reset_connections(&self, id: usize) -> Result<()> {
+        let rule = "tcp flags ack numgen random mod 200 < 1 counter reject with tcp reset";
+        let rules = HOOKS.map(|hook| format!("add rule ip cut{id} on_{hook} {rule} ;"));
+        run(format_args!("nft {} {}", table(id), rules.join(" ")))
     }
 
     pub fn mend(&self, id: usize) -> Result<()> {
@@ -113,6 +118,12 @@ impl Network {
         }
         super::succeed(Command::new("nft").arg(script(weather.answers_lost_percent)))
     }
+}
+
+/// The script that makes an empty table, which [`Network::mend`] removes.
+fn table(id: usize) -> String {
+    let chain = |hook| format!("add chain ip cut{id} on_{hook} {{ type filter hook {hook} priority 0 ; }} ;");
+    format!("add table ip cut{id} ; {}", HOOKS.map(chain).join(" "))
 }
 
 fn run(line: impl fmt::Display) -> Result<()> {

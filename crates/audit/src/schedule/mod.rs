@@ -110,6 +110,8 @@ pub struct Schedule {
     pub rounds: Vec<Vec<Fault>>,
     /// One for each round.
     pub weathers: Vec<Weather>,
+    /// For each round, whether connections are reset throughout it.
+    pub resets: Vec<bool>,
 }
 
 impl Schedule {
@@ -135,7 +137,8 @@ impl Schedule {
             }
         }
         let weathers = rounds.iter().map(|_| Weather::draw(&mut draw.rng)).collect();
-        Self { shape, frail: draw.frail, rounds, weathers }
+        let resets = rounds.iter().map(|_| draw.rng.u8(..3) == 0).collect();
+        Self { shape, frail: draw.frail, rounds, weathers, resets }
     }
 }
 
