@@ -16,12 +16,14 @@ use crate::storm::Storm;
 use crate::{check, record};
 
 /// Paths that the load aims at, as the nodes' metrics name them. Whether a short run reaches one is a matter of chance.
-const AIMED_AT: [&str; 5] = [
+const AIMED_AT: [&str; 7] = [
     "log_bypassed",
     "bypass_given_up",
     "shadows_carried_ahead",
     "append_too_large_for_the_room",
     "throttle_engaged",
+    "append_awaited_takeover",
+    "voucher_did_not_add_up",
 ];
 
 #[derive(clap::Args)]

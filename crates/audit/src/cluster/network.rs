@@ -93,7 +93,7 @@ impl Network {
 
     /// Answers one TCP packet in 200 with a reset, and drops it. So only its sender knows at first.
     pub fn reset_connections(&self, id: usize) -> Result<()> {
-        let rule = "tcp flags ack numgen random mod 200 < 1 counter reject with tcp reset";
+        let rule = "tcp flags ack numgen random mod 200 < 1 reject with tcp reset";
         let rules = HOOKS.map(|hook| format!("add rule ip cut{id} on_{hook} {rule} ;"));
         run(format_args!("nft {} {}", table(id), rules.join(" ")))
     }
