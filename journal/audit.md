@@ -105,3 +105,29 @@ new worker its first transaction's bypass, and has not been tried.
 ## After the work on the disk's queue and on large clusters
 
 At bc20119, `run --clusters 4 --faults 40 --seed 900` made 160 faults over 6.8 million stored events. Every promise was kept, with progress after every healing.
+
+## Datagrams and resets
+
+A third independent check listed the promises afresh. [The audit's README](../crates/audit/README.md) has every check by name.
+
+| promise | what covers it |
+| --- | --- |
+| Saved, at most once, in order, whole transactions, true kinds of error, budgets, retention, rights | the record, as before |
+| Python, HTTP, draining | their own actors and the operator, as before |
+| Appends are kept during a takeover; vouchers stand in for verifying | the same checks. A run now says if it reached no lobby, or no vouchers that failed to add up |
+| Datagrams may be lost, repeated, late or out of order | **new**: 18 terminals, and a weather for each round |
+| Progress where UDP is blocked | **new**: the weather is never healed |
+| A secure cluster sends no datagram | **new**: a tap counts every UDP packet |
+| Connections may be reset while both ends live | **new**: in one round of three |
+| False receipts, power loss, any limit of time, appends without the registry, that a secure host opens no UDP port | not the audit |
+
+The kernel had no netem. So nftables drops, and a raw socket sends the copies.
+Weather and resets are drawn after the faults, so old seeds keep their schedules. Only one seed in three has no TLS, so `make test`, on seed 2, has no weather.
+
+**A control that passed, and one that failed.** Copies with one bit flipped broke nothing, since a datagram has a checksum. With that made good, the same seed broke
+`AtMostOnce` 593 times. So copies do reach the hosts, and would be seen if they were stored.
+
+**A finding, not mended.** Seed 1002, with `--faults 16` on d0ddc9f, broke `Progress` once. Its marks last 3 s, half of the datagrams were lost each way, and a scale took 3.05 s.
+A writer with no deadline stopped, saying that an event was too old to check. But its oldest was 2.92 s old, and none ended as unknown: that one was acknowledged 38 ms after the stop.
+Every answer was true, and no event was harmed. Reading the client gave two causes, neither reproduced. An event's stamp is the store's time as last heard, so the window is
+`--marks-for` less that delay. And a writer stops at the first "stale", though a copy in flight may yet prove the event stored. The check is unchanged, so an even seed may meet this again.
