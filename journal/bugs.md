@@ -80,3 +80,4 @@ What it was, what found it, and why earlier tests had not.
 - The benchmark allowed each terminal one socket, but datagrams had made it two. With more clients in a process than half its limit on open files, it ran out, could not read the servers' CPU time, and passed with none counted. Found by reading; `a_load_is_spread_over_enough_processes_that_no_client_goes_without_a_socket`. No test had come near the limit, and no workload here does at 20,000 files. A server that cannot be measured now ends the run.
 - A relay that had found an owner silent could go on calling it once a second for ever, after it had been declared down. Nothing was lost or delayed. Found by reading; `a_relay_stops_calling_a_silent_owner_that_has_been_declared_down`. Only an answer or a prompt failure ended those calls, and no test counted them.
 - When three of nine hosts froze, a terminal whose home was one of them could stall for 4 s. A datagram told it of new routes, it asked its frozen home, and being wary it then ignored further hints for eight times the usual pause. Nothing was lost. Found by `appends_resume_within_three_seconds_when_several_hosts_freeze_at_once`, when a change to relays altered a seed's course; before that it failed first at seed 12, and it runs three. `terminals_whose_home_freezes_with_several_owners_soon_get_new_routes_elsewhere` has sixty terminals: 3.96 s before the mend, and 1.34 s after.
+- A retry could be "too old to check" sooner than `--marks-for`, which stopped its writer. Nothing was lost or repeated. A client took the store's time from when an answer came, so its stamps lagged by however long that answer had taken. It now counts from when it asked. Found by the audit (seed 1002), once that delayed datagrams; `a_retry_can_be_checked_for_as_long_as_is_promised_even_if_the_last_answer_was_slow`. The simulator accepts such a stop whenever marks have expired, without asking how old they were.

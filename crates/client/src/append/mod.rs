@@ -70,19 +70,20 @@ impl Pass {
     }
 }
 
-/// The store's time: the last stamp that it gave, and the time since. The client's own wall clock plays no part.
+/// The store's time: the last stamp that it gave, and the time since that was asked for. So it errs ahead, since
+/// a stamp that lagged would be too old to check too soon. The client's own wall clock plays no part.
 #[derive(Clone, Copy, Debug)]
 pub struct StoreClock {
     stamp: Timestamp,
-    heard_at: Instant,
+    asked_at: Instant,
 }
 
 impl StoreClock {
-    pub fn new(stamp: Timestamp, heard_at: Instant) -> Self {
-        Self { stamp, heard_at }
+    pub fn new(stamp: Timestamp, asked_at: Instant) -> Self {
+        Self { stamp, asked_at }
     }
 
     pub fn stamp(self, now: Instant) -> Timestamp {
-        self.stamp + now.saturating_duration_since(self.heard_at)
+        self.stamp + now.saturating_duration_since(self.asked_at)
     }
 }

@@ -40,7 +40,7 @@ struct State<A> {
     last_error: Option<Error>,
 }
 
-type Flight = BoxFuture<'static, (Vec<Ticket>, Result<Written>)>;
+type Flight = BoxFuture<'static, (Vec<Ticket>, Instant, Result<Written>)>;
 
 impl<A: Appender> Pump<A> {
     pub fn new(atlas: &Arc<Atlas>, named: Option<WriterId>, appender: A) -> Arc<Self> {
@@ -101,7 +101,7 @@ impl<A: Appender> Pump<A> {
                 check_at = next_check(now);
             }
             let Some((parcels, due, outdated)) = self.turn(now, flights.is_empty()) else { return };
-            self.send(parcels, &mut flights);
+            self.send(now, parcels, &mut flights);
             if let Some(epoch) = outdated.filter(|_| later_layout.is_terminated()) {
                 later_layout = self.atlas.layout_after(epoch, self.named).boxed().fuse();
             }
@@ -115,7 +115,7 @@ impl<A: Appender> Pump<A> {
             tokio::select! {
                 biased;
                 layout = &mut later_layout => self.adopt(layout),
-                Some((tickets, reply)) = flights.next() => self.answer(tickets, reply),
+                Some((tickets, sent, reply)) = flights.next() => self.answer(tickets, sent, reply),
                 () = self.nudge.notified() => {}
                 () = alarm => {}
             }
@@ -131,7 +131,7 @@ impl<A: Appender> Pump<A> {
         running.then(|| (appender.take(now), appender.due(), appender.outdated()))
     }
 
-    fn send(&self, mut parcels: Vec<Parcel>, flights: &mut FuturesUnordered<Flight>) {
+    fn send(&self, now: Instant, mut parcels: Vec<Parcel>, flights: &mut FuturesUnordered<Flight>) {
         parcels.sort_by_key(|parcel| parcel.ticket.append.container);
         let mut parcels = parcels.into_iter().peekable();
         while let Some(container) = parcels.peek().map(|parcel| parcel.ticket.append.container) {
@@ -146,7 +146,7 @@ impl<A: Appender> Pump<A> {
                 body.extend(parcel.body);
             }
             let reply = self.call(&tickets, &body, leisure);
-            flights.push(reply.map(|reply| (tickets, reply)).boxed());
+            flights.push(reply.map(move |reply| (tickets, now, reply)).boxed());
         }
     }
 
@@ -181,13 +181,13 @@ impl<A: Appender> Pump<A> {
         })
     }
 
-    fn answer(&self, tickets: Vec<Ticket>, reply: Result<Written>) {
+    fn answer(&self, tickets: Vec<Ticket>, sent: Instant, reply: Result<Written>) {
         let env = &self.atlas.hosts.env;
         let now = env.now();
         // A secure host turns away stamps that are far ahead, so a failure must not leave the clock as it was.
         let clock = match &reply {
             Ok(written) if written.outcomes.iter().any(|outcome| failure(outcome).is_none()) => {
-                StoreClock::new(written.stamp, now)
+                StoreClock::new(written.stamp, sent)
             }
             _ => self.atlas.hosts.clock(),
         };

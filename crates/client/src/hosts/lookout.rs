@@ -118,7 +118,7 @@ impl Hosts {
         match &answer {
             Some(Ok(routes)) => {
                 self.state.lock().routing.note_answer(peer.address());
-                self.learn(routes);
+                self.learn(routes, sent);
             }
             Some(Err(_)) => self.state.lock().routing.note_failure(peer.address(), self.env.now()),
             None => {}
@@ -127,10 +127,10 @@ impl Hosts {
     }
 
     /// Requests that wait at a host that has gone down fail now, and are tried elsewhere.
-    pub(super) fn learn(&self, routes: &Routes) {
+    pub(super) fn learn(&self, routes: &Routes, asked: Instant) {
         let now = self.env.now();
         let mut state = self.state.lock();
-        state.clock = StoreClock::new(routes.stamp, now);
+        state.clock = StoreClock::new(routes.stamp, asked);
         if let Some(former) = state.routing.consider_moving(routes, self.env.random()) {
             self.env.count("client_moved_to_new_host");
             if state.peers.len() == 1 {

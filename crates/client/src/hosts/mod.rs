@@ -131,8 +131,11 @@ impl Hosts {
     }
 
     pub async fn fetch_routes(self: &Arc<Self>) -> Result<Routes> {
+        let began = self.env.now();
         let routes = self.ask(&GetRoutes).await?;
-        self.learn(&routes);
+        // Only the last try counts, and that took no longer than this.
+        let took = (self.env.now() - began).min(self.settings.patience);
+        self.learn(&routes, self.env.now() - took);
         Ok(routes)
     }
 

@@ -1,5 +1,6 @@
 //! A container remembers for ever the newest stamp that it has forgotten, even one from a clock that was far ahead.
 
+use anabranch_client::Client;
 use anabranch_client::Stream;
 use anabranch_model::KeyHash;
 use anabranch_sim::pipeline::Tuning;
@@ -69,6 +70,32 @@ fn after_a_failure_a_client_no_longer_stamps_by_a_clock_that_has_been_put_back()
         rig.write(1, 0).await.unwrap();
         world.sleep(20 * SECOND).await;
         assert!(world.count("marks_expired") > expiries, "the event was stamped an hour ahead");
+        assert_eq!(rig.audit().await, 2);
+    });
+}
+
+#[test]
+fn a_retry_can_be_checked_for_as_long_as_is_promised_even_if_the_last_answer_was_slow() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.host.marks_for, tuning.host.log.upkeep_interval) = (6 * SECOND, SECOND / 10);
+        let (rig, node) = (Rig::start(&world, tuning, 1).await, world.node("terminal"));
+        let (host, hosts) = (rig.deployment.hosts().swap_remove(0), rig.deployment.host_addresses());
+        let client = Client::connect_with(&node.env(), &hosts, Default::default()).await.unwrap();
+        let stream = client.stream("payments").await.unwrap();
+        let stall =
+            |stalled| rig.deployment.cluster.processes().iter().for_each(|it| it.node.disk().stall(stalled));
+        stall(true);
+        let slow = rig.send(&mut stream.writer(), 0..1, 0).await;
+        world.sleep(4 * SECOND).await;
+        stall(false);
+        slow.await.unwrap();
+
+        world.cut_one_way(&host.node, &node);
+        let unheard = rig.send(&mut stream.writer(), 0..1, 0).await;
+        world.sleep(3 * SECOND).await;
+        world.heal();
+        unheard.await.unwrap();
         assert_eq!(rig.audit().await, 2);
     });
 }
