@@ -127,7 +127,17 @@ Weather and resets are drawn after the faults, so old seeds keep their schedules
 **A control that passed, and one that failed.** Copies with one bit flipped broke nothing, since a datagram has a checksum. With that made good, the same seed broke
 `AtMostOnce` 593 times. So copies do reach the hosts, and would be seen if they were stored.
 
-**A finding, not mended.** Seed 1002, with `--faults 16` on d0ddc9f, broke `Progress` once. Its marks last 3 s, half of the datagrams were lost each way, and a scale took 3.05 s.
+**A finding.** Seed 1002, with `--faults 16` on d0ddc9f, broke `Progress` once. Its marks last 3 s, half of the datagrams were lost each way, and a scale took 3.05 s.
 A writer with no deadline stopped, saying that an event was too old to check. But its oldest was 2.92 s old, and none ended as unknown: that one was acknowledged 38 ms after the stop.
-Every answer was true, and no event was harmed. Reading the client gave two causes, neither reproduced. An event's stamp is the store's time as last heard, so the window is
-`--marks-for` less that delay. And a writer stops at the first "stale", though a copy in flight may yet prove the event stored. The check is unchanged, so an even seed may meet this again.
+Every answer was true, and no event was harmed. Stamps lagged by the delay of the last answer, which shortened the window: 4160709 [mends that](bugs.md).
+A writer still stops at the first "stale", though a copy in flight may yet prove the event stored. The check is unchanged, so an even seed may yet meet that.
+
+**Results,** on release builds of d0ddc9f, before that cure. Seeds 1002 and 1005 ran before there were resets.
+
+| seed | 1002 | 1005 | 1008 | 1014 | 1003, TLS | 2, TLS |
+| --- | --- | --- | --- | --- | --- | --- |
+| faults | 16 | 16 | 12 | 14 | 14 | 6 |
+| events in the final read | 685,154 | 805,990 | 627,798 | 728,840 | 938,988 | 505,957 |
+| datagrams to hosts | 38,111 | 67,063 | 41,227 | 64,926 | 0 | 0 |
+| copies, both ways | 54,466 | 92,640 | 66,873 | 129,058 | 0 | 0 |
+| violations | that one | none | none | none | none | none |
