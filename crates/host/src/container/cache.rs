@@ -13,11 +13,13 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
-use super::object::blocks_of;
+use super::object::{BLOCK_BYTES, blocks_of};
 use crate::state::{Located, ObjectNumber, Whereabouts};
 
 /// One part in this many is for what was fetched.
 const FETCHED_SHARE: u64 = 4;
+/// So many fetched blocks are kept beyond that. A share that held none would fetch one again for each event in it.
+const SPARE_BLOCKS: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct BlockId {
@@ -123,8 +125,8 @@ impl Cache {
 
     fn evict(&mut self) {
         let fetched_bytes = self.fetched_budget_bytes();
-        self.fetched.evict_to(fetched_bytes);
-        self.written.evict_to(fetched_bytes * (FETCHED_SHARE - 1));
+        self.fetched.evict_to(fetched_bytes, SPARE_BLOCKS * BLOCK_BYTES);
+        self.written.evict_to(fetched_bytes * (FETCHED_SHARE - 1), 0);
     }
 }
 
@@ -163,12 +165,31 @@ impl Part {
     }
 
     /// Takes from whichever kind has more, so that neither starves the other.
-    fn evict_to(&mut self, budget_bytes: u64) {
-        while self.entry_bytes + self.block_bytes > budget_bytes {
-            match self.entry_bytes > self.block_bytes {
+    fn evict_to(&mut self, budget_bytes: u64, spare_block_bytes: u64) {
+        loop {
+            let block_bytes = self.block_bytes.saturating_sub(spare_block_bytes);
+            match self.entry_bytes > block_bytes {
+                _ if self.entry_bytes + block_bytes <= budget_bytes => return,
                 true => self.drop_oldest_entry(),
                 false => self.drop_oldest_block(),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_world::World;
+
+    use super::*;
+
+    #[test]
+    fn a_cache_that_is_smaller_than_a_block_keeps_the_last_few_that_were_fetched_and_no_more() {
+        World::run(0, async |world| {
+            let mut cache = Cache::new(Arc::new(1000.into()), Duration::MAX);
+            let ids = (0..10).map(|index| BlockId { stream: StreamId(0), object: ObjectNumber(0), index });
+            ids.clone().for_each(|id| drop(cache.block_to_fetch(id, BLOCK_BYTES, world.env().now())));
+            assert!(ids.filter(|id| cache.block(*id).is_some()).map(|id| id.index).eq(6..10));
+        });
     }
 }
