@@ -21,8 +21,9 @@ use async_trait::async_trait;
 use self::directory::Directory;
 use crate::forward::Forwarder;
 
-/// A container that drops a writer's marks refuses all stamps up to that writer's, whoever sends them.
-const MAX_STAMP_LEAD: Duration = Duration::from_secs(600);
+/// A container that drops a writer's marks refuses all stamps up to that writer's, whoever sends them. But honest
+/// stamps come from hosts' clocks, and a retry must keep its own, so this is beyond any clock's error.
+const MAX_STAMP_LEAD: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 pub(crate) struct Access {
     env: Env,
