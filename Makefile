@@ -32,7 +32,7 @@ test-python:
 # Breaks real clusters under load, and judges what their clients saw. AUDIT may give flags, such as --seed 7.
 audit: build tools
 	@python/tools/install dev
-	target/release/anabranch-audit run --python $(VENV)/python --clusters 2 $(AUDIT)
+	target/release/anabranch-audit run --python $(VENV)/python --clusters 3 $(AUDIT)
 
 # Many more simulated clusters and real faults than `make test` runs. SIM_THREADS limits the simulator's cores.
 # Without FIRST_SEED, the simulator starts at 0 and the audit draws its own. Under 100,000 SEEDS need not reach the rarest paths.

@@ -50,8 +50,7 @@ pub struct Run {
 
 impl Run {
     pub fn passes(self) -> Result<bool> {
-        // Only a multiple of three has datagrams, and the next seed has TLS.
-        let seed = self.seed.unwrap_or_else(|| 3 * fastrand::u64(..300_000));
+        let seed = self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
         let binary = self.binary.clone().unwrap_or(env::current_exe()?.with_file_name("anabranch"));
         let binary = binary.canonicalize().with_context(|| format!("build {} first", binary.display()))?;
         match self.isolated {

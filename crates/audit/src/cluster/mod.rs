@@ -25,6 +25,7 @@ use crate::record::{Fact, Recorder};
 
 /// So small that the load fills it while long-term storage is away.
 const BUDGET_BYTES: u64 = 24 << 20;
+const TRIES_TO_SET: u32 = 10;
 const TOKEN_FILE: &str = "operator.token";
 
 #[derive(Clone, Copy, Debug)]
@@ -145,8 +146,12 @@ impl Cluster {
         let store = store.expect("there is a file store");
         ensure!(self.nodes[store].state == State::Running, "the file store is not running");
         let [address, _] = &self.addresses[store];
-        let mut command = self.command(store, &self.binary);
-        succeed(command.args(["file-store", "set", address]).args(self.certs_flag()).args(flags))
+        let set = || {
+            let mut command = self.command(store, &self.binary);
+            succeed(command.args(["file-store", "set", address]).args(self.certs_flag()).args(flags))
+        };
+        // Connections may be being reset, and a fault that was skipped for that would still be counted.
+        (1..TRIES_TO_SET).fold(set(), |outcome, _| outcome.or_else(|_| set()))
     }
 
     /// Restarts and records nodes that have ended by themselves, and measures the disks.
