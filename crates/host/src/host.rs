@@ -104,7 +104,7 @@ pub async fn run(
             let host = for_control.clone();
             for_control.env.spawn(async move { host.forwarder.forward(call).await }).detach();
         });
-    let server = Access::guard(server, env, &registry, host.forwarder.clone());
+    let server = Access::guard(server, env, &registry, host.forwarder.clone(), host.settings.max_clock_error);
     let rounds = host.surroundings.rounds.clone();
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     let _postman = env.spawn(host.clone().serve_datagrams());

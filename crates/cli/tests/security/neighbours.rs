@@ -103,10 +103,10 @@ fn no_one_writes_with_a_far_future_stamp_or_into_a_transaction_yet_to_begin() ->
         let (scene, env) = (Scene::set(rig).await?, rig.bearing(&Holder::Root.token(rig).await?));
         let ask = async |source| scene.write(source).ask(&env, &rig.hosts()[0]).await;
         assert_eq!(ask(Scene::stamped(env.wall_clock())).await?, None);
-        let a_year = 365 * 24 * AN_HOUR;
+        let (limit, margin) = (45 * 24 * AN_HOUR, AN_HOUR / 12);
         // This may be a retry, stamped while a host's clock was wrong.
-        assert_eq!(ask(Scene::stamped(env.wall_clock() + 99 * a_year)).await?, None);
-        for stamp in [env.wall_clock() + 100 * a_year + AN_HOUR, Timestamp(u64::MAX)] {
+        assert_eq!(ask(Scene::stamped(env.wall_clock() + (limit - margin))).await?, None);
+        for stamp in [env.wall_clock() + limit + margin, Timestamp(u64::MAX)] {
             assert!(
                 matches!(ask(Scene::stamped(stamp)).await?, Some(Error::Unavailable(it)) if it.contains("stamp"))
             );

@@ -21,25 +21,29 @@ use async_trait::async_trait;
 use self::directory::Directory;
 use crate::forward::Forwarder;
 
-/// A container that drops a writer's marks refuses all stamps up to that writer's, whoever sends them. But honest
-/// stamps come from hosts' clocks, and a retry must keep its own, so this is beyond any clock's error.
-const MAX_STAMP_LEAD: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
-
 pub(crate) struct Access {
     env: Env,
     tokens: Tokens,
+    max_stamp_lead: Duration,
     directory: Directory,
 }
 
 impl Access {
     /// Lets clients with tokens into `server`, if the cluster is secure.
-    pub fn guard(server: Server, env: &Env, registry: &Registry, forwarder: Arc<Forwarder>) -> Server {
+    pub fn guard(
+        server: Server,
+        env: &Env,
+        registry: &Registry,
+        forwarder: Arc<Forwarder>,
+        max_stamp_lead: Duration,
+    ) -> Server {
         if !env.is_shielded() {
             let error = Error::Invalid("the cluster has no security, so it has no tokens".into());
             return server.serve(move |call: TokensCall| call.fail(&error));
         }
         let tokens = Tokens::follow(env, registry.clone());
-        let access = Arc::new(Self { env: env.clone(), tokens, directory: Directory::new(forwarder) });
+        let access =
+            Arc::new(Self { env: env.clone(), tokens, max_stamp_lead, directory: Directory::new(forwarder) });
         server
             .with_gate(access.clone())
             .serve(move |call| access.env.spawn(access.clone().take_tokens_call(call)).detach())
@@ -67,7 +71,7 @@ impl Access {
     }
 
     async fn screen_write(&self, principal: &Principal, mut write: Write) -> Result<Write> {
-        let latest_stamp = self.env.wall_clock() + MAX_STAMP_LEAD;
+        let latest_stamp = self.env.wall_clock() + self.max_stamp_lead;
         for append in &mut write.appends {
             self.require(principal, Right::Write, &[append.segment]).await?;
             match &mut append.source {
