@@ -161,7 +161,10 @@ impl Evening {
             let victim = fastrand::usize(..self.cluster.addresses(Role::Host).len());
             let txn = self.transaction_that_is(TxnStatus::Committing).await?;
             self.host(victim).process.freeze()?;
-            if let Ok(Ok(TxnStatus::Committing)) = timeout(ANSWER_WITHIN, self.client.outcome(txn)).await {
+            // Asking for its outcome would wait for the merges, which is just where it is likely to be stuck.
+            if let Ok(Ok(unfinished)) = timeout(ANSWER_WITHIN, self.client.transactions()).await
+                && unfinished.iter().any(|it| it.txn == txn)
+            {
                 break (victim, txn);
             }
             self.host(victim).process.resume()?;
