@@ -141,3 +141,8 @@ A writer still stops at the first "stale", though a copy in flight may yet prove
 | datagrams to hosts | 38,111 | 67,063 | 41,227 | 64,926 | 0 | 0 |
 | copies, both ways | 54,466 | 92,640 | 66,873 | 129,058 | 0 | 0 |
 | violations | that one | none | none | none | none | none |
+
+**Again, after that cure,** at bca6dc9: seed 1002 passed, and so did 1101, 1102 and 1104 with 40 faults each. Seed 1103 broke `Progress`: after some hosts' clocks had jumped two hours ahead and back, two writers in a secure
+cluster never went on. The record does not hold their errors, so [the cause](bugs.md) was found by reading. A second review also found that resets could make the audit skip a fault of storage, and that its default seeds never had TLS. Both are mended.
+
+**After the last fix,** at f634eb4: seeds 1103 and 1200 to 1202, with 40 faults each, kept every promise, with progress after every healing. A seed fixes the faults but not their timing, so 1103's pass is no proof of the cause.

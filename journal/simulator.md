@@ -176,3 +176,6 @@ With three that the controller's tests catch, that makes 29, and all were caught
 "a merge applied twice", which no longer compiled since a field had been added. `make test` checks that a mutant's text still fits, but not that it compiles.
 
 At bc20119, `pipeline` seeds 200,000 to 214,999 and `ledger` seeds 200,000 to 202,999 all passed.
+
+With datagrams and vouchers, at 4160709, `pipeline` seeds from 300,000 passed until 329,400, which was [too slow](bugs.md) with a cache smaller than a block. After that was mended, seeds 329,400 to 357,399 passed at 924394f.
+At f634eb4, `pipeline` seeds 400,000 to 424,999 and `ledger` seeds 400,000 to 409,999 passed, and all 45 mutants were caught.
