@@ -84,3 +84,21 @@ What it was, what found it, and why earlier tests had not.
 - In a secure cluster, two writers stopped making progress after some hosts' clocks had jumped two hours ahead and back. Nothing was lost. By reading: an event that was stamped meanwhile and then left in doubt must keep its stamp, and hosts turned away any over ten minutes ahead. A lower stamp would let a late copy be stored twice, so the limit is now 45 days, and a setting. A century was tried first, and an independent review refused it, since a hostile writer's harm lasts as long. Found by the audit (seed 1103), once that reset connections; `no_one_writes_with_a_far_future_stamp_or_into_a_transaction_yet_to_begin` now requires that such a stamp is taken.
 - A cache whose share was smaller than one block kept none, so a host fetched a block again for each event in it, and a pipeline took minutes over a few megabytes. It now keeps four in any case. Found by the `pipeline` scenario (seed 329400); `a_cache_that_is_smaller_than_a_block_keeps_the_last_few_that_were_fetched_and_no_more`. The first guess was that the check had judged an old cut. One taken at the deadline failed too, so the check stayed as it was.
 - `make demo` took minutes to catch a commit under way, and once gave up. It had looked for one that was stuck in verifying, which vouchers did away with, and now takes one that is merging too. Found by running it from a fresh clone. Its test commits far more often, and so still got lucky in time.
+
+## Calls that arrive late
+
+## Writers' marks and timestamps
+
+## Destroyed data and mismatched formats
+
+## Untrue answers
+
+## One client harming the controller
+
+## One client harming a host
+
+## Stuck without a word
+
+## Found by delivering calls again in the simulator
+
+## Found by delivering calls again in the audit
