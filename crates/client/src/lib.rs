@@ -28,6 +28,7 @@ mod client;
 mod hosts;
 mod nodes;
 mod position;
+mod quotas;
 mod reader;
 mod settings;
 mod stream;
@@ -38,10 +39,10 @@ mod worker;
 mod writer;
 
 pub use anabranch_model::{
-    AbortReason, Address, Autoscale, CommitNumber, Cut, Epoch, Error, ErrorKind, Event, Grant, KeyHash,
-    KeyRange, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, Offset, Place, Position, Principal, Result, Retention, Right,
-    Secret, Segment, SegmentId, Sequence, StreamId, StreamMap, StreamName, StreamSettings, Timestamp,
-    TokenId, TxnId,
+    AbortReason, Address, Autoscale, ClientId, CommitNumber, Cut, Epoch, Error, ErrorKind, Event, Grant,
+    KeyHash, KeyRange, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, Offset, Place, Position, Principal, QuotaTable,
+    Quotas, Resource, Result, Retention, Right, Secret, Segment, SegmentId, Sequence, StreamId, StreamMap,
+    StreamName, StreamSettings, Timestamp, TokenId, TxnId, Usage,
 };
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{

@@ -50,7 +50,7 @@ impl From<Error> for Failure {
             (_, ErrorKind::NotApplied) => StatusCode::SERVICE_UNAVAILABLE,
             (_, ErrorKind::Unknown) => StatusCode::GATEWAY_TIMEOUT,
             (Error::Invalid(_) | Error::Malformed(_), _) => StatusCode::BAD_REQUEST,
-            (Error::Denied(_), _) => StatusCode::FORBIDDEN,
+            (Error::Denied(_) | Error::OverQuota { .. }, _) => StatusCode::FORBIDDEN,
             (Error::NotFound(_) | Error::UnknownStream(_), _) => StatusCode::NOT_FOUND,
             (Error::StreamExists(_), _) => StatusCode::CONFLICT,
             (Error::Truncated { .. }, _) => StatusCode::GONE,

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterId, ContainerId, GroupName, MemberName, Offset, SegmentId, StreamName, TxnId};
+use crate::{
+    Address, AtQuota, ClusterId, ContainerId, GroupName, MemberName, Offset, Resource, SegmentId, StreamName,
+    TxnId,
+};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -64,6 +67,11 @@ pub enum Error {
     Forgotten(String),
     #[error("access denied: {0}")]
     Denied(String),
+    #[error(
+        "this client is at its quota of {limit} for {resource}; free some, or have an administrator raise it with \
+         `anabranch client quota`"
+    )]
+    OverQuota { resource: Resource, limit: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -107,6 +115,10 @@ impl Error {
             | Self::Closed(_)
             | Self::Replaced { .. }
             | Self::Denied(_) => ErrorKind::Refused,
+            Self::OverQuota { resource, .. } => match resource.info().at_quota {
+                AtQuota::Retry => ErrorKind::NotApplied,
+                AtQuota::Refuse => ErrorKind::Refused,
+            },
         }
     }
 

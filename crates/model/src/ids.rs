@@ -85,6 +85,11 @@ id!(
     "{:016x}"
 );
 id!(
+    /// The start of the hash of a client's name, for where the name would take too much room.
+    ClientId(u64),
+    "{:016x}"
+);
+id!(
     /// The start of a token's hash. It is no secret.
     TokenId(u64),
     "{:016x}"

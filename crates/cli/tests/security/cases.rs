@@ -6,7 +6,7 @@ use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
     Append, ForgetWriter, GetMarks, GetRoutes, Sequenced, Source, Subscribe, Write,
 };
-use anabranch_wire::calls::tokens::{CreateToken, ListTokens, RevokeToken};
+use anabranch_wire::calls::tokens::{CreateToken, GetQuotas, ListTokens, RevokeToken, SetQuotas};
 
 use self::Holder::*;
 use crate::raw::Request;
@@ -192,6 +192,8 @@ impl Scene {
             (Request::of(ChangeNode { role: NodeRole::Host, name, change: NodeChange::Remove }), &[Root]),
             (Request::of(CreateToken { hash, principal: Principal { client, grants: Vec::new() } }), &[Root]),
             (Request::of(ListTokens), &[Root]),
+            (Request::of(GetQuotas), &[Root]),
+            (Request::of(SetQuotas { table: QuotaTable::default(), replaces: None }), &[Root]),
             (Request::of(RevokeToken { id: hash.id() }), &[Root]),
             (Request::of(Identify::Segment(self.segment.id)), &[]),
             (Request::of(GetOwner { txn: self.txn }), &[]),

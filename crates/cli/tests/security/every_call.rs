@@ -141,7 +141,10 @@ fn each_call_is_allowed_to_exactly_those_with_the_right() -> Result<()> {
             holders.push((holder, rig.bearing(&holder.token(rig).await?)));
         }
         let grants = vec![Grant { right: Right::Admin, prefix: String::new() }];
-        let forged = codec::encode(&Principal { client: "owner".parse()?, grants });
+        let forged = codec::encode(&control::OnBehalfOf {
+            principal: Principal { client: "owner".parse()?, grants },
+            quotas: Default::default(),
+        });
         for (request, allowed) in &cases {
             let posing = Request { body: forged.clone(), ..request.clone() };
             for (holder, env) in holders.iter().filter(|(holder, _)| !allowed.contains(holder)) {

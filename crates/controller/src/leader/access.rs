@@ -4,7 +4,9 @@
 //! Rules are checked in the same turn as the call is handled, so nothing can change in between.
 
 use anabranch_model::{Error, GroupName, Principal, Result, Right, StreamId, StreamName, TxnId, codec};
-use anabranch_wire::calls::control::{ControlCall, GetOwner, Identified, Identify, Membership, Receipt};
+use anabranch_wire::calls::control::{
+    ControlCall, GetOwner, Identified, Identify, Membership, OnBehalfOf, Receipt,
+};
 use anabranch_wire::rpc::Inbound;
 
 use super::Leader;
@@ -18,23 +20,25 @@ pub struct Rules<'a> {
 
 impl Leader {
     /// Gives the caller, unless that is a node.
-    pub(super) fn authorize(&self, call: &ControlCall) -> Result<Option<Principal>> {
+    pub(super) fn authorize(&self, call: &ControlCall) -> Result<Option<OnBehalfOf>> {
         if call.body().is_empty() {
             return Ok(None);
         }
-        let principal = codec::decode(call.body())?;
-        Rules { principal: &principal, state: self.state() }.check(call)?;
-        Ok(Some(principal))
+        let caller: OnBehalfOf = codec::decode(call.body())?;
+        Rules { principal: &caller.principal, state: self.state() }.check(call)?;
+        Ok(Some(caller))
     }
 
     /// Whether a listing may show the caller what `shows` asks about.
     pub(super) fn shows(&self, shows: impl FnOnce(Rules) -> bool) -> bool {
-        self.caller.as_ref().is_none_or(|principal| shows(Rules { principal, state: self.state() }))
+        self.caller
+            .as_ref()
+            .is_none_or(|OnBehalfOf { principal, .. }| shows(Rules { principal, state: self.state() }))
     }
 
     /// Makes it the caller's, unless it is someone's already.
     pub(super) fn claim(&mut self, owned: Owned) {
-        let client = self.caller.as_ref().map(|principal| principal.client.clone());
+        let client = self.caller.as_ref().map(|caller| caller.principal.client.clone());
         self.propose_any(client.and_then(|client| self.state().owners.admit_claim(owned, client)));
     }
 

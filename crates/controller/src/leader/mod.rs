@@ -26,11 +26,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
-use anabranch_model::{ContainerId, Error, Machine, NodeName, Principal, Result, StreamId, TxnId};
+use anabranch_model::{ContainerId, Error, Machine, NodeName, Result, StreamId, TxnId};
 use anabranch_platform::Env;
 use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::control::ControlCall;
+use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, HostReport, Obeyed, Piece, Verify};
 use anabranch_wire::calls::standby::Standing;
 use anabranch_wire::rpc::Peers;
@@ -94,7 +94,7 @@ struct Leader {
     /// Calls that were waiting for a stream, and can now be tried again.
     woken: VecDeque<ControlCall>,
     /// Whose call is being handled, unless it is a node's.
-    caller: Option<Principal>,
+    caller: Option<OnBehalfOf>,
     hosts: hosts::Hosts,
     couriers: couriers::Couriers,
     waits: streams::Waits,

@@ -1,7 +1,7 @@
 //! Checks every call from a client, at the host that it connected to.
 //!
 //! Nodes trust each other, so nothing may be relayed or forwarded before it has been through here. Calls about
-//! events are judged here. Calls for the controller go on with the client's principal as their body, whatever the
+//! events are judged here. Calls for the controller go on with the client's principal and quotas as their body, whatever the
 //! client put there, and are judged where the state is. Any other service is closed to clients.
 
 mod directory;
@@ -9,10 +9,10 @@ mod directory;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Error, Principal, Result, Right, Secret, SegmentId, codec};
+use anabranch_model::{ClientId, Error, Principal, Result, Right, Secret, SegmentId, codec};
 use anabranch_platform::Env;
-use anabranch_registry::{Registry, Tokens};
-use anabranch_wire::calls::control::{ControlCall, GetMap, Identify};
+use anabranch_registry::{QuotaStore, Registry, Tokens};
+use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{ForgetWriter, GetMarks, GetRoutes, Source, Subscribe, Write};
 use anabranch_wire::calls::tokens::TokensCall;
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
@@ -24,6 +24,7 @@ use crate::forward::Forwarder;
 pub(crate) struct Access {
     env: Env,
     tokens: Tokens,
+    quotas: QuotaStore,
     max_stamp_lead: Duration,
     directory: Directory,
 }
@@ -38,12 +39,18 @@ impl Access {
         max_stamp_lead: Duration,
     ) -> Server {
         if !env.is_shielded() {
-            let error = Error::Invalid("the cluster has no security, so it has no tokens".into());
+            let error = Error::Invalid("the cluster has no security, so it has no tokens or quotas".into());
             return server.serve(move |call: TokensCall| call.fail(&error));
         }
         let tokens = Tokens::follow(env, registry.clone());
-        let access =
-            Arc::new(Self { env: env.clone(), tokens, max_stamp_lead, directory: Directory::new(forwarder) });
+        let quotas = QuotaStore::follow(env, registry.clone());
+        let access = Arc::new(Self {
+            env: env.clone(),
+            tokens,
+            quotas,
+            max_stamp_lead,
+            directory: Directory::new(forwarder),
+        });
         server
             .with_gate(access.clone())
             .serve(move |call| access.env.spawn(access.clone().take_tokens_call(call)).detach())
@@ -59,6 +66,11 @@ impl Access {
             TokensCall::RevokeToken(Inbound { request, responder, .. }) => {
                 tracing::info!(token = %request.id, "revoking a token");
                 responder.finish(self.tokens.revoke(request.id).await);
+            }
+            TokensCall::GetQuotas(Inbound { responder, .. }) => responder.finish(self.quotas.get().await),
+            TokensCall::SetQuotas(Inbound { request, responder, .. }) => {
+                tracing::info!(table = ?request.table, "setting quotas");
+                responder.finish(self.quotas.set(&request).await);
             }
         }
     }
@@ -124,7 +136,10 @@ impl Gate for Access {
                 let stream = Identify::Stream(call.peek::<GetMap>()?.stream);
                 principal.require_sight(&self.directory.stream(stream).await?)?;
             }
-            method if method.service == ControlCall::NUMBER => call.set_body(codec::encode(principal).into()),
+            method if method.service == ControlCall::NUMBER => {
+                let quotas = self.quotas.table().of(ClientId::of(&principal.client));
+                call.set_body(codec::encode(&OnBehalfOf { principal: principal.clone(), quotas }).into());
+            }
             method if method.service == TokensCall::NUMBER => principal.require_cluster_admin()?,
             _ => return Err(only_for_nodes()),
         }

@@ -1,13 +1,17 @@
 //! What a cluster's administrator asks of any host. No secret is ever in these.
 
-use anabranch_model::{Principal, Timestamp, TokenHash, TokenId};
+use anabranch_model::{Principal, QuotaTable, Timestamp, TokenHash, TokenId};
 use serde::{Deserialize, Serialize};
+
+use super::registry::Revision;
 
 crate::service! {
     TokensCall = 8 {
         1: CreateToken -> (),
         2: ListTokens -> Vec<TokenDescription>,
         3: RevokeToken -> (),
+        4: GetQuotas -> StoredQuotas,
+        5: SetQuotas -> bool,
     }
 }
 
@@ -32,4 +36,22 @@ pub struct TokenDescription {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevokeToken {
     pub id: TokenId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetQuotas;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredQuotas {
+    pub table: QuotaTable,
+    /// `None` if none has ever been set.
+    pub revision: Option<Revision>,
+}
+
+/// Changes nothing unless the stored table is still the one that it `replaces`, so a late copy undoes nothing. The
+/// reply says whether the table is now as asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetQuotas {
+    pub table: QuotaTable,
+    pub replaces: Option<Revision>,
 }

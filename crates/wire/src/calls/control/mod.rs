@@ -10,7 +10,7 @@ mod status;
 mod streams;
 mod transactions;
 
-use anabranch_model::{ClientName, CommitNumber, Cut, Position, Segment, StreamMap};
+use anabranch_model::{ClientName, CommitNumber, Cut, Position, Principal, Quotas, Segment, StreamMap};
 use serde::{Deserialize, Serialize};
 
 pub use groups::*;
@@ -62,3 +62,10 @@ crate::service! {
 /// Drawn at random for a request, and kept for its repeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Attempt(pub u64);
+
+/// The body of each call that a host passes on for a client. A call without a body is a node's own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OnBehalfOf {
+    pub principal: Principal,
+    pub quotas: Quotas,
+}
