@@ -27,7 +27,7 @@ from .errors import (
     UnfinishedBatchError,
     UnknownStreamError,
 )
-from .values import Autoscale, GroupInfo, Outcome, StreamInfo
+from .values import Autoscale, GroupInfo, Outcome, StreamInfo, WriteCounts
 
 __all__ = [
     "AbortedError",
@@ -54,6 +54,7 @@ __all__ = [
     "TruncatedError",
     "UnfinishedBatchError",
     "UnknownStreamError",
+    "WriteCounts",
     "Writer",
     "connect",
 ]

@@ -13,7 +13,7 @@ from . import _native
 from ._loop import wait
 from ._native import Event
 from .errors import AnabranchError, RefusedError, UnfinishedBatchError
-from .values import Autoscale, GroupInfo, Outcome, StreamInfo, _group_info, _stream_info
+from .values import Autoscale, GroupInfo, Outcome, StreamInfo, WriteCounts, _group_info, _stream_info
 
 # An exception is held up this long at most, to tell the store. Failing that, its timeouts do the same.
 _GIVE_UP_WITHIN = 5.0
@@ -231,7 +231,8 @@ class NamedWriter:
     """A `Writer` whose events are numbered by the caller, from 1 upwards, perhaps with gaps.
 
     After a restart, write again, in order, at least every event not known to be saved. Those that are stored
-    already are not stored again. A number must always mean the same event.
+    already are skipped. A number must always mean the same event, since a new one under a used number is
+    skipped too. `counts` shows when that has happened.
     """
 
     def __init__(self, native: _native.NamedWriter) -> None:
@@ -246,6 +247,10 @@ class NamedWriter:
     async def flush(self, timeout: float | None = None) -> None:
         """See `Writer.flush`."""
         await wait(self._native.flush(), timeout)
+
+    async def counts(self) -> WriteCounts:
+        """Of all that has been acknowledged since the writer was opened. After a flush, that is all."""
+        return WriteCounts(*await wait(self._native.counts()))
 
     async def __aenter__(self) -> NamedWriter:
         return self

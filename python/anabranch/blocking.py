@@ -11,7 +11,7 @@ from typing import Any, Literal
 from . import _native
 from ._native import Call, Event
 from .errors import AnabranchError, RefusedError, UnfinishedBatchError
-from .values import Autoscale, GroupInfo, Outcome, StreamInfo, _group_info, _stream_info
+from .values import Autoscale, GroupInfo, Outcome, StreamInfo, WriteCounts, _group_info, _stream_info
 
 # An exception is held up this long at most, to tell the store. Failing that, its timeouts do the same.
 _GIVE_UP_WITHIN = 5.0
@@ -229,7 +229,8 @@ class NamedWriter:
     """A `Writer` whose events are numbered by the caller, from 1 upwards, perhaps with gaps.
 
     After a restart, write again, in order, at least every event not known to be saved. Those that are stored
-    already are not stored again. A number must always mean the same event.
+    already are skipped. A number must always mean the same event, since a new one under a used number is
+    skipped too. `counts` shows when that has happened.
     """
 
     def __init__(self, native: _native.NamedWriter) -> None:
@@ -244,6 +245,10 @@ class NamedWriter:
     def flush(self, timeout: float | None = None) -> None:
         """See `Writer.flush`."""
         Call.wait(self._native.flush(), timeout)
+
+    def counts(self) -> WriteCounts:
+        """Of all that has been acknowledged since the writer was opened. After a flush, that is all."""
+        return WriteCounts(*Call.wait(self._native.counts()))
 
     def __enter__(self) -> NamedWriter:
         return self

@@ -19,6 +19,13 @@ class Autoscale(NamedTuple):
     react_s: int = 15
 
 
+class WriteCounts(NamedTuple):
+    """How many events a named writer stored, and how many it skipped as stored under its name already."""
+
+    stored: int
+    skipped: int
+
+
 @dataclass(frozen=True)
 class StreamInfo:
     """A stream's shape and settings, and its size and traffic as last reported."""

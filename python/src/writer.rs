@@ -2,7 +2,7 @@
 
 use std::sync::{Mutex, OnceLock};
 
-use anabranch_client::Sequence;
+use anabranch_client::{Sequence, WriteCounts};
 use futures::FutureExt;
 use futures::future::Shared;
 use pyo3::prelude::*;
@@ -60,6 +60,14 @@ impl NamedWriter {
     fn flush(&self) -> PyResult<Call> {
         let writer = self.0.get()?.clone();
         Ok(Call::new(async move { writer.lock().await.flush().await }))
+    }
+
+    fn counts(&self) -> PyResult<Call> {
+        let writer = self.0.get()?.clone();
+        Ok(Call::new(async move {
+            let WriteCounts { stored, skipped } = writer.lock().await.counts();
+            Ok((stored, skipped))
+        }))
     }
 }
 

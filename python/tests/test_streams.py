@@ -46,16 +46,18 @@ def test_threads_share_a_writer_and_each_key_keeps_its_order(cluster: Cluster, s
 
 
 def test_a_named_writer_replays_without_repeats_until_it_is_forgotten(client: Client, stream: str) -> None:
-    def write_through(last: int) -> None:
+    def write_through(last: int) -> tuple[int, int]:
         with client.named_writer(stream, "till") as writer:
             for number in range(1, last + 1):
                 writer.write(number, "key", str(number))
+        counts = writer.counts()
+        return counts.stored, counts.skipped
 
-    write_through(2)
-    write_through(3)
+    assert write_through(2) == (2, 0)
+    assert write_through(3) == (1, 2)
     assert numbers(client, stream) == [1, 2, 3]
     client.forget_writer(stream, "till")
-    write_through(1)
+    assert write_through(1) == (1, 0)
     assert numbers(client, stream) == [1, 2, 3, 1]
 
 

@@ -57,4 +57,4 @@ pub use settings::Settings;
 pub use stream::Stream;
 pub use transaction::Transaction;
 pub use worker::{CommitMode, Step, Tick, Worker, WorkerOptions};
-pub use writer::{Ack, NamedWriter, Writer};
+pub use writer::{Ack, NamedWriter, WriteCounts, Writer};

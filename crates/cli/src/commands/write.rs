@@ -5,7 +5,7 @@ use std::time::Duration;
 use anabranch_client::{Client, NamedWriter, Stream, Transaction, Writer};
 use anabranch_model::{CommitNumber, Event, Sequence, StreamName, TxnId};
 use anabranch_platform::Env;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
 use clap::Args;
 use serde_json::json;
@@ -24,7 +24,7 @@ bytes that are not text there are `key_base64` and `data_base64`. `time_us` and 
 
 Examples:
   echo hello | anabranch write greetings
-  anabranch write payments --key-separator , --writer import-1 < payments.csv
+  anabranch write payments --key-separator , --writer import-1 --resume < payments.csv
   anabranch write photos --key cat --raw < cat.jpg"#
 )]
 pub struct Settings {
@@ -38,9 +38,13 @@ pub struct Settings {
     #[command(flatten)]
     format: FormatArgs,
 
-    /// Number the events under this name. Whatever of the same input is stored already is then skipped
+    /// Number the events under this name, so that the command can be run again with --resume
     #[arg(long, group = "way", value_name = "NAME")]
     writer: Option<String>,
+
+    /// The input is the same as before, so skip what the writer has stored. Without this, used numbers are an error
+    #[arg(long, requires = "writer")]
+    resume: bool,
 
     /// The number of the writer's first event here. Each later one is numbered one higher
     #[arg(long, requires = "writer", value_parser = clap::value_parser!(u64).range(1..), value_name = "NUMBER")]
@@ -72,13 +76,22 @@ pub fn run(settings: &Settings) -> Result<()> {
             return Err(error.context(format!("stopped at event {} ({fate})", events + 1)));
         }
         let commit = sink.finish().await?;
-        let plural = if events == 1 { "" } else { "s" };
-        let committed = commit.map(|commit| format!(", as commit {commit}")).unwrap_or_default();
-        output.show(
-            &json!({ "events": events, "commit": commit }),
-            format!("wrote {events} event{plural}{committed}"),
-        )
+        let (stored, skipped) = (events - sink.skipped(), sink.skipped());
+        let mut text = format!("wrote {stored} event{}", if stored == 1 { "" } else { "s" });
+        text.extend(commit.map(|commit| format!(", as commit {commit}")));
+        text.extend(settings.writer.as_ref().map(|_| format!(", and skipped {skipped} as stored already")));
+        ensure!(skipped == 0 || settings.resume, "{text}; another writer is using the same name and numbers");
+        output.show(&json!({ "stored": stored, "skipped": skipped, "commit": commit }), text)
     })
+}
+
+/// A name that is used again by mistake would have new events skipped, and so lost.
+fn require_unused(writer: &NamedWriter, sequence: Sequence) -> Result<()> {
+    let Some(highest) = writer.highest_stored().filter(|&highest| sequence <= highest) else { return Ok(()) };
+    bail!(
+        "this writer has stored events up to number {highest} already. If the input is the same as then, add --resume \
+         to skip those. If it is new, use another name, or give it higher numbers with --first-sequence"
+    )
 }
 
 async fn copy(env: &Env, settings: &Settings, sink: &mut Sink, events: &mut u64) -> Result<()> {
@@ -93,6 +106,9 @@ async fn copy(env: &Env, settings: &Settings, sink: &mut Sink, events: &mut u64)
             .sequence
             .or(last.0.checked_add(1).map(Sequence))
             .context("sequence numbers have run out")?;
+        if let (Sink::Named(writer), false) = (&sink, settings.resume) {
+            require_unused(writer, last)?;
+        }
         let key = given.key.as_deref().unwrap_or(settings.key.as_bytes());
         let event =
             Event::encode(&mut buffer, key, &given.payload, given.time.unwrap_or_else(|| env.wall_clock()))?;
@@ -142,6 +158,13 @@ impl Sink {
             }
         }
         Ok(None)
+    }
+
+    fn skipped(&self) -> u64 {
+        match self {
+            Self::Named(writer) => writer.counts().skipped,
+            Self::Plain(_) | Self::Transaction { .. } => 0,
+        }
     }
 
     /// Says what became of the events so far.

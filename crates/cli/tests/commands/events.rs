@@ -54,9 +54,25 @@ fn a_named_writer_that_is_killed_and_run_again_stores_each_line_once() {
     shell.run("read s --follow --count 1");
     first_life.0.kill().unwrap();
     shell.run("stream scale s 7");
-    shell.pipe(numbers(0..9000), "write s --writer w");
-    shell.pipe(numbers(8000..9500), "write s --writer w --first-sequence 8001");
+    shell.pipe(numbers(0..9000), "write s --writer w --resume");
+    shell.pipe(numbers(8000..9500), "write s --writer w --resume --first-sequence 8001");
     assert_eq!(shell.run("read s"), numbers(0..9500).trim_end());
+}
+
+#[test]
+fn a_used_writer_name_is_refused_unless_resumed_and_then_skipped_events_are_counted() {
+    let shell = Shell::with_streams(&["s"]);
+    let said = |input, words| String::from_utf8(shell.pipe(input, words)).unwrap();
+    assert_eq!(said("a\nb", "write s --writer w"), "wrote 2 events, and skipped 0 as stored already\n");
+    shell.fails("x\ny\nz", "write s --writer w", "up to number 2 already");
+    assert_eq!(
+        said("a\nb\nc", "write s --writer w --resume"),
+        "wrote 1 event, and skipped 2 as stored already\n"
+    );
+    shell.pipe("d", "write s --writer w --first-sequence 4");
+    let counts = said(r#"{"data": "d", "sequence": 4}"#, "write s --writer w --resume --json");
+    assert_eq!(counts.trim_end(), r#"{"commit":null,"skipped":1,"stored":0}"#);
+    assert_eq!(shell.run("read s"), "a\nb\nc\nd");
 }
 
 #[test]

@@ -17,7 +17,15 @@ const LIVES: usize = 4;
 /// Starts `anabranch write`, and gives it the first `events` of the outbox. Its input stays open.
 fn start_writer(site: &Site, events: usize) -> Result<Child> {
     let mut command = Command::new(BINARY);
-    command.args(["write", "events", "--writer=till", "--key-separator=,", "--wait=2m", "--connect"]);
+    command.args([
+        "write",
+        "events",
+        "--writer=till",
+        "--resume",
+        "--key-separator=,",
+        "--wait=2m",
+        "--connect",
+    ]);
     let mut writer = command.arg(site.cluster.hosts()).stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?;
     let lines: String = (0..events).map(|number| format!("{},{number}\n", number % KEYS)).collect();
     writer.stdin.as_mut().context("its input is a pipe")?.write_all(lines.as_bytes())?;

@@ -56,6 +56,22 @@ fn repeats_through_any_host_are_stored_once_across_scales_and_a_crash() {
 }
 
 #[test]
+fn an_append_says_how_many_events_it_stored_and_how_many_it_skipped() {
+    let site = site();
+    let hosts = [0, 1].map(|host| Api::at(&site, host));
+    hosts[0].succeeds("POST", r#"{"name": "s"}"#);
+    // The third finds the first host's writer still open, and unaware of what the second has stored.
+    for (host, numbers, stored, skipped) in
+        [(0, 1..3, 2, 0), (1, 1..6, 3, 2), (0, 3..7, 1, 3), (0, 7..8, 1, 0)]
+    {
+        let request = format!("POST /s/batch?writer=till&sequence={}", numbers.start);
+        let answer = hosts[host].succeeds(&request, batch(numbers));
+        assert_eq!(answer, serde_json::json!({ "stored": stored, "skipped": skipped }), "{request}");
+    }
+    assert_each_once_in_key_order(&data(&hosts[0].succeeds("GET /s/events", "")), 1..8);
+}
+
+#[test]
 fn pages_from_any_host_join_up_exactly_across_a_scale() {
     let site = site();
     let hosts = [0, 1, 2].map(|host| Api::at(&site, host));

@@ -83,8 +83,8 @@ fn a_writer_that_the_gateway_has_dropped_for_others_is_still_checked() {
     let api = Api::at(&site, 0);
     api.succeeds("POST", r#"{"name": "s", "segments": 1}"#);
     let url = format!("{}/v1/streams/s/events?sequence=1&writer=[1-1500]", api.url);
-    for _ in ["first", "repeat"] {
-        assert_eq!(curl(&["--parallel", &url], b"x").text.matches(r#"{"saved":1}"#).count(), 1500);
+    for answer in [r#"{"skipped":0,"stored":1}"#, r#"{"skipped":1,"stored":0}"#] {
+        assert_eq!(curl(&["--parallel", &url], b"x").text.matches(answer).count(), 1500);
     }
     assert_eq!(api.succeeds("GET /s/events?limit=5000", "")["events"].as_array().unwrap().len(), 1500);
 }

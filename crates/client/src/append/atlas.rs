@@ -9,7 +9,7 @@ use anabranch_model::{
     WriterId,
 };
 use anabranch_wire::calls::control::{GetMap, GetSegments};
-use anabranch_wire::calls::events::{ForgetWriter, GetMarks};
+use anabranch_wire::calls::events::{ForgetWriter, GetMarks, Mark};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -19,7 +19,7 @@ use crate::hosts::{Hosts, Need, Wait, retry};
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub map: Arc<StreamMap>,
-    /// A named writer's final marks in the segments of all earlier epochs, highest first.
+    /// A named writer's marks, highest first: final ones in the segments of earlier epochs, and those so far in this one's.
     marks: Vec<(KeyRange, Sequence)>,
 }
 
@@ -29,9 +29,13 @@ impl Layout {
         Self { map, marks }
     }
 
-    /// Whether some life of the writer has stored this event in an earlier epoch.
+    /// Whether some life of the writer had stored this event when the marks were asked for.
     pub fn has_stored(&self, sequence: Sequence, hash: KeyHash) -> bool {
         self.marks.iter().take_while(|(_, mark)| sequence <= *mark).any(|(range, _)| range.contains(hash))
+    }
+
+    pub fn highest_mark(&self) -> Option<Sequence> {
+        self.marks.first().map(|&(_, mark)| mark)
     }
 
     pub fn has(&self, segment: Segment) -> bool {
@@ -100,14 +104,12 @@ impl Atlas {
         deadline: Option<Duration>,
     ) -> Result<Layout> {
         let request = GetSegments { stream: self.stream, through: map.epoch };
-        let mut sealed = self.hosts.call(&request, deadline, Wait::Suspicious).await?;
-        let current = Layout::new(map, Vec::new());
-        sealed.retain(|&segment| !current.has(segment));
-        let sealed = by_container(sealed);
-        let asks = sealed.iter().map(|(&container, segments)| {
-            retry(&self.hosts.env, deadline, move || self.final_marks(container, segments, writer))
+        let all = by_container(self.hosts.call(&request, deadline, Wait::Suspicious).await?);
+        let current = &Layout::new(map.clone(), Vec::new());
+        let asks = all.iter().map(|(&container, segments)| {
+            retry(&self.hosts.env, deadline, move || self.marks(container, segments, writer, current))
         });
-        Ok(Layout::new(current.map, try_join_all(asks).await?.concat()))
+        Ok(Layout::new(map, try_join_all(asks).await?.concat()))
     }
 
     pub async fn forget(&self, through: Epoch, writer: WriterId) -> Result<()> {
@@ -124,16 +126,18 @@ impl Atlas {
         try_join_all(asks).await.map(drop)
     }
 
-    async fn final_marks(
+    async fn marks(
         &self,
         container: ContainerId,
         segments: &[Segment],
         writer: WriterId,
+        current: &Layout,
     ) -> Result<Vec<(KeyRange, Sequence)>> {
         let route = self.hosts.route(Need::Relay(container))?;
         let request = GetMarks { relayed: route.direct, container, writer, segments: ids(segments) };
         let marks = self.hosts.attend(&route, Wait::Suspicious, route.peer.call(&request)).await?;
-        if marks.len() != segments.len() || !marks.iter().all(|mark| mark.sealed) {
+        let is_settled = |(&segment, mark): (_, &Mark)| mark.sealed || current.has(segment);
+        if marks.len() != segments.len() || !segments.iter().zip(&marks).all(is_settled) {
             return Err(Error::Unavailable("a writer's marks are not final yet".into()));
         }
         let all = segments.iter().zip(marks).map(|(segment, mark)| (segment.range, mark.sequence));

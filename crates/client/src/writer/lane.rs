@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, ErrorKind, Event, Result, Segment, Sequence, Timestamp, WriterId};
-use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Sequenced, Source};
+use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Mark, Sequenced, Source};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::append::{Dose, Parcel, Pass, Ticket};
@@ -151,6 +151,23 @@ impl Lane {
 
     pub fn is_led_by(&self, append: &Sequenced) -> bool {
         self.events.front().is_some_and(|front| front.sequence == append.first)
+    }
+
+    /// How many of the events that `mark` covers were stored by another life of this writer. The mark is the answer
+    /// to `append`, which has been noted.
+    ///
+    /// An event with a copy whose answer was lost counts as this life's. So does one with a copy still unanswered,
+    /// unless this answer shows another life at work: it covers the append, though no copy of that was stored.
+    pub fn skipped_by(&self, append: &Sequenced, mark: Mark) -> usize {
+        let covered = || self.events.iter().take_while(|pending| pending.sequence <= mark.sequence);
+        let is_foreign = |pending: &Pending| {
+            let stored_now = mark.stored && pending.sequence >= append.first;
+            !stored_now && !pending.may_be_stored()
+        };
+        match covered().any(|pending| pending.sequence == append.first && is_foreign(pending)) {
+            true => covered().filter(|pending| !pending.in_doubt).count(),
+            false => covered().filter(|pending| is_foreign(pending)).count(),
+        }
     }
 
     pub fn take_through(&mut self, mark: Sequence, saved: &mut Vec<Pending>) {

@@ -18,7 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::append::{Atlas, Layout, Pump};
 use lane::Pending;
-use queue::Failure;
+use queue::{Failure, Fates};
 use writers::Writers;
 
 /// Roughly what keeping an event costs beyond its own bytes.
@@ -137,15 +137,42 @@ impl Writer {
 /// A [`Writer`] whose events are numbered by the caller, from 1 upwards, perhaps with gaps.
 ///
 /// After a restart or a failure, open it again and write, in order, at least every event not known to be saved.
-/// Those that are stored already are acknowledged and not stored again. A number must always mean the same event.
-pub struct NamedWriter(Writer);
+/// Those that are stored already are *skipped*: acknowledged, and not stored again. A number must always mean the same
+/// event, since a new event under a used number is skipped too. [`NamedWriter::counts`] shows when that has happened.
+pub struct NamedWriter(Writer, Option<Sequence>);
+
+/// What has become of a named writer's acknowledged events. An event whose acknowledgement was lost, and which the
+/// writer then found in the store, counts as stored.
+///
+/// The counts are exact unless two writers use one name at the same time. Then, if an answer is also lost or
+/// overtaken, an event may be counted for the wrong one, or for both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WriteCounts {
+    /// By this writer.
+    pub stored: u64,
+    /// Because an event with the same number had been stored under this name already.
+    pub skipped: u64,
+}
 
 impl NamedWriter {
     pub(crate) async fn open(beside: &Outlet, map: Arc<StreamMap>, id: WriterId) -> Result<Self> {
         let atlas = &beside.pump.atlas;
         let layout = atlas.layout_of(map, id, atlas.hosts.settings.call_deadline).await?;
+        let highest = layout.highest_mark();
         let outlet = Outlet::new(atlas, &beside.buffer, Some(id), layout);
-        Ok(Self(Writer { outlet, id, last: Sequence(0), unflushed: 0, failure: Failure::default() }))
+        Ok(Self(Writer { outlet, id, last: Sequence(0), unflushed: 0, failure: Failure::default() }, highest))
+    }
+
+    /// The highest number that was stored under this name when the writer was opened. After a crash, lower numbers with
+    /// other keys may be missing, so this does not say where to go on from.
+    pub fn highest_stored(&self) -> Option<Sequence> {
+        self.1
+    }
+
+    /// Of all that has been acknowledged since the writer was opened. After a flush, that is every event.
+    pub fn counts(&self) -> WriteCounts {
+        let Fates { stored, skipped, .. } = &*self.0.failure;
+        WriteCounts { stored: stored.load(Relaxed), skipped: skipped.load(Relaxed) }
     }
 
     /// See [`Writer::write`].

@@ -15,14 +15,18 @@ use tokio::sync::oneshot;
 use super::lane::{Lane, Pending};
 use crate::append::{Layout, Pass};
 
-pub type Failure = Arc<Stop>;
+pub type Failure = Arc<Fates>;
 
+/// What has become of a writer's events. It outlives the writer's queue.
 #[derive(Default)]
-pub struct Stop {
+pub struct Fates {
     /// Why a writer has stopped, once it has.
     pub cause: OnceLock<Error>,
     /// How many of its events have failed, and cannot have been stored.
     pub unstored: AtomicU64,
+    pub stored: AtomicU64,
+    /// How many another life of the writer had stored.
+    pub skipped: AtomicU64,
 }
 
 /// What all of a stream's writers know of its segments.
@@ -64,6 +68,7 @@ impl Queue {
     pub fn place(&mut self, pending: Pending, terrain: &mut Terrain) -> Option<Segment> {
         let hash = pending.event.key_hash();
         if terrain.layout.has_stored(pending.sequence, hash) {
+            self.note_saved(1, 1);
             pending.acknowledge();
             return None;
         }
@@ -110,6 +115,14 @@ impl Queue {
     pub fn acknowledged(&mut self) -> Sequence {
         let oldest = self.acknowledged.or_else(|| self.fronts().map(|pending| pending.after).min());
         *self.acknowledged.insert(oldest.unwrap_or_default())
+    }
+
+    /// Counts events that are about to be acknowledged, of which some were `skipped`.
+    pub fn note_saved(&self, events: usize, skipped: usize) {
+        self.failure.stored.fetch_add((events - skipped) as u64, Relaxed);
+        if skipped > 0 {
+            self.failure.skipped.fetch_add(skipped as u64, Relaxed);
+        }
     }
 
     pub fn note_answer(&mut self) {

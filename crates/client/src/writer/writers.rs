@@ -157,12 +157,12 @@ impl Appender for Writers {
             unreachable!("only writers' appends are sent")
         };
         self.gates.answered(ticket, matches!(outcome, Outcome::Mark(_)), now);
-        let queue = self.queues.get_mut(&append.writer);
-        if let Some(lane) = queue.and_then(|queue| queue.lane(ticket.append.segment)) {
-            let (segment, verdict) =
-                (lane.segment, judge(lane, &append, ticket.pass, outcome, &mut self.saved));
-            self.carry_out(now, append.writer, segment, verdict);
-        }
+        let Some(queue) = self.queues.get_mut(&append.writer) else { return };
+        let Some(lane) = queue.lane(ticket.append.segment) else { return };
+        let (segment, saved_before, mut skipped) = (lane.segment, self.saved.len(), 0);
+        let verdict = judge(lane, &append, ticket.pass, outcome, &mut self.saved, &mut skipped);
+        queue.note_saved(self.saved.len() - saved_before, skipped);
+        self.carry_out(now, append.writer, segment, verdict);
     }
 
     fn take_errand(&mut self) -> Option<Box<dyn FnOnce()>> {
@@ -204,13 +204,14 @@ impl Appender for Writers {
     }
 }
 
-/// Moves what the outcome proves stored to `saved`, and decides about the rest.
+/// Moves what the outcome proves stored to `saved`, counts how much of that was `skipped`, and decides about the rest.
 fn judge(
     lane: &mut Lane,
     append: &Sequenced,
     pass: Option<Pass>,
     outcome: Outcome,
     saved: &mut Vec<Pending>,
+    skipped: &mut usize,
 ) -> Verdict {
     let unknown = matches!(&outcome, Outcome::Failed(error) if error.kind() == ErrorKind::Unknown);
     let in_doubt = lane.answered(append, unknown);
@@ -219,7 +220,10 @@ fn judge(
     }
     let (leads, current) = (lane.is_led_by(append), pass == Some(lane.pass));
     match outcome {
-        Outcome::Mark(Mark { sequence, sealed }) => {
+        Outcome::Mark(mark @ Mark { sequence, sealed, .. }) => {
+            if matches!(append.writer, WriterId::Named(_)) {
+                *skipped = lane.skipped_by(append, mark);
+            }
             lane.take_through(sequence, saved);
             // A higher mark may have expired. The store rules that out only for this append's own stamps, so the
             // answer speaks for the whole lane only if this append leads it.

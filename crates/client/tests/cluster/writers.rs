@@ -1,4 +1,6 @@
-use anabranch_client::{Error, ErrorKind, MAX_PAYLOAD_BYTES, ScalePlan, Sequence, Settings, Stream};
+use anabranch_client::{
+    Error, ErrorKind, MAX_PAYLOAD_BYTES, ScalePlan, Sequence, Settings, Stream, WriteCounts,
+};
 use futures::FutureExt;
 
 use crate::cluster::run;
@@ -82,6 +84,22 @@ fn a_named_writer_that_is_killed_in_flight_replays_its_outbox_across_scales() {
         }
         replay(&admin, 900).await.flush().await.unwrap();
         require_exactly(&read(&admin).await, 0..900);
+    });
+}
+
+#[test]
+fn a_named_writer_says_how_many_events_it_stored_and_skipped_though_its_connections_break() {
+    run(10, async |cluster| {
+        let (admin, world) = (cluster.stream("events", 3).await, &cluster.world);
+        replay(&admin, 100).await.flush().await.unwrap();
+        admin.scale(ScalePlan::To(5)).await.unwrap();
+        replay(&admin, 200).await.flush().await.unwrap();
+        let mut writer = replay(&cluster.client("till").await.stream("events").await.unwrap(), 300).await;
+        world.sleep(MILLISECOND * world.rng().u32(1..4)).await;
+        cluster.hosts.iter().for_each(|host| world.reset(&world.node("till"), host));
+        writer.flush().await.unwrap();
+        assert_eq!(writer.highest_stored(), Some(Sequence(200)));
+        assert_eq!(writer.counts(), WriteCounts { stored: 100, skipped: 200 });
     });
 }
 

@@ -199,7 +199,8 @@ impl Container {
     pub async fn marks(&self, writer: WriterId, segments: &[SegmentId]) -> Result<Vec<Mark>> {
         let mark = |state: &State, id| {
             let segment = state.segment(id)?;
-            Ok(Mark { sequence: state.marks().mark(segment.stream, writer, id), sealed: segment.is_sealed() })
+            let sequence = state.marks().mark(segment.stream, writer, id);
+            Ok(Mark { sequence, sealed: segment.is_sealed(), stored: false })
         };
         self.durably(Urgency::Control, |core| segments.iter().map(|id| mark(core.state(), *id)).collect())
             .await

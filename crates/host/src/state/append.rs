@@ -104,7 +104,8 @@ impl State {
         // What the writer has seen acknowledged is stored, whether or not this container has been told before.
         let mark = mark.max(append.acknowledged);
         if sealed || !(append.previous..append.first).contains(&mark) {
-            return Ok(Verdict { record: None, outcome: Outcome::Mark(Mark { sequence: mark, sealed }) });
+            let outcome = Outcome::Mark(Mark { sequence: mark, sealed, stored: false });
+            return Ok(Verdict { record: None, outcome });
         }
         if !self.marks.has_room_for(segment.stream, append.writer, max_named) {
             let advice = "forget those that have finished, or raise max-writers";
@@ -113,7 +114,8 @@ impl State {
             )));
         }
         let record = Record::Append { segment: id, mark: append.into() };
-        Ok(Verdict { record: Some(record), outcome: Outcome::Mark(Mark { sequence: append.last, sealed }) })
+        let outcome = Outcome::Mark(Mark { sequence: append.last, sealed, stored: true });
+        Ok(Verdict { record: Some(record), outcome })
     }
 
     fn judge_shadow(

@@ -127,22 +127,26 @@ impl Batch {
 
     async fn write(&self, target: &Target, stream: &Stream) -> Answer {
         let mut acks = Vec::new();
-        if let Some(name) = &self.writer {
+        let skipped = if let Some(name) = &self.writer {
             let (first, last) = (self.events[0].0, self.events[self.events.len() - 1].0);
             let mut writer = target.take_writer(stream, name, first).await?;
+            let skipped_before = writer.counts().skipped;
             for (sequence, event) in &self.events {
                 acks.push(writer.write_event(*sequence, event.clone()).await);
             }
             outcome(acks).await?;
+            let skipped = writer.counts().skipped - skipped_before;
             target.keep_writer(stream, name, writer, last);
+            skipped
         } else {
             let mut writer = stream.writer();
             for (_, event) in &self.events {
                 acks.push(writer.write_event(event.clone()).await);
             }
             outcome(acks).await?;
-        }
-        Ok(Json(json!({ "saved": self.events.len() })))
+            0
+        };
+        Ok(Json(json!({ "stored": self.events.len() as u64 - skipped, "skipped": skipped })))
     }
 }
 

@@ -113,6 +113,8 @@ pub struct Mark {
     pub sequence: Sequence,
     /// The mark is final.
     pub sealed: bool,
+    /// The append that this answers was stored, and moved the mark here.
+    pub stored: bool,
 }
 
 /// A named writer's marks in some segments of one container, in the same order.

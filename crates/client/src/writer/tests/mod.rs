@@ -2,6 +2,7 @@ mod random;
 mod store;
 mod stories;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, ErrorKind, Event, Result, Sequence, Timestamp, WriterId};
@@ -64,6 +65,11 @@ impl Life {
             }
         }
         panic!("a writer goes round in circles");
+    }
+
+    /// How many events it says that it stored, and how many it skipped.
+    fn counts(&self) -> (u64, u64) {
+        (self.failure.stored.load(Relaxed), self.failure.skipped.load(Relaxed))
     }
 
     /// What became of each event. All must have been settled.

@@ -81,13 +81,17 @@ impl Run {
         }
     }
 
-    /// Checks what was stored against what each life was told, and gives every fate.
-    fn finish(mut self) -> Vec<Result<(), ErrorKind>> {
+    fn settle(&mut self) {
         while !self.requests.is_empty() || !self.replies.is_empty() {
             self.deliver_request();
             self.deliver_reply();
         }
         self.lives.iter_mut().for_each(|life| life.settle(&mut self.now, &mut self.store));
+    }
+
+    /// Checks what was stored against what each life was told, and gives every fate.
+    fn finish(mut self) -> Vec<Result<(), ErrorKind>> {
+        self.settle();
         let (stored, meant) = (by_key(self.store.events()), by_key(&self.outbox));
         for (key, numbers) in &stored {
             assert!(meant[key].starts_with(numbers), "{numbers:?} were stored of {:?}", meant[key]);
@@ -134,6 +138,26 @@ fn a_named_writer_may_replay_its_outbox_while_its_earlier_lives_still_write() {
         }
     });
     assert!(fates.len() > 100_000 && fates.iter().all(Result::is_ok));
+}
+
+#[test]
+fn a_named_writer_counts_exactly_what_it_stored_and_skipped_whatever_answers_are_lost() {
+    let (id, mut mixed) = (WriterId::named("till"), 0);
+    for seed in 0..SEEDS {
+        let mut run = Run::new(seed, id);
+        (0..STEPS / 2).for_each(|_| run.step());
+        // The first life dies, and what it had in flight is lost.
+        (run.requests, run.replies) = (Vec::new(), Vec::new());
+        let before = run.store.events().count() as u64;
+        run.lives = vec![Life::new(id, &run.store, run.origin)];
+        (0..STEPS).for_each(|_| run.step());
+        run.settle();
+        let stored = run.store.events().count() as u64 - before;
+        let skipped = run.lives[0].written.len() as u64 - stored;
+        assert_eq!(run.lives[0].counts(), (stored, skipped), "seed {seed}");
+        mixed += u64::from(stored > 0 && skipped > 0);
+    }
+    assert!(mixed > SEEDS / 2);
 }
 
 #[test]

@@ -52,7 +52,7 @@ impl Store {
             return Outcome::Stale;
         }
         if sealed || !(append.previous..append.first).contains(&mark) {
-            return Outcome::Mark(Mark { sequence: mark, sealed });
+            return Outcome::Mark(Mark { sequence: mark, sealed, stored: false });
         }
         memory.acknowledged = memory.acknowledged.max(append.acknowledged);
         memory.stamp = memory.stamp.max(append.newest_stamp);
@@ -64,7 +64,7 @@ impl Store {
             assert_eq!(self.epochs.latest().segment_for(event.key_hash()).id, segment);
             self.events.entry(segment).or_default().push(event);
         }
-        Outcome::Mark(Mark { sequence: append.last, sealed })
+        Outcome::Mark(Mark { sequence: append.last, sealed, stored: true })
     }
 
     pub fn expire_marks(&mut self) {
@@ -74,10 +74,9 @@ impl Store {
 
     pub fn layout(&self, epoch: usize, named: Option<WriterId>) -> Layout {
         let map = self.epochs.maps[epoch].clone();
-        let earlier = self.epochs.maps[..epoch].iter().flat_map(|map| &map.segments);
-        let sealed = earlier.filter(|segment| !map.segments.contains(segment));
+        let all = self.epochs.maps[..=epoch].iter().flat_map(|map| &map.segments);
         let mark = |it: &Segment| Some((it.range, self.writers.get(&(it.container, named?))?.mark(it.id)));
-        let marks = sealed.filter_map(mark).collect();
+        let marks = all.filter_map(mark).collect();
         Layout::new(map, marks)
     }
 }

@@ -112,6 +112,22 @@ fn a_lost_acknowledgement_then_a_restart_and_a_scale_stores_the_event_once() {
 }
 
 #[test]
+fn what_another_life_stores_after_this_one_was_opened_is_counted_as_skipped() {
+    let mut story = Story::of(WriterId::named("till"), &[]);
+    let mut other = Life::new(story.life.id, &story.store, story.origin);
+    (1..=3).for_each(|number| other.write(story.now, event(0, number)));
+    other.settle(&mut story.now, &mut story.store);
+    let [first] = story.send(&[(0, 1)]);
+    let [_unanswered] = story.send(&[(0, 2), (0, 3), (0, 4)]);
+    story.deliver(&first);
+    assert_eq!(story.life.counts(), (0, 3));
+    let [fifth] = story.send(&[(0, 5)]);
+    story.deliver(&fifth);
+    story.life.settle(&mut story.now, &mut story.store);
+    assert_eq!((other.counts(), story.life.counts()), ((3, 0), (2, 3)));
+}
+
+#[test]
 fn an_append_that_overtakes_another_is_sent_again_behind_it() {
     let mut story = Story::new(&[]);
     let [slow] = story.send(&[(0, 1)]);

@@ -25,14 +25,19 @@ pub(super) fn numbered(writer: u32, previous: u64, events: RangeInclusive<u64>, 
 }
 
 fn mark(sequence: u64) -> Outcome {
-    Outcome::Mark(Mark { sequence: Sequence(sequence), sealed: false })
+    Outcome::Mark(Mark { sequence: Sequence(sequence), sealed: false, stored: false })
 }
 
 impl Bench {
-    /// Gives the outcome, and whether anything was stored.
+    /// Gives the outcome, and apart from it whether anything was stored, having checked that it said so.
     fn offer(&mut self, segment: u64, source: Source) -> (Outcome, bool) {
         let entries = self.bodies.len();
-        (self.append(segment, source, &event(b"event")).unwrap(), self.bodies.len() > entries)
+        let mut outcome = self.append(segment, source, &event(b"event")).unwrap();
+        let stored = self.bodies.len() > entries;
+        if let Outcome::Mark(mark) = &mut outcome {
+            assert_eq!(std::mem::take(&mut mark.stored), stored);
+        }
+        (outcome, stored)
     }
 }
 
@@ -59,7 +64,7 @@ fn a_lost_acknowledgement_is_answered_after_a_seal_and_a_truncation() {
     bench.offer(1, numbered(1, 0, 1..=1, 10));
     bench.order(Order::Seal { segment, successors: Vec::new() });
     bench.order(Order::Truncate { segment, offset: Offset(u64::MAX) });
-    let last_word = Outcome::Mark(Mark { sequence: Sequence(1), sealed: true });
+    let last_word = Outcome::Mark(Mark { sequence: Sequence(1), sealed: true, stored: false });
     assert_eq!(bench.offer(1, numbered(1, 0, 1..=1, 10)), (last_word.clone(), false));
     assert_eq!(bench.offer(1, numbered(1, 1, 2..=2, 10)), (last_word, false));
 }
