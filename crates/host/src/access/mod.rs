@@ -9,7 +9,7 @@ mod directory;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{ClientId, Error, Principal, Result, Right, Secret, SegmentId, codec};
+use anabranch_model::{ClientId, Error, Principal, Resource, Result, Right, Secret, SegmentId, codec};
 use anabranch_platform::Env;
 use anabranch_registry::{QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
@@ -108,6 +108,10 @@ impl Access {
 impl Gate for Access {
     async fn authenticate(&self, token: &Secret) -> Result<Arc<Principal>> {
         self.tokens.authenticate(token).await
+    }
+
+    fn connection_quota(&self, client: ClientId) -> u64 {
+        self.quotas.table().limit(client, Resource::Connections)
     }
 
     async fn revoked(&self, token: &Secret) {

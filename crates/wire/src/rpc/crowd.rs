@@ -1,10 +1,13 @@
 //! Bounds on what all of a server's connections hold together. Nodes that have proved who they are do not count.
 //!
+//! Whatever runs short is shared evenly among clients, and then among each client's connections. So a client gains
+//! nothing by opening more of them. Without security all callers count as one client.
+//!
 //! | what | when there is too much |
 //! | --- | --- |
-//! | connections | new ones are closed |
-//! | buffers: room for frames that are arriving, and replies that are unsent | the longest stalled are closed |
-//! | calls that are unanswered, subscriptions included | those beyond an even share are turned away |
+//! | connections | the newest one of the client with the most is closed, or refused |
+//! | buffers: room for frames that are arriving, and replies that are unsent | the longest stalled of the clients beyond their share are closed |
+//! | calls that are unanswered, subscriptions included | those beyond a connection's share are turned away |
 //!
 //! Nothing waits for room, so a connection that stalls can hold up no other.
 
@@ -13,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
+use anabranch_model::ClientId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -45,16 +49,47 @@ impl Default for ServerLimits {
 #[derive(Default)]
 pub(super) struct Crowd {
     pub limits: ServerLimits,
-    seats: Mutex<BTreeMap<u64, Weak<Seat>>>,
+    seats: Mutex<Seats>,
     buffer_bytes: AtomicUsize,
     call_bytes: AtomicUsize,
     /// Orders what happens, without a clock.
     ticks: AtomicU64,
 }
 
+/// The connections that count, by client, and then in the order in which they came.
+#[derive(Default)]
+struct Seats {
+    by_client: BTreeMap<Option<ClientId>, BTreeMap<u64, Weak<Seat>>>,
+    total: usize,
+}
+
+impl Seats {
+    fn count(&self, client: Option<ClientId>) -> usize {
+        self.by_client.get(&client).map_or(0, BTreeMap::len)
+    }
+
+    fn remove(&mut self, client: Option<ClientId>, number: u64) -> Option<Weak<Seat>> {
+        let own = self.by_client.get_mut(&client)?;
+        let seat = own.remove(&number)?;
+        if own.is_empty() {
+            self.by_client.remove(&client);
+        }
+        self.total -= 1;
+        Some(seat)
+    }
+
+    /// Removes the newest connection of the client with the most, unless that would leave it with under `least`.
+    fn displace(&mut self, least: usize) -> Option<Weak<Seat>> {
+        let (&client, own) = self.by_client.iter().max_by_key(|(_, own)| own.len())?;
+        let (&newest, _) = own.last_key_value().filter(|_| own.len() > least)?;
+        self.remove(client, newest)
+    }
+}
+
 /// One connection's part. It lasts until the connection has closed and its calls have ended.
 pub(super) struct Seat {
     crowd: Arc<Crowd>,
+    client: Option<ClientId>,
     number: u64,
     /// `None` once it has been told to go.
     buffers: Mutex<Option<Buffers>>,
@@ -74,19 +109,32 @@ impl Crowd {
         Arc::new(Self { limits, ..Self::default() })
     }
 
-    pub fn seat(self: &Arc<Self>) -> Option<Arc<Seat>> {
+    /// Lets in a connection, unless its client has `quota` of them already, or no room can fairly be made.
+    pub fn seat(self: &Arc<Self>, client: Option<ClientId>, quota: u64) -> Option<Arc<Seat>> {
         let mut seats = self.seats.lock();
-        (seats.len() < self.limits.connections).then(|| {
-            let seat = Arc::new(Seat {
-                crowd: self.clone(),
-                number: self.tick(),
-                buffers: Mutex::new(Some(Buffers::default())),
-                call_bytes: 0.into(),
-                evicted: Notify::new(),
-            });
-            seats.insert(seat.number, Arc::downgrade(&seat));
-            seat
-        })
+        let count = seats.count(client) + 1;
+        if count as u64 > quota {
+            return None;
+        }
+        let displaced =
+            if seats.total < self.limits.connections { Weak::new() } else { seats.displace(count)? };
+        let seat = Arc::new(Seat {
+            crowd: self.clone(),
+            client,
+            number: self.tick(),
+            buffers: Mutex::new(Some(Buffers::default())),
+            call_bytes: 0.into(),
+            evicted: Notify::new(),
+        });
+        seats.by_client.entry(client).or_default().insert(seat.number, Arc::downgrade(&seat));
+        seats.total += 1;
+        drop(seats);
+        displaced.upgrade().inspect(|seat| seat.evict());
+        Some(seat)
+    }
+
+    pub fn connections_of(&self, client: ClientId) -> usize {
+        self.seats.lock().count(Some(client))
     }
 
     fn tick(&self) -> u64 {
@@ -95,11 +143,19 @@ impl Crowd {
 
     /// Goes well below the limit, so that it is not needed again at once.
     fn make_room(&self) {
-        let seats: Vec<_> = self.seats.lock().values().filter_map(Weak::upgrade).collect();
-        let holding = |seat| Some((Seat::held(seat).filter(|held| held.bytes > 0)?.moved, seat));
-        let mut holders: Vec<_> = seats.iter().map(Arc::as_ref).filter_map(holding).collect();
-        holders.sort_unstable_by_key(|(moved, _)| *moved);
-        let is_crowded = || self.buffer_bytes.load(Relaxed) > self.limits.buffer_bytes / 4 * 3;
+        let open = |own: &BTreeMap<_, _>| own.values().filter_map(Weak::upgrade).collect();
+        let clients: Vec<Vec<_>> = self.seats.lock().by_client.values().map(open).collect();
+        let goal_bytes = self.limits.buffer_bytes / 4 * 3;
+        let mut holders = Vec::new();
+        for own in &clients {
+            let holding = own.iter().filter_map(|seat| Some((seat.held().filter(|it| it.bytes > 0)?, seat)));
+            let holding: Vec<_> = holding.collect();
+            let is_modest =
+                holding.iter().map(|(held, _)| held.bytes).sum::<usize>() <= goal_bytes / clients.len();
+            holders.extend(holding.into_iter().map(|(held, seat)| ((is_modest, held.moved), seat)));
+        }
+        holders.sort_unstable_by_key(|(rank, _)| *rank);
+        let is_crowded = || self.buffer_bytes.load(Relaxed) > goal_bytes;
         holders.into_iter().take_while(|_| is_crowded()).for_each(|(_, seat)| seat.evict());
     }
 }
@@ -161,14 +217,17 @@ impl Seat {
 
     pub fn has_too_many_calls(&self) -> bool {
         let Crowd { limits, call_bytes, seats, .. } = &*self.crowd;
-        call_bytes.load(Relaxed) > limits.call_bytes
-            && self.call_bytes.load(Relaxed) > limits.call_bytes / seats.lock().len()
+        let share_bytes = || {
+            let seats = seats.lock();
+            limits.call_bytes / (seats.by_client.len() * seats.count(self.client)).max(1)
+        };
+        call_bytes.load(Relaxed) > limits.call_bytes && self.call_bytes.load(Relaxed) > share_bytes()
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
         self.evict();
-        self.crowd.seats.lock().remove(&self.number);
+        self.crowd.seats.lock().remove(self.client, self.number);
     }
 }

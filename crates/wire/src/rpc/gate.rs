@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{Principal, Result, Secret};
+use anabranch_model::{ClientId, Principal, Result, Secret};
 use async_trait::async_trait;
 
 use super::Unparsed;
@@ -10,6 +10,9 @@ use super::Unparsed;
 #[async_trait]
 pub trait Gate: Send + Sync + 'static {
     async fn authenticate(&self, token: &Secret) -> Result<Arc<Principal>>;
+
+    /// How many connections a client may have to this server.
+    fn connection_quota(&self, client: ClientId) -> u64;
 
     /// Returns once the token is no longer good.
     async fn revoked(&self, token: &Secret);

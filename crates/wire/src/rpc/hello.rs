@@ -19,10 +19,11 @@ pub(super) enum Denial {
     NoCredentials,
     BadToken,
     NodesOnly,
+    TooManyConnections,
 }
 
 impl Denial {
-    const ALL: [Self; 3] = [Self::NoCredentials, Self::BadToken, Self::NodesOnly];
+    const ALL: [Self; 4] = [Self::NoCredentials, Self::BadToken, Self::NodesOnly, Self::TooManyConnections];
 
     pub fn encode(self) -> [u8; Hello::BYTES] {
         let mut bytes = *b"anabranch denies access_";
@@ -37,6 +38,10 @@ impl Denial {
             }
             Self::BadToken => "the token is unknown, or has been revoked",
             Self::NodesOnly => "this node serves only other nodes; connect to a host",
+            Self::TooManyConnections => {
+                let reason = "the host is full, or this client is at its quota of connections to it";
+                return Error::Unavailable(reason.into());
+            }
         };
         Error::Denied(reason.into())
     }

@@ -99,7 +99,7 @@ pub struct Unparsed {
 impl Unparsed {
     pub(super) fn new(session: &Arc<Session>, frame: Frame) -> Self {
         let Header { id, credit_bytes, .. } = frame.header;
-        let cost = Cost::of(&frame);
+        let cost = session.cost_of(&frame);
         let credit = session.begin_call(id, cost, credit_bytes);
         Self { frame, debt: Debt { session: session.clone(), id, cost, credit, settled: false } }
     }

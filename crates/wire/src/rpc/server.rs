@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{ClusterId, Error, Principal, Secret};
+use anabranch_model::{ClientId, ClusterId, Error, Principal, Secret};
 use anabranch_platform::{Backoff, Caller, Env, Listener, Socket};
 use futures::future::OptionFuture;
 use tokio::io::AsyncWriteExt;
@@ -35,10 +35,11 @@ pub struct Server {
     crowd: Arc<Crowd>,
 }
 
-enum Admitted {
-    Node,
-    /// Without security, it has no token.
-    Other(Option<Guest>),
+/// A node has neither of these, and a caller without security has no token.
+#[derive(Default)]
+struct Admitted {
+    seat: Option<Arc<Seat>>,
+    guest: Option<Guest>,
 }
 
 /// A caller that has been let in by its token.
@@ -61,6 +62,12 @@ impl Server {
     #[must_use]
     pub fn with_gate(self, gate: Arc<dyn Gate>) -> Self {
         Self { gate: Some(gate), ..self }
+    }
+
+    /// Tells how many connections a client has, whenever it is asked. Take it after [`Server::with_limits`].
+    pub fn connection_counter(&self) -> impl Fn(ClientId) -> usize + Send + Sync + use<> {
+        let crowd = self.crowd.clone();
+        move |client| crowd.connections_of(client)
     }
 
     /// `handle` runs on the connection's own task, in the order of the calls. It must not block: it keeps the
@@ -114,13 +121,7 @@ impl Server {
         let Some(Some((socket, admitted))) = self.env.timeout(HELLO_WITHIN, self.admit(socket)).await else {
             return;
         };
-        let (seat, guest) = match admitted {
-            Admitted::Node => (None, None),
-            Admitted::Other(guest) => match self.crowd.seat() {
-                None => return self.env.count("connection_over_limit"),
-                seat => (seat, guest),
-            },
-        };
+        let Admitted { seat, guest } = admitted;
         let hello = Hello { heartbeat: Duration::ZERO, cluster: self.cluster };
         let session = Arc::new(Session::new(&hello.encode(), seat, socket.damper.clone()));
         let (server, attended) = (self.clone(), session.clone());
@@ -141,18 +142,22 @@ impl Server {
     async fn admit(&self, socket: Socket) -> Option<(Socket, Admitted)> {
         let failed = |error: &std::io::Error| tracing::debug!(%error, "a handshake failed");
         let (mut socket, caller) = self.env.admit(socket).await.inspect_err(failed).ok()?;
-        let denial = match (caller, self.gate.clone()) {
-            (Caller::Node, _) => return Some((socket, Admitted::Node)),
-            (Caller::Anyone, _) => return Some((socket, Admitted::Other(None))),
+        let admitted = match (caller, self.gate.clone()) {
+            (Caller::Node, _) => Ok(Admitted::default()),
+            (Caller::Anyone, _) => Ok(self.seat(None)?),
             (Caller::Bearer(token), Some(gate)) => match gate.authenticate(&token).await {
                 Ok(principal) => {
-                    return Some((socket, Admitted::Other(Some(Guest { gate, token, principal }))));
+                    self.seat(Some(Guest { gate, token, principal })).ok_or(Denial::TooManyConnections)
                 }
-                Err(Error::Denied(_)) => Denial::BadToken,
+                Err(Error::Denied(_)) => Err(Denial::BadToken),
                 Err(_) => return None,
             },
-            (Caller::Bearer(_), None) => Denial::NodesOnly,
-            (Caller::Stranger, _) => Denial::NoCredentials,
+            (Caller::Bearer(_), None) => Err(Denial::NodesOnly),
+            (Caller::Stranger, _) => Err(Denial::NoCredentials),
+        };
+        let denial = match admitted {
+            Ok(admitted) => return Some((socket, admitted)),
+            Err(denial) => denial,
         };
         self.env.count("connection_denied");
         tracing::debug!(error = %denial.error(), "turning a caller away");
@@ -161,6 +166,17 @@ impl Server {
         // Closing with bytes unread would reset the connection, and might destroy the denial.
         tokio::io::copy(&mut socket.reader, &mut tokio::io::sink()).await.ok();
         None
+    }
+
+    fn seat(&self, guest: Option<Guest>) -> Option<Admitted> {
+        let client = guest.as_ref().map(|guest| ClientId::of(&guest.principal.client));
+        let quota =
+            guest.as_ref().zip(client).map_or(u64::MAX, |(it, client)| it.gate.connection_quota(client));
+        let seat = self.crowd.seat(client, quota);
+        if seat.is_none() {
+            self.env.count("connection_over_limit");
+        }
+        Some(Admitted { seat: Some(seat?), guest })
     }
 
     async fn attend(

@@ -35,18 +35,6 @@ pub(super) struct Cost {
     is_at_leisure: bool,
 }
 
-impl Cost {
-    pub fn of(frame: &Frame) -> Self {
-        let bytes = frame.bytes() + CALL_OVERHEAD_BYTES;
-        let stream_bytes = if frame.header.credit_bytes > 0 { STREAM_OVERHEAD_BYTES } else { 0 };
-        Self {
-            bytes,
-            at_worst_bytes: bytes + stream_bytes + HEAD_GROWTH * frame.head.len(),
-            is_at_leisure: frame.header.is_at_leisure,
-        }
-    }
-}
-
 /// How many more bytes a stream may send. It may overshoot by one reply. `None` once its caller has left.
 pub(super) type Credit = Arc<watch::Sender<Option<i64>>>;
 
@@ -91,6 +79,18 @@ impl Session {
             heard: Notify::new(),
             is_receiving: false.into(),
             wrote: false.into(),
+        }
+    }
+
+    /// A node's connection carries many clients' calls, which it has bounded for each. If those that only wait held
+    /// back the rest, one client could stop all. So of a node's calls only the bodies count.
+    pub fn cost_of(&self, frame: &Frame) -> Cost {
+        let bytes = frame.bytes() + CALL_OVERHEAD_BYTES;
+        let stream_bytes = if frame.header.credit_bytes > 0 { STREAM_OVERHEAD_BYTES } else { 0 };
+        Cost {
+            bytes: if self.seat.is_some() { bytes } else { frame.body.len() },
+            at_worst_bytes: bytes + stream_bytes + HEAD_GROWTH * frame.head.len(),
+            is_at_leisure: frame.header.is_at_leisure,
         }
     }
 

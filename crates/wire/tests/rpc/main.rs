@@ -1,6 +1,7 @@
 //! Calls over simulated connections.
 
 mod calls;
+mod fairness;
 mod raw;
 mod rig;
 mod silence;

@@ -1,0 +1,177 @@
+//! One client takes all that it can of a server, and another must still be served.
+
+use std::io;
+use std::sync::Arc;
+
+use anabranch_model::{Address, ClientId, Error, ErrorKind, Principal, Result, Secret};
+use anabranch_platform::{Caller, Shield, Socket};
+use anabranch_wire::rpc::{Gate, Inbound, PROTOCOL_VERSION, Peer, Server, ServerLimits, Unparsed};
+use anabranch_world::World;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+
+use crate::raw::{REQUEST, frame, hello};
+use crate::rig::{AGES, Ask, CLUSTER, Echo, PATIENCE, SETTINGS, TestCall};
+
+const LIMITS: ServerLimits = ServerLimits { connections: 64, buffer_bytes: 1 << 20, call_bytes: 1 << 20 };
+
+/// A connection's first byte says who is calling.
+#[derive(Clone, Copy)]
+struct Identity(u8);
+
+const NODE: Identity = Identity(0);
+const GREEDY: Identity = Identity(1);
+const HONEST: Identity = Identity(2);
+
+#[async_trait]
+impl Shield for Identity {
+    async fn connect(&self, mut socket: Socket, _: &Address) -> io::Result<Socket> {
+        socket.writer.write_u8(self.0).await.map(|()| socket)
+    }
+
+    async fn accept(&self, mut socket: Socket) -> io::Result<(Socket, Caller)> {
+        let who = socket.reader.read_u8().await?;
+        Ok((socket, if who == NODE.0 { Caller::Node } else { Caller::Bearer(Secret([who; 32])) }))
+    }
+}
+
+struct OpenGate {
+    quota: u64,
+}
+
+#[async_trait]
+impl Gate for OpenGate {
+    async fn authenticate(&self, token: &Secret) -> Result<Arc<Principal>> {
+        Ok(Arc::new(Principal { client: format!("client-{}", token.0[0]).parse()?, grants: Vec::new() }))
+    }
+
+    fn connection_quota(&self, _: ClientId) -> u64 {
+        self.quota
+    }
+
+    async fn revoked(&self, _: &Secret) {
+        std::future::pending().await
+    }
+
+    async fn screen(&self, _: &Principal, _: &mut Unparsed) -> Result<()> {
+        Ok(())
+    }
+}
+
+struct Fixture {
+    world: World,
+    address: Address,
+    /// These stay unanswered.
+    asked: mpsc::UnboundedReceiver<Inbound<Ask>>,
+}
+
+impl Fixture {
+    fn run(quota: u64, scenario: impl AsyncFn(&mut Self)) {
+        World::run(1, async |world| {
+            let (node, (asks, asked)) = (world.node("server"), mpsc::unbounded_channel());
+            let (env, address) = (node.env().with_shield(Some(NODE)), node.address(1));
+            let server = Server::new(&env, Some(CLUSTER)).with_limits(LIMITS);
+            let server = server.with_gate(Arc::new(OpenGate { quota })).serve(move |call| match call {
+                TestCall::Echo(call) => call.responder.reply(&call.request.0),
+                TestCall::Ask(call) => drop(asks.send(call)),
+            });
+            env.spawn(server.run(env.listen(&address).await.unwrap())).detach();
+            scenario(&mut Self { world, address, asked }).await;
+        });
+    }
+
+    fn peer(&self, who: Identity) -> Peer {
+        Peer::new(&self.world.env().with_shield(Some(who)), self.address.clone(), SETTINGS)
+    }
+
+    /// Connects again and again, until it is turned away.
+    async fn connect_all(&self, who: Identity) -> (Vec<Peer>, Error) {
+        let mut peers = Vec::new();
+        loop {
+            let peer = self.peer(who);
+            match echo(&peer).await {
+                Ok(_) => peers.push(peer),
+                Err(error) => return (peers, error),
+            }
+            assert!(peers.len() <= LIMITS.connections);
+        }
+    }
+}
+
+async fn echo(peer: &Peer) -> Result<String> {
+    peer.call(&Echo("there?".into())).await
+}
+
+#[test]
+fn a_client_at_its_quota_of_connections_is_told_so_and_others_are_let_in() {
+    Fixture::run(5, async |fixture| {
+        let (greedy, error) = fixture.connect_all(GREEDY).await;
+        assert_eq!((greedy.len(), error.kind()), (5, ErrorKind::NotApplied));
+        assert!(error.to_string().contains("quota of connections"), "{error}");
+        assert_eq!(fixture.connect_all(HONEST).await.0.len(), 5);
+    });
+}
+
+#[test]
+fn a_full_server_makes_room_for_a_client_until_it_has_as_many_connections_as_the_other() {
+    Fixture::run(u64::MAX, async |fixture| {
+        let (greedy, _) = fixture.connect_all(GREEDY).await;
+        let (honest, _) = fixture.connect_all(HONEST).await;
+        assert_eq!((greedy.len(), honest.len()), (LIMITS.connections, LIMITS.connections / 2));
+        let served = join_all(greedy.iter().map(echo)).await.iter().flatten().count();
+        assert_eq!(served, LIMITS.connections / 2);
+    });
+}
+
+#[test]
+fn more_connections_win_a_client_no_larger_share_of_calls() {
+    Fixture::run(40, async |fixture| {
+        let (greedy, _) = fixture.connect_all(GREEDY).await;
+        let _held: Vec<_> = greedy.iter().flat_map(|peer| (0..100).map(|n| peer.call(&Ask(n)))).collect();
+        fixture.world.env().sleep(AGES).await;
+        assert_eq!(echo(&greedy[0]).await.map_err(|error| error.kind()), Err(ErrorKind::NotApplied));
+
+        // This is far more than an even share among all the connections.
+        let (honest, before) = (fixture.peer(HONEST), fixture.asked.len());
+        let _held = honest.call_with(&Ask(0), &[Bytes::from(vec![0; LIMITS.call_bytes / 4])]);
+        echo(&honest).await.unwrap();
+        assert_eq!(fixture.asked.len(), before + 1);
+    });
+}
+
+#[test]
+fn a_client_that_fills_the_buffers_does_not_get_a_slower_neighbour_evicted() {
+    Fixture::run(40, async |fixture| {
+        let env = fixture.world.env();
+        let all_but_a_byte =
+            [hello(PROTOCOL_VERSION, CLUSTER), frame(REQUEST, 1, &[7], 100_001), vec![0; 100_000]];
+        let start_frame = async |who| {
+            let mut socket = env.with_shield(Some(who)).connect(&fixture.address).await.unwrap();
+            socket.writer.write_all(&all_but_a_byte.concat()).await.ok();
+            env.sleep(PATIENCE).await;
+            socket
+        };
+        let mut honest = start_frame(HONEST).await;
+        let mut greedy = Vec::new();
+        for _ in 0..20 {
+            greedy.push(start_frame(GREEDY).await);
+        }
+        assert!(fixture.world.count("connection_evicted") > 0);
+        honest.writer.write_u8(0).await.unwrap();
+        let call = env.timeout(AGES, fixture.asked.recv()).await.flatten();
+        assert_eq!(call.map(|call| call.body.len()), Some(100_001));
+    });
+}
+
+#[test]
+fn calls_that_only_wait_do_not_block_a_nodes_connection() {
+    Fixture::run(1, async |fixture| {
+        let node = fixture.peer(NODE);
+        let waiting: Vec<_> = (0..150_000).map(|n| node.call(&Ask(n))).collect();
+        let answer = fixture.world.env().timeout(AGES, echo(&node)).await;
+        assert_eq!((answer, fixture.asked.len()), (Some(Ok("there?".into())), waiting.len()));
+    });
+}
