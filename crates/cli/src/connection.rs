@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anabranch_client::{Client, Credentials, Settings};
-use anabranch_model::Address;
+use anabranch_model::{Address, Error};
 use anabranch_platform::Env;
 use anabranch_tls::{CA_FILE, NodeCerts, TOKEN_VARIABLE};
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, bail};
 use clap::Args;
 use futures::future::select_ok;
 use tokio::runtime::Builder;
@@ -90,8 +90,7 @@ impl ClientArgs {
             None => "no answer".into(),
         };
         let addresses = self.connect.iter().map(Address::as_str).collect::<Vec<_>>().join(",");
-        Err(anyhow!(
-            "no host answers at {addresses}: {reason}. Start a cluster with `anabranch up`, or name other hosts with --connect"
-        ))
+        let advice = "Start a cluster with `anabranch up`, or name other hosts with --connect";
+        Err(Error::Unavailable(format!("no host answers at {addresses}: {reason}. {advice}")).into())
     }
 }

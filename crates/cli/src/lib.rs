@@ -4,6 +4,7 @@ pub mod allocator;
 pub mod commands;
 mod connection;
 mod event_format;
+pub mod exit;
 #[cfg(target_os = "linux")]
 pub mod headroom;
 mod logs;

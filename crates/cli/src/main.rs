@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anabranch_cli::commands::Command;
 use anabranch_cli::output::LogFormat;
-use anabranch_cli::{allocator, output, settings};
+use anabranch_cli::{allocator, exit, output, settings};
 use anyhow::{Context, Result};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
@@ -17,6 +17,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 ///
 /// Any flag, such as --data-dir, can also be given in the environment (ANABRANCH_DATA_DIR) or in the file that
 /// --config names (data-dir = "..."). A flag overrides the environment, which overrides the file.
+///
+/// A client's command that fails exits with 1 if it was refused, 2 if its flags are wrong, 3 if nothing happened and it may
+/// be run again, and 4 if some or all of it may have taken effect, or may yet.
 #[derive(Parser)]
 #[command(name = "anabranch", version)]
 struct Cli {
@@ -52,7 +55,7 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::Closed>() => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            exit::code(&error)
         }
     }
 }
@@ -69,7 +72,7 @@ fn run() -> Result<ExitCode> {
         // Why a node stopped is the line of its log that matters most.
         (Err(error), LogFormat::Json) if !error.is::<output::Closed>() => {
             tracing::error!(error = format!("{error:#}"), "stopped");
-            Ok(ExitCode::FAILURE)
+            Ok(exit::code(&error))
         }
         (outcome, _) => outcome.map(|()| ExitCode::SUCCESS),
     }

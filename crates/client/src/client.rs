@@ -61,17 +61,17 @@ impl Client {
 
     pub async fn stream(&self, name: &str) -> Result<Stream> {
         let request = OpenStream { name: name.parse()? };
-        let map = self.hosts.ask(&request).await?;
+        let map = self.hosts.query(&request).await?;
         Ok(self.share(request.name, map))
     }
 
     pub async fn streams(&self) -> Result<Vec<StreamSummary>> {
-        self.hosts.ask(&ListStreams).await
+        self.hosts.query(&ListStreams).await
     }
 
     /// A cut that includes all that has been acknowledged. Its positions are in the order of `streams`.
     pub async fn cut(&self, streams: &[&Stream]) -> Result<Cut> {
-        self.hosts.ask(&TakeCut { streams: streams.iter().map(|stream| stream.id()).collect() }).await
+        self.hosts.query(&TakeCut { streams: streams.iter().map(|stream| stream.id()).collect() }).await
     }
 
     /// Begins a transaction, which the store aborts if it is still open after `timeout`.
@@ -88,11 +88,11 @@ impl Client {
 
     /// The transactions that are open or committing.
     pub async fn transactions(&self) -> Result<Vec<TxnSummary>> {
-        self.hosts.ask(&ListTxns).await
+        self.hosts.query(&ListTxns).await
     }
 
     pub async fn outcome(&self, txn: TxnId) -> Result<TxnStatus> {
-        self.hosts.ask(&GetOutcome { txn }).await
+        self.hosts.query(&GetOutcome { txn }).await
     }
 
     /// Makes a transaction time out `timeout` from now.
@@ -101,8 +101,14 @@ impl Client {
     }
 
     /// Commits a transaction once all its participants have handed in their parts.
+    ///
+    /// Anyone may have asked for this commit before. So unless the store says that the transaction was aborted, or was
+    /// never begun, an error has an unknown outcome.
     pub async fn commit(&self, txn: TxnId) -> Result<CommitNumber> {
-        self.hosts.ask(&Commit { txn, receipt: None, voucher: None }).await
+        self.hosts.ask(&Commit { txn, receipt: None, voucher: None }).await.map_err(|error| match error {
+            Error::NotFound(_) => error,
+            error => error.in_doubt(),
+        })
     }
 
     pub async fn abort(&self, txn: TxnId) -> Result<()> {
@@ -110,11 +116,11 @@ impl Client {
     }
 
     pub async fn groups(&self) -> Result<Vec<GroupDescription>> {
-        self.hosts.ask(&ListGroups { only: None }).await
+        self.hosts.query(&ListGroups { only: None }).await
     }
 
     pub async fn group(&self, name: &str) -> Result<GroupDescription> {
-        let mut groups = self.hosts.ask(&ListGroups { only: Some(name.parse()?) }).await?;
+        let mut groups = self.hosts.query(&ListGroups { only: Some(name.parse()?) }).await?;
         groups.pop().ok_or_else(|| Error::NotFound(format!("group {name}")))
     }
 
@@ -124,7 +130,7 @@ impl Client {
     }
 
     pub async fn status(&self) -> Result<Status> {
-        self.hosts.ask(&GetStatus).await
+        self.hosts.query(&GetStatus).await
     }
 
     /// The secret is drawn here, and only its hash is sent.
@@ -134,7 +140,7 @@ impl Client {
     }
 
     pub async fn tokens(&self) -> Result<Vec<TokenDescription>> {
-        self.hosts.ask(&ListTokens).await
+        self.hosts.query(&ListTokens).await
     }
 
     pub async fn revoke_token(&self, id: TokenId) -> Result<()> {

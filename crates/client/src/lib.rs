@@ -25,6 +25,7 @@
 
 mod append;
 mod client;
+mod doubt;
 mod hosts;
 mod nodes;
 mod position;

@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
-use anabranch_model::Result;
+use anabranch_model::{Error, Result};
 use anabranch_wire::calls::control::{ChangeNode, GetPending, NodeChange, NodeRole, Pending};
 use anabranch_wire::rpc::Call;
 
 use crate::Client;
+use crate::doubt::Doubt;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
@@ -37,13 +38,14 @@ impl Client {
         mut progress: impl FnMut(&[String]),
     ) -> Result<()> {
         self.drain_node(role, name, &mut progress).await?;
-        self.follow(&ChangeNode { role, name: name.parse()?, change: NodeChange::Remove }, progress).await
+        let remove = ChangeNode { role, name: name.parse()?, change: NodeChange::Remove };
+        self.follow(&remove, progress).await.map_err(Error::in_doubt)
     }
 
     /// Waits until so many controllers run, every node that is not drained does its share, and every log has all
     /// its copies. Then it is safe to restart any one node.
     pub async fn wait_until_whole(&self, controllers: u32, progress: impl FnMut(&[String])) -> Result<()> {
-        self.follow(&GetPending { controllers }, progress).await
+        self.follow(&GetPending { controllers }, progress).await.map_err(Error::without_effect)
     }
 
     async fn follow<C: Call<Reply = Pending> + Sync>(
@@ -51,9 +53,9 @@ impl Client {
         request: &C,
         mut progress: impl FnMut(&[String]),
     ) -> Result<()> {
-        let mut told = Pending::new();
+        let (mut told, doubt) = (Pending::new(), Doubt::default());
         loop {
-            let pending = self.hosts.ask(request).await?;
+            let pending = doubt.track(self.hosts.ask(request)).await?;
             if pending.is_empty() {
                 return Ok(());
             }

@@ -63,24 +63,24 @@ impl Stream {
 
     /// Where its oldest events are.
     pub async fn head(&self) -> Result<Position> {
-        self.hosts().ask(&GetHead { stream: self.id() }).await
+        self.hosts().query(&GetHead { stream: self.id() }).await
     }
 
     /// A cut of this stream: just after all that has been acknowledged, and inside no transaction.
     pub async fn tail(&self) -> Result<Position> {
-        let mut cut = self.hosts().ask(&TakeCut { streams: vec![self.id()] }).await?;
+        let mut cut = self.hosts().query(&TakeCut { streams: vec![self.id()] }).await?;
         cut.positions.pop().ok_or_else(|| Error::Malformed("a cut without a position".into()))
     }
 
     /// Its segments in the latest epoch.
     pub async fn map(&self) -> Result<Arc<StreamMap>> {
-        let map = self.hosts().ask(&OpenStream { name: self.name().clone() }).await?;
+        let map = self.hosts().query(&OpenStream { name: self.name().clone() }).await?;
         self.require_same(map.stream)?;
         Ok(self.0.atlas.learn(map))
     }
 
     pub async fn describe(&self) -> Result<StreamDescription> {
-        let description = self.hosts().ask(&DescribeStream { name: self.name().clone() }).await?;
+        let description = self.hosts().query(&DescribeStream { name: self.name().clone() }).await?;
         self.require_same(description.summary.id)?;
         Ok(description)
     }

@@ -22,12 +22,7 @@ impl Failure {
 
     /// For a request that only reads, which can have changed nothing.
     pub fn harmless(error: Error) -> Self {
-        match error.kind() {
-            ErrorKind::Unknown => {
-                Self::from(Error::Unavailable(format!("the cluster did not answer ({error})")))
-            }
-            ErrorKind::NotApplied | ErrorKind::Refused => error.into(),
-        }
+        error.without_effect().into()
     }
 
     pub fn is_refusal(&self) -> bool {

@@ -59,7 +59,7 @@ pub enum Error {
     Truncated { segment: SegmentId, head: Offset },
     #[error("transaction {txn} was aborted ({reason}), and nothing of it will appear; do its work again")]
     Aborted { txn: TxnId, reason: AbortReason },
-    #[error("transaction {0} has committed or is committing; begin another")]
+    #[error("it is too late to change transaction {0}, which has committed or may yet; ask for its outcome")]
     Closed(TxnId),
     #[error("{member} has left group {group}, or been replaced; stop, or join again")]
     Replaced { group: GroupName, member: MemberName },
@@ -125,6 +125,37 @@ impl Error {
     /// Whether trying again is pointless.
     pub fn is_refusal(&self) -> bool {
         self.kind() == ErrorKind::Refused || matches!(self, Self::Forgotten(_))
+    }
+
+    /// This error as it is true of a request of which another copy, or another part, may have taken effect or may yet.
+    ///
+    /// Most errors say nothing of that, and become unknown outcomes. The exceptions are the store's final word on what
+    /// every copy does: it gives them only after it has looked for an earlier one, and they hold for good.
+    #[must_use]
+    pub fn in_doubt(self) -> Self {
+        match self {
+            Self::Aborted { .. } | Self::Closed(_) | Self::Replaced { .. } | Self::StreamExists(_) => self,
+            _ if self.kind() == ErrorKind::Unknown => self,
+            _ => Self::Interrupted(self.reason()),
+        }
+    }
+
+    /// This error as it is true of a request that can have changed nothing, since it only reads or was never sent.
+    #[must_use]
+    pub fn without_effect(self) -> Self {
+        match self.kind() {
+            ErrorKind::Unknown => Self::Unavailable(self.reason()),
+            ErrorKind::NotApplied | ErrorKind::Refused => self,
+        }
+    }
+
+    /// The message without its advice on trying again. Quote this in another error, whose advice may be the opposite.
+    pub fn reason(&self) -> String {
+        let message = self.to_string();
+        match message.rsplit_once("; ") {
+            Some((reason, _advice)) if self.kind() != ErrorKind::Refused => reason.into(),
+            _ => message,
+        }
     }
 
     pub fn require_size(what: &str, bytes: usize, limit_bytes: usize) -> Result<()> {

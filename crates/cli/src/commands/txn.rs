@@ -68,7 +68,9 @@ pub fn run(settings: &Settings) -> Result<()> {
                 client.renew(TxnId(id), timeout).await.map(|()| id)?
             }
         };
-        let status = client.outcome(TxnId(id)).await?;
+        let has_changed_it = !matches!(settings.action, Action::Status { .. });
+        let status = client.outcome(TxnId(id)).await;
+        let status = status.map_err(|error| if has_changed_it { error.in_doubt() } else { error })?;
         output.show(&status_json(TxnId(id), status), status_text(status))
     })
 }

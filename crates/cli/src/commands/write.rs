@@ -13,6 +13,7 @@ use tokio::io::{BufReader, stdin};
 
 use crate::connection::ClientArgs;
 use crate::event_format::FormatArgs;
+use crate::exit::PartlyDone;
 use crate::units;
 
 const INPUT_BUFFER_BYTES: usize = 256 << 10;
@@ -58,7 +59,7 @@ pub struct Settings {
     #[arg(long, value_parser = units::duration, default_value = "10m", value_name = "DURATION")]
     timeout: Duration,
 
-    /// Write into a transaction from `anabranch txn begin`. If this fails, that transaction is aborted
+    /// Write into a transaction from `anabranch txn begin`. If this fails with a code other than 4, it cannot commit
     #[arg(long, group = "way", value_name = "ID")]
     txn: Option<u64>,
 
@@ -72,15 +73,20 @@ pub fn run(settings: &Settings) -> Result<()> {
         let mut sink = Sink::open(&client, stream, settings).await?;
         let mut events = 0;
         if let Err(error) = copy(env, settings, &mut sink, &mut events).await {
-            let fate = sink.give_up().await;
-            return Err(error.context(format!("stopped at event {} ({fate})", events + 1)));
+            let stopped = format!("stopped at event {} ({})", events + 1, sink.give_up().await);
+            return Err(match events > 0 && !matches!(sink, Sink::Transaction { .. }) {
+                true => error.context(PartlyDone(stopped)),
+                false => error.context(stopped),
+            });
         }
         let commit = sink.finish().await?;
         let (stored, skipped) = (events - sink.skipped(), sink.skipped());
         let mut text = format!("wrote {stored} event{}", if stored == 1 { "" } else { "s" });
         text.extend(commit.map(|commit| format!(", as commit {commit}")));
         text.extend(settings.writer.as_ref().map(|_| format!(", and skipped {skipped} as stored already")));
-        ensure!(skipped == 0 || settings.resume, "{text}; another writer is using the same name and numbers");
+        if skipped > 0 && !settings.resume {
+            bail!(PartlyDone(format!("{text}; another writer is using the same name and numbers")));
+        }
         output.show(&json!({ "stored": stored, "skipped": skipped, "commit": commit }), text)
     })
 }
@@ -176,7 +182,7 @@ impl Sink {
         }
         match self.finish().await {
             Ok(_) => "all before it are stored",
-            Err(_) => "some before it may be missing",
+            Err(_) => "any of those before it may be stored, now or later",
         }
     }
 }

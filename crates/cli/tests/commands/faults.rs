@@ -63,3 +63,22 @@ fn a_host_that_is_given_other_long_term_storage_stops_and_leaves_nothing_there()
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
     assert_eq!(shell.run("read s"), numbers(0..100).trim_end());
 }
+
+#[test]
+fn the_exit_code_says_whether_a_command_may_have_taken_effect() {
+    let mut shell = Shell::with_streams(&["s"]);
+    let code = |shell: &Shell, input: &str, words: &str| {
+        let output = shell.output(input.as_bytes(), words);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(said.contains("try again"), output.status.code() == Some(3), "{words}: {said}");
+        output.status.code().unwrap()
+    };
+    assert_eq!(code(&shell, "", "stream create s"), 1);
+    assert_eq!(code(&shell, "", "txn commit 999"), 1);
+    assert_eq!(code(&shell, "{\"data\": 1}\nnot JSON", "write s --json"), 4);
+    let txn = shell.run("txn begin");
+    shell.run(&format!("txn commit {txn}"));
+    (0..3).for_each(|index| shell.node(Role::LogServer, index).process.kill().unwrap());
+    assert_eq!(code(&shell, "", "stream list --wait 1s"), 3);
+    assert_eq!(code(&shell, "", &format!("txn commit {txn} --wait 1s")), 4);
+}

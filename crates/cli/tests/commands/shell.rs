@@ -74,7 +74,7 @@ impl Shell {
     pub fn fails(&self, input: impl AsRef<[u8]>, words: &str, saying: &str) {
         let output = self.output(input.as_ref(), words);
         let said = String::from_utf8_lossy(&output.stderr);
-        assert!(matches!(output.status.code(), Some(1 | 2)), "{words}: {}: {said}", output.status);
+        assert!(matches!(output.status.code(), Some(1..=4)), "{words}: {}: {said}", output.status);
         assert!(said.contains(saying) && output.stdout.is_empty(), "{words}: {said}");
     }
 

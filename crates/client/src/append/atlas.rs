@@ -13,7 +13,8 @@ use anabranch_wire::calls::events::{ForgetWriter, GetMarks, Mark};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use crate::hosts::{Hosts, Need, Wait, retry};
+use crate::doubt::Doubt;
+use crate::hosts::{Hosts, Need, Wait, retry, retry_query};
 
 /// Where events go in one epoch.
 #[derive(Clone, Debug)]
@@ -88,7 +89,7 @@ impl Atlas {
         let mut map = self.map();
         if map.epoch <= after {
             let request = GetMap { stream: self.stream, after };
-            map = self.learn(self.hosts.call(&request, None, Wait::Suspicious).await?);
+            map = self.learn(self.hosts.query_until(&request, None, Wait::Suspicious).await?);
         }
         self.hosts.env.count("client_followed_scale");
         match named {
@@ -104,17 +105,17 @@ impl Atlas {
         deadline: Option<Duration>,
     ) -> Result<Layout> {
         let request = GetSegments { stream: self.stream, through: map.epoch };
-        let all = by_container(self.hosts.call(&request, deadline, Wait::Suspicious).await?);
+        let all = by_container(self.hosts.query_until(&request, deadline, Wait::Suspicious).await?);
         let current = &Layout::new(map.clone(), Vec::new());
         let asks = all.iter().map(|(&container, segments)| {
-            retry(&self.hosts.env, deadline, move || self.marks(container, segments, writer, current))
+            retry_query(&self.hosts.env, deadline, move || self.marks(container, segments, writer, current))
         });
         Ok(Layout::new(map, try_join_all(asks).await?.concat()))
     }
 
     pub async fn forget(&self, through: Epoch, writer: WriterId) -> Result<()> {
         let hosts = &self.hosts;
-        let all = by_container(hosts.ask(&GetSegments { stream: self.stream, through }).await?);
+        let all = by_container(hosts.query(&GetSegments { stream: self.stream, through }).await?);
         let asks = all.iter().map(|(&container, segments)| {
             retry(&hosts.env, hosts.settings.call_deadline, move || async move {
                 let route = hosts.route(Need::Relay(container))?;
@@ -123,7 +124,8 @@ impl Atlas {
                 hosts.attend(&route, Wait::Suspicious, route.peer.call(&request)).await
             })
         });
-        try_join_all(asks).await.map(drop)
+        let doubt = Doubt::default();
+        try_join_all(asks.map(|ask| doubt.track(ask))).await.map(drop)
     }
 
     async fn marks(

@@ -227,8 +227,8 @@ impl<A: Appender> Pump<A> {
         let Some(limit) = self.atlas.hosts.settings.write_deadline else { return };
         let Some(cutoff) = now.checked_sub(limit) else { return };
         let mut state = self.state.lock();
-        let last =
-            state.last_error.as_ref().map(|error| format!(" (last error: {error})")).unwrap_or_default();
+        let last = state.last_error.as_ref().map(|error| format!(" (last error: {})", error.reason()));
+        let last = last.unwrap_or_default();
         let cause = Error::Unavailable(format!("an event was not acknowledged within {limit:?}{last}"));
         state.appender.give_up(cutoff, &cause);
     }

@@ -31,7 +31,7 @@ use adviser::Adviser;
 pub use attend::Wait;
 use lookout::FollowedHint;
 use post::Post;
-pub use retry::{Trouble, retry};
+pub use retry::{Trouble, retry, retry_query};
 use routing::{Owner, Routing};
 use shortcuts::Shortcuts;
 use wariness::Wariness;
@@ -132,34 +132,40 @@ impl Hosts {
 
     pub async fn fetch_routes(self: &Arc<Self>) -> Result<Routes> {
         let began = self.env.now();
-        let routes = self.ask(&GetRoutes).await?;
+        let routes = self.query(&GetRoutes).await?;
         // Only the last try counts, and that took no longer than this.
         let took = (self.env.now() - began).min(self.settings.patience);
         self.learn(&routes, self.env.now() - took);
         Ok(routes)
     }
 
-    /// Asks the controller, until the deadline for calls.
+    /// Asks the controller for a change, until the deadline for calls.
     pub async fn ask<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
-        self.call(request, self.settings.call_deadline, Wait::Suspicious).await
+        retry(&self.env, self.settings.call_deadline, || self.call_once(request, Wait::Suspicious)).await
     }
 
-    /// Asks the controller, until the deadline for writes.
+    /// Asks the controller for a change, until the deadline for writes.
     pub async fn insist<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
-        self.call(request, self.settings.write_deadline, Wait::Suspicious).await
+        retry(&self.env, self.settings.write_deadline, || self.call_once(request, Wait::Suspicious)).await
     }
 
-    pub async fn call<C: Call + Sync>(
+    /// Asks the controller something that changes nothing, until the deadline for calls.
+    pub async fn query<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
+        self.query_until(request, self.settings.call_deadline, Wait::Suspicious).await
+    }
+
+    pub async fn query_until<C: Call + Sync>(
         self: &Arc<Self>,
         request: &C,
         deadline: Option<Duration>,
         wait: Wait,
     ) -> Result<C::Reply> {
-        retry(&self.env, deadline, || async {
-            let route = self.route(Need::Controller)?;
-            self.attend(&route, wait, route.peer.call(request)).await
-        })
-        .await
+        retry_query(&self.env, deadline, || self.call_once(request, wait)).await
+    }
+
+    async fn call_once<C: Call + Sync>(self: &Arc<Self>, request: &C, wait: Wait) -> Result<C::Reply> {
+        let route = self.route(Need::Controller)?;
+        self.attend(&route, wait, route.peer.call(request)).await
     }
 
     pub fn route(self: &Arc<Self>, need: Need) -> Result<Route> {

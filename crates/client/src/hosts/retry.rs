@@ -2,43 +2,46 @@
 
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, ErrorKind, Result};
+use anabranch_model::{Error, Result};
 use anabranch_platform::{Backoff, Env};
+use futures::TryFutureExt;
 
-/// Repeats a request until it succeeds, is refused, or has taken `deadline`.
+use crate::doubt::Doubt;
+
+/// Repeats a request until it succeeds, is refused, or has taken `deadline`. An error is true of all the tries.
 pub async fn retry<T, F: Future<Output = Result<T>>>(
     env: &Env,
     deadline: Option<Duration>,
     mut request: impl FnMut() -> F,
 ) -> Result<T> {
-    let (mut last, mut in_doubt, mut in_flight) = (None, false, false);
+    let (doubt, mut last) = (Doubt::default(), None);
     let tries = async {
         let mut backoff = Backoff::default();
         loop {
-            in_flight = true;
-            match request().await {
-                Err(error) if !error.is_refusal() => {
-                    in_doubt |= error.kind() == ErrorKind::Unknown;
-                    last = Some(error);
-                }
-                // Unlike other refusals, it says nothing of what became of the earlier tries.
-                Err(error @ Error::Denied(_)) if in_doubt => {
-                    return Err(Error::Interrupted(error.to_string()));
-                }
+            match doubt.count(request()).await {
+                Err(error) if !error.is_refusal() => last = Some(error),
                 settled => return settled,
             }
-            in_flight = false;
             backoff.wait(env).await;
         }
     };
-    let Some(deadline) = deadline else { return tries.await };
-    env.timeout(deadline, tries).await.unwrap_or_else(|| {
-        Err(match last {
-            Some(error) if error.kind() == ErrorKind::Unknown || !(in_doubt || in_flight) => error,
-            Some(error) => Error::Interrupted(format!("gave up after {deadline:?} ({error})")),
-            None => Error::Interrupted(format!("there was no answer within {deadline:?}")),
-        })
-    })
+    let result = match deadline {
+        None => tries.await,
+        Some(deadline) => env.timeout(deadline, tries).await.unwrap_or_else(|| {
+            Err(last
+                .unwrap_or_else(|| Error::Unavailable(format!("there was no answer within {deadline:?}"))))
+        }),
+    };
+    result.map_err(|error| doubt.qualify(error))
+}
+
+/// As [`retry`], for a request that changes nothing, and whose outcome is therefore never in doubt.
+pub async fn retry_query<T, F: Future<Output = Result<T>>>(
+    env: &Env,
+    deadline: Option<Duration>,
+    mut request: impl FnMut() -> F,
+) -> Result<T> {
+    retry(env, deadline, || request().map_err(Error::without_effect)).await.map_err(Error::without_effect)
 }
 
 /// Paces tries by how long things have been wrong: often during a failover, seldom during an outage.
@@ -75,6 +78,7 @@ impl Trouble {
 
 #[cfg(test)]
 mod tests {
+    use anabranch_model::{AbortReason, ErrorKind, TxnId};
     use anabranch_world::World;
 
     use super::*;
@@ -96,10 +100,24 @@ mod tests {
     }
 
     #[test]
-    fn a_denial_leaves_an_earlier_try_in_doubt() {
-        let denied = Error::Denied("revoked".into());
-        assert_eq!(kind_after(vec![Error::NotLeader, denied.clone()]), ErrorKind::Refused);
-        assert_eq!(kind_after(vec![Error::Interrupted("lost".into()), denied]), ErrorKind::Unknown);
+    fn a_refusal_leaves_an_earlier_try_in_doubt_unless_it_is_the_stores_final_word() {
+        let lost = || Error::Interrupted("lost".into());
+        for refusal in [Error::Denied, Error::Malformed, Error::Invalid, Error::NotFound] {
+            assert_eq!(kind_after(vec![Error::NotLeader, refusal("no".into())]), ErrorKind::Refused);
+            assert_eq!(kind_after(vec![lost(), refusal("no".into())]), ErrorKind::Unknown);
+        }
+        let aborted = Error::Aborted { txn: TxnId(1), reason: AbortReason::TimedOut };
+        assert_eq!(kind_after(vec![lost(), aborted]), ErrorKind::Refused);
+    }
+
+    #[test]
+    fn a_query_is_refused_whatever_became_of_its_earlier_tries() {
+        World::run(1, |world| async move {
+            let refusal = Error::NotFound("it".into());
+            let mut errors = [Error::Interrupted("lost".into()), refusal.clone()].into_iter();
+            let request = || std::future::ready(Err::<(), _>(errors.next().unwrap()));
+            assert_eq!(retry_query(&world.env(), None, request).await, Err(refusal));
+        });
     }
 
     #[test]

@@ -18,7 +18,8 @@ use anabranch_wire::voucher::Voucher;
 use bytes::BytesMut;
 
 use crate::append::Pump;
-use crate::hosts::Hosts;
+use crate::doubt::Doubt;
+use crate::hosts::{Hosts, Wait};
 use crate::{Settings, Stream};
 use pacing::Pacing;
 use shadows::{Halt, Shadows};
@@ -40,6 +41,9 @@ pub struct Transaction {
     scratch: BytesMut,
     advances: Vec<Advance>,
     phase: Phase,
+    /// Whether the controller may have the receipt. Once it has, any participant can commit the transaction.
+    handed_in: Doubt,
+    aborted: Doubt,
 }
 
 enum Phase {
@@ -72,6 +76,8 @@ impl Transaction {
             scratch: BytesMut::new(),
             advances: Vec::new(),
             phase: Phase::Writing,
+            handed_in: Doubt::default(),
+            aborted: Doubt::default(),
         }
     }
 
@@ -142,15 +148,18 @@ impl Transaction {
     /// Flushes and finishes this part, and leaves the commit to another participant.
     pub async fn hand_in(&mut self) -> Result<()> {
         let receipt = self.receipt().await?;
-        self.hosts.insist(&HandIn { txn: self.id(), receipt, voucher: Some(self.voucher()) }).await
+        let request = HandIn { txn: self.id(), receipt, voucher: Some(self.voucher()) };
+        self.handed_in.track(self.hosts.insist(&request)).await
     }
 
     /// Flushes, waits for every other participant to finish, and commits. On success, all of it can be read.
     ///
-    /// If this is cancelled, or its outcome is unknown, call it again: a transaction has one outcome.
+    /// If this is cancelled, or its outcome is unknown, call it again: a transaction has one outcome. From then on, the
+    /// only error that is not of the unknown kind is [`Error::Aborted`].
     pub async fn commit(&mut self) -> Result<CommitNumber> {
         let receipt = Some(self.receipt().await?);
-        self.hosts.insist(&Commit { txn: self.id(), receipt, voucher: Some(self.voucher()) }).await
+        let request = Commit { txn: self.id(), receipt, voucher: Some(self.voucher()) };
+        self.handed_in.track(self.hosts.insist(&request)).await
     }
 
     /// Aborts the whole transaction. Gives [`Error::Closed`] if it is too late.
@@ -159,7 +168,7 @@ impl Transaction {
             self.phase = Phase::Aborted(AbortReason::Requested);
             self.stop();
         }
-        self.hosts.insist(&Abort { txn: self.id() }).await
+        self.aborted.track(self.hosts.insist(&Abort { txn: self.id() })).await
     }
 
     /// Says when the flush or the commit will come. Call it before writing. Until shortly before then, events take a
@@ -213,7 +222,8 @@ impl Transaction {
             return error;
         }
         self.hosts.env.count("client_wrote_to_ended_transaction");
-        let reason = match self.hosts.insist(&GetOutcome { txn }).await {
+        let deadline = self.hosts.settings.write_deadline;
+        let reason = match self.hosts.query_until(&GetOutcome { txn }, deadline, Wait::Suspicious).await {
             Ok(TxnStatus::Aborted(reason)) => reason,
             // It cannot have committed without this participant's receipt.
             Ok(TxnStatus::Forgotten) => AbortReason::TimedOut,

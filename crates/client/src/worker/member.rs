@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{KeyRange, Result};
+use anabranch_model::{Error, KeyRange, Result};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{JoinGroup, LeaveGroup, Membership, Poll, Release, Share};
 use tokio::sync::watch;
@@ -19,7 +19,7 @@ pub struct Member {
 impl Member {
     pub async fn join(hosts: &Arc<Hosts>, request: &JoinGroup) -> Result<(Self, Share)> {
         let membership = hosts.insist(request).await?;
-        let share = hosts.insist(&Poll { member: membership.clone(), seen: None }).await?;
+        let share = share_now(hosts, &membership).await.map_err(Error::in_doubt)?;
         let (sender, shares) = watch::channel(Ok(share.clone()));
         let polling = hosts.env.spawn(poll(hosts.clone(), membership.clone(), share.version, sender));
         Ok((Self { hosts: hosts.clone(), membership, shares, _polling: polling }, share))
@@ -39,7 +39,7 @@ impl Member {
 
     /// The share as it is now.
     pub async fn share(&self) -> Result<Share> {
-        self.hosts.insist(&Poll { member: self.membership.clone(), seen: None }).await
+        share_now(&self.hosts, &self.membership).await
     }
 
     pub async fn release(&self, version: u64, ranges: Vec<KeyRange>) -> Result<Share> {
@@ -51,9 +51,17 @@ impl Member {
     }
 }
 
+async fn share_now(hosts: &Arc<Hosts>, member: &Membership) -> Result<Share> {
+    let request = Poll { member: member.clone(), seen: None };
+    hosts.query_until(&request, hosts.settings.write_deadline, Wait::Suspicious).await
+}
+
 async fn poll(hosts: Arc<Hosts>, member: Membership, mut seen: u64, shares: watch::Sender<Result<Share>>) {
     loop {
-        match hosts.call(&Poll { member: member.clone(), seen: Some(seen) }, None, Wait::Expected).await {
+        match hosts
+            .query_until(&Poll { member: member.clone(), seen: Some(seen) }, None, Wait::Expected)
+            .await
+        {
             Ok(share) if share.version <= seen => {}
             Ok(share) => {
                 seen = share.version;

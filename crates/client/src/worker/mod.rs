@@ -143,8 +143,9 @@ impl Worker {
 
     /// Commits, and gives the worker's keys to the others at once.
     pub async fn leave(mut self) -> Result<()> {
+        let commits = self.work.is_some();
         self.commit_or_redo().await?;
-        self.member.leave().await
+        self.member.leave().await.map_err(|error| if commits { error.in_doubt() } else { error })
     }
 
     /// As [`Worker::next_batch`], but leaves commits to the caller. No tick comes while nothing is uncommitted. Safe

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, ErrorKind, Event, Result, Segment, Sequence, Timestamp, WriterId};
+use anabranch_model::{Error, Event, Result, Segment, Sequence, Timestamp, WriterId};
 use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Mark, Sequenced, Source};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -64,10 +64,12 @@ impl Pending {
 
     /// The error's kind is true of this event, whatever it was of the one that caused it.
     pub fn fail(self, cause: &Error) {
-        let error = match (self.may_be_stored(), cause.kind() == ErrorKind::Unknown) {
-            (true, false) => Error::Interrupted(format!("the writer has stopped ({cause})")),
-            (false, true) => Error::Unavailable("the writer stopped before this event was stored".into()),
-            _ => cause.clone(),
+        let error = match (self.may_be_stored(), cause) {
+            (true, _) => cause.clone().in_doubt(),
+            (false, Error::Forgotten(_)) => {
+                Error::Unavailable("the writer stopped before this event was stored".into())
+            }
+            (false, _) => cause.clone().without_effect(),
         };
         _ = self.ack.send(Err(error));
     }

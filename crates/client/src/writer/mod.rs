@@ -65,13 +65,15 @@ impl Outlet {
 /// Writes events to one stream. Each is stored once, and those with one key are stored in the order written.
 ///
 /// Dropping a writer does not stop the events that it has accepted. If one of them fails for good, the writer stops:
-/// nothing more is sent, and no later event with the same key is stored unless that one was.
+/// nothing more is sent, and no later event with the same key is stored unless that one was. Events that it had sent may
+/// still be waiting at a host, and be stored long afterwards. If there are any, its errors are all of the unknown kind.
 pub struct Writer {
     outlet: Outlet,
     id: WriterId,
     last: Sequence,
-    /// How many events it has accepted since a flush last succeeded.
-    unflushed: u64,
+    /// How many events it has accepted, and how many it had when a flush last succeeded.
+    accepted: u64,
+    flushed: u64,
     failure: Failure,
 }
 
@@ -80,7 +82,7 @@ impl Writer {
         let env = &outlet.pump.atlas.hosts.env;
         let id =
             WriterId::Anonymous((u128::from(env.random()) << 64 | u128::from(env.random())).to_le_bytes());
-        Self { outlet, id, last: Sequence(0), unflushed: 0, failure: Failure::default() }
+        Self { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() }
     }
 
     /// Accepts an event, timed now. This waits only for room in the client's buffer, and is safe to cancel. The
@@ -100,18 +102,14 @@ impl Writer {
             _ = flushed.await;
         }
         match self.failure.cause.get() {
-            None => self.unflushed = 0,
+            None => self.flushed = self.accepted,
             Some(cause)
                 if cause.kind() == ErrorKind::Refused
-                    && self.failure.unstored.load(Relaxed) == self.unflushed =>
+                    && self.failure.unstored.load(Relaxed) == self.accepted - self.flushed =>
             {
                 return Err(cause.clone());
             }
-            Some(cause) => {
-                return Err(Error::Interrupted(format!(
-                    "the writer has stopped, with some events not saved ({cause})"
-                )));
-            }
+            Some(cause) => return Err(stopped_in_doubt(cause)),
         }
         Ok(())
     }
@@ -124,14 +122,23 @@ impl Writer {
         let room = self.outlet.buffer.room_for(&event).await;
         self.outlet.pump.change(|writers, now| {
             if let Some(cause) = self.failure.cause.get() {
-                return Err(Error::Invalid(format!("this writer has stopped ({cause}); make another")));
+                return Err(match self.failure.settled() == self.accepted {
+                    true => {
+                        Error::Invalid(format!("this writer has stopped ({}); make another", cause.reason()))
+                    }
+                    false => stopped_in_doubt(cause),
+                });
             }
             let (pending, acked) = Pending::new(self.last, sequence, event, now, Some(room));
             writers.push(self.id, &self.failure, pending);
-            (self.last, self.unflushed) = (sequence, self.unflushed + 1);
+            (self.last, self.accepted) = (sequence, self.accepted + 1);
             Ok(Ack(acked))
         })
     }
+}
+
+fn stopped_in_doubt(cause: &Error) -> Error {
+    Error::Interrupted(format!("the writer has stopped with some events unacknowledged ({})", cause.reason()))
 }
 
 /// A [`Writer`] whose events are numbered by the caller, from 1 upwards, perhaps with gaps.
@@ -160,7 +167,10 @@ impl NamedWriter {
         let layout = atlas.layout_of(map, id, atlas.hosts.settings.call_deadline).await?;
         let highest = layout.highest_mark();
         let outlet = Outlet::new(atlas, &beside.buffer, Some(id), layout);
-        Ok(Self(Writer { outlet, id, last: Sequence(0), unflushed: 0, failure: Failure::default() }, highest))
+        Ok(Self(
+            Writer { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() },
+            highest,
+        ))
     }
 
     /// The highest number that was stored under this name when the writer was opened. After a crash, lower numbers with

@@ -29,6 +29,13 @@ pub struct Fates {
     pub skipped: AtomicU64,
 }
 
+impl Fates {
+    /// How many events are known to be in the store, or known never to get there.
+    pub fn settled(&self) -> u64 {
+        [&self.stored, &self.skipped, &self.unstored].iter().map(|count| count.load(Relaxed)).sum()
+    }
+}
+
 /// What all of a stream's writers know of its segments.
 pub struct Terrain {
     pub layout: Layout,

@@ -4,6 +4,7 @@ mod cluster;
 mod connections;
 mod datagrams;
 mod eighty_hosts;
+mod errors;
 mod events;
 mod maintenance;
 mod meter;

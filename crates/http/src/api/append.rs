@@ -160,9 +160,7 @@ async fn outcome(acks: Vec<Result<Ack>>) -> Result<()> {
     }
     match first_error {
         None => Ok(()),
-        Some(error) if any_stored && error.kind() != ErrorKind::Unknown => {
-            Err(Error::Interrupted(format!("not every event was saved ({error})")))
-        }
+        Some(error) if any_stored => Err(error.in_doubt()),
         Some(error) => Err(error),
     }
 }

@@ -13,6 +13,7 @@ mod moving_bytes;
 mod refusals;
 mod rig;
 mod slow_storage;
+mod true_answers;
 mod unruly_participant;
 mod vouchers;
 mod wrong_clocks;

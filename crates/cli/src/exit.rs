@@ -1,0 +1,22 @@
+//! A failure's exit code, which tells a script whether running the command again is safe.
+
+use std::process::ExitCode;
+
+use anabranch_model::{Error, ErrorKind};
+
+const NOT_APPLIED: u8 = 3;
+const UNKNOWN: u8 = 4;
+
+/// Says that a command failed after some of its work may have been done, whatever the kind of the error that stopped it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct PartlyDone(pub String);
+
+pub fn code(error: &anyhow::Error) -> ExitCode {
+    match error.downcast_ref::<Error>().map(Error::kind) {
+        _ if error.is::<PartlyDone>() => UNKNOWN.into(),
+        Some(ErrorKind::Unknown) => UNKNOWN.into(),
+        Some(ErrorKind::NotApplied) => NOT_APPLIED.into(),
+        Some(ErrorKind::Refused) | None => ExitCode::FAILURE,
+    }
+}
