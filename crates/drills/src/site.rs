@@ -79,9 +79,7 @@ impl Site {
         for store in self.nodes(Role::FileStore) {
             objects.extend(Self::files(&store.folder)?);
         }
-        objects.retain(|(path, _)| {
-            path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"container-"))
-        });
+        objects.retain(|(path, _)| path.to_string_lossy().contains("+container-"));
         objects.sort();
         Ok(objects)
     }

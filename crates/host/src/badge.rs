@@ -1,15 +1,18 @@
-//! Keeps a host from using long-term storage that is not its cluster's.
+//! A cluster's own part of long-term storage, which is all that its hosts can reach.
 //!
-//! A host that was given another folder, or the file stores in another order, would put objects where no other host
-//! looks, and then truncate the log. It might even serve another cluster's events. So the first host leaves a badge,
-//! which is a small object in each of the storage's places, and notes that in the registry. A host puts, gets and
-//! deletes nothing in a place until it has found the badge there, and if any is missing it stops.
+//! Every name is put under `cluster-ID/` here, and nowhere else is storage called. So a cluster cannot read, list,
+//! overwrite or delete another's objects, whatever storage they share.
+//!
+//! A host that was given another folder, or the file stores in another order, would still put objects where no other
+//! host looks, and then truncate the log. So the first host leaves a badge, which is a small object in each of the
+//! storage's places, and notes that in the registry. A host puts, gets and deletes nothing in a place until it has
+//! found the badge there, and if any is missing it stops.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Checksum, Error, Result};
+use anabranch_model::{Checksum, ClusterId, Error, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::Badge;
 use anabranch_registry::{Registry, Swap};
@@ -19,18 +22,19 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::sync::SetOnce;
 
-const STEM: &str = "badge";
+const BADGES: &str = "badges/";
 
 pub(crate) struct Badged {
     storage: Arc<dyn LongTerm>,
+    folder: String,
     /// By place, so that one which is down holds up no other.
     is_found: Vec<SetOnce<()>>,
 }
 
 impl Badged {
-    pub fn new(storage: Arc<dyn LongTerm>) -> Self {
-        let is_found = storage.name_in_each_place(STEM).iter().map(|_| SetOnce::new()).collect();
-        Self { storage, is_found }
+    pub fn new(storage: Arc<dyn LongTerm>, cluster: ClusterId) -> Self {
+        let is_found = storage.name_in_each_place("").iter().map(|_| SetOnce::new()).collect();
+        Self { storage, folder: format!("cluster-{cluster}/"), is_found }
     }
 
     /// Waits for the storage and the registry for as long as it takes.
@@ -42,7 +46,22 @@ impl Badged {
             self.is_found_beside(name).set(()).expect("it is looked for once");
             Ok(())
         };
-        try_join_all(self.objects_of(badge).iter().map(find)).await.map(drop)
+        let objects = self.objects_of(badge);
+        try_join_all(objects.iter().map(find)).await?;
+        if let Err(error) = self.delete_badges_except(&objects).await {
+            tracing::info!(%error, "leaving unused badges to the next host that starts");
+        }
+        Ok(())
+    }
+
+    /// Hosts that start together each leave a badge, and the registry names only one.
+    async fn delete_badges_except(&self, kept: &[String]) -> Result<()> {
+        for name in self.storage.list(&self.full_name(BADGES)).await? {
+            if !kept.contains(&name) {
+                self.storage.delete(&name).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives the badge that counts, which is another host's if that was first.
@@ -59,11 +78,15 @@ impl Badged {
     }
 
     fn objects_of(&self, Badge(number): Badge) -> Vec<String> {
-        self.storage.name_in_each_place(&format!("{STEM}-{number:016x}"))
+        self.storage.name_in_each_place(&self.full_name(&format!("{BADGES}{number:016x}")))
     }
 
-    fn is_found_beside(&self, name: &str) -> &SetOnce<()> {
-        &self.is_found[self.storage.place_of(name)]
+    fn full_name(&self, name: &str) -> String {
+        format!("{}{name}", self.folder)
+    }
+
+    fn is_found_beside(&self, full_name: &str) -> &SetOnce<()> {
+        &self.is_found[self.storage.place_of(full_name)]
     }
 }
 
@@ -79,6 +102,7 @@ async fn persist<T, F: Future<Output = Result<T>>>(env: &Env, attempt: impl Fn()
                      other hosts have it, or see \"Other long-term storage\" in the runbook"
                 )));
             }
+            Err(error @ Error::WrongVersion { .. }) => return Err(error),
             Err(error) => tracing::warn!(%error, "cannot look for the storage's badge yet"),
         }
         backoff.wait(env).await;
@@ -92,12 +116,14 @@ impl LongTerm for Badged {
     }
 
     async fn put_with_checksums(&self, name: &str, parts: Vec<Bytes>, checksums: &[Checksum]) -> Result<()> {
+        let name = &self.full_name(name);
         self.is_found_beside(name).wait().await;
         self.storage.put_with_checksums(name, parts, checksums).await
     }
 
     /// This does not wait, since a read holds a turn that reads from other places need.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let name = &self.full_name(name);
         if !self.is_found_beside(name).initialized() {
             return Err(Error::Unavailable(
                 "the host has not found its long-term storage's badge yet".into(),
@@ -107,10 +133,12 @@ impl LongTerm for Badged {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        self.storage.list(prefix).await
+        let names = self.storage.list(&self.full_name(prefix)).await?;
+        Ok(names.iter().filter_map(|name| name.strip_prefix(&self.folder)).map(String::from).collect())
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
+        let name = &self.full_name(name);
         self.is_found_beside(name).wait().await;
         self.storage.delete(name).await
     }

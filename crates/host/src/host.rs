@@ -58,7 +58,7 @@ pub async fn run(
     settings: Settings,
 ) -> Result<Infallible> {
     let cluster = registry.cluster().await?;
-    let storage = Arc::new(Badged::new(storage));
+    let storage = Arc::new(Badged::new(storage, cluster));
     let mut badge_found = pin!(storage.find_badge(env, &registry).fuse());
     // A host should not join only to stop, but it is needed most when storage is down.
     env.timeout(settings.patience / 4, &mut badge_found).await.transpose()?;

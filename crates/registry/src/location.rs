@@ -47,6 +47,12 @@ impl FromStr for Location {
         };
         let (members, prefix) = rest.split_once('/').unwrap_or((rest, ""));
         let prefix = Some(prefix.trim_matches('/')).filter(|prefix| !prefix.is_empty());
+        if let Some(reserved) = prefix.and_then(etcd::reserved_part) {
+            return Err(Error::Invalid(format!(
+                "an etcd prefix must not have {reserved:?} as a later part, since it would lie among the keys of \
+                 a cluster with a shorter prefix"
+            )));
+        }
         Ok(Self::Etcd {
             members: members.split(',').map(str::parse).collect::<Result<_>>()?,
             prefix: prefix.unwrap_or(DEFAULT_ETCD_PREFIX).into(),
@@ -65,6 +71,13 @@ mod tests {
         assert_eq!("etcd://a:1,[::1]:2/x/y/".parse(), Ok(Location::Etcd { members, prefix: "x/y".into() }));
         for bad in ["", "a", "a:1,b:2", "http://a:1", "etcd://", "etcd://a:1,", "etcd://a b:1"] {
             assert!(bad.parse::<Location>().is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn no_prefix_lies_among_the_keys_of_another() {
+        for (prefix, is_valid) in [("x/keys/hosts", false), ("x/deleted", false), ("keys/x", true), ("x/y", true)] {
+            assert_eq!(format!("etcd://a:1/{prefix}").parse::<Location>().is_ok(), is_valid, "{prefix}");
         }
     }
 }

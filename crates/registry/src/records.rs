@@ -35,7 +35,7 @@ impl Badge {
 
 impl Record for Badge {
     const FOLDER: &str = "long-term/";
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
     type Key = str;
 }
 

@@ -49,7 +49,7 @@ fn a_host_that_is_given_other_long_term_storage_stops_and_leaves_nothing_there()
     shell.pipe(numbers(0..100), "write s");
     let [registry, store] = [Role::Registry, Role::FileStore].map(|role| shell.node(role, 0).address.clone());
     let store_folder = shell.node(Role::FileStore, 0).folder.clone();
-    let is_an_object = |file: fs::DirEntry| file.file_name().to_string_lossy().starts_with("container-");
+    let is_an_object = |file: fs::DirEntry| file.file_name().to_string_lossy().contains("+container-");
     wait_for("tiering", || Ok(fs::read_dir(&store_folder)?.flatten().any(is_an_object).then_some(())))
         .unwrap();
 

@@ -16,6 +16,14 @@ use crate::{Backend, Listing, Revision, Swap, Versioned};
 /// The revision of an empty etcd. No key has it, and none has a lower one.
 const EMPTY_REVISION: u64 = 1;
 
+const KEPT: &str = "keys";
+const DELETED: &str = "deleted";
+
+/// The part of `prefix`, if any, that would put its keys among those of a shorter prefix.
+pub fn reserved_part(prefix: &str) -> Option<&str> {
+    prefix.split('/').skip(1).find(|part| [KEPT, DELETED].contains(part))
+}
+
 pub struct Client {
     env: Env,
     members: Members,
@@ -28,11 +36,11 @@ impl Client {
     }
 
     fn kept(&self, key: &str) -> Vec<u8> {
-        format!("/{}/keys/{key}", self.prefix).into()
+        format!("/{}/{KEPT}/{key}", self.prefix).into()
     }
 
     fn deleted(&self, key: &str) -> Vec<u8> {
-        format!("/{}/deleted/{key}", self.prefix).into()
+        format!("/{}/{DELETED}/{key}", self.prefix).into()
     }
 }
 

@@ -6,4 +6,4 @@ mod client;
 mod members;
 mod messages;
 
-pub(crate) use client::Client;
+pub(crate) use client::{Client, reserved_part};

@@ -67,7 +67,7 @@ impl Deployment {
 
     /// All that containers have in long-term storage.
     pub fn objects(&self) -> BTreeMap<String, Bytes> {
-        self.shelf.objects().into_iter().filter(|(name, _)| !name.starts_with("badge-")).collect()
+        self.shelf.objects().into_iter().filter(|(name, _)| !name.contains("/badges/")).collect()
     }
 
     pub fn host_addresses(&self) -> Vec<Address> {
