@@ -78,11 +78,14 @@ fn run() -> Result<ExitCode> {
     }
 }
 
-/// A panic is a broken invariant. A node that limped on without the task might break a promise.
+/// A panic is a broken invariant. A node that limped on without the task might break a promise. Only one that is
+/// confined to a container is left to unwind.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if !anabranch_platform::is_confined() {
+            std::process::abort();
+        }
     }));
 }

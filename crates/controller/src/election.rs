@@ -126,8 +126,10 @@ impl Candidate {
             };
             self.term.send_replace(None);
             self.post.take_up(Duty::Seeking);
-            if let Stopped::Failed(error) = stopped {
-                return Err(error);
+            match stopped {
+                Stopped::Superseded(_) => {}
+                Stopped::Failed(error) => return Err(error),
+                Stopped::Halted(_) => return Err(Error::Damaged(stopped.to_string())),
             }
             if has_led {
                 tracing::warn!(%epoch, "no longer leading");

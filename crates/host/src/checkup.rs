@@ -6,6 +6,7 @@ use anabranch_wire::calls::orders::{ContainerReport, HostReport, Phase};
 
 const SERVING: Metric =
     Metric::new("container_serving", "1 if this host serves the container that it was given");
+const HALTED: Metric = Metric::new("container_halted", "1 if a broken invariant has stopped the container");
 const EVENTS: Metric = Metric::new("appended_events_total", "Events appended, in transactions or not");
 const BYTES: Metric = Metric::new("appended_bytes_total", "Bytes of events appended, in transactions or not");
 const BACKLOG: Metric = Metric::new("tiering_backlog_bytes", "In the log, and not yet in long-term storage");
@@ -20,6 +21,7 @@ pub fn checkup(report: &HostReport, is_drained: bool) -> Checkup {
     let readings = report.containers.iter().flat_map(|container| {
         let readings = [
             SERVING.is(container.phase == Phase::Serving),
+            HALTED.is(matches!(container.phase, Phase::Halted(_))),
             Metric::RECOVERY_WAITING.is(matches!(container.phase, Phase::TakingOver(Some(_)))),
             EVENTS.is(container.appended.events),
             BYTES.is(container.appended.bytes),

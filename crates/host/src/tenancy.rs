@@ -163,6 +163,11 @@ impl Host {
         };
         let phase = match stopped {
             Stopped::Superseded(by) => Phase::Lost(by),
+            Stopped::Halted(reason) => {
+                tracing::error!(container = %id, reason, "a container has halted; see the runbook");
+                self.env.count("container_halted");
+                Phase::Halted(reason)
+            }
             Stopped::Failed(error) => {
                 tracing::error!(container = %id, %error, "cannot serve a container");
                 Phase::TakingOver(Some(format!("an operator: {error}")))

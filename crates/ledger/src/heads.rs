@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use anabranch_model::{Error, Lsn};
+use anabranch_model::Lsn;
 use anabranch_wire::calls::log_server::Entry;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -21,7 +21,7 @@ const BYTES_PER_STRETCH: usize = 8 << 20;
 pub(crate) async fn for_each<F: Future<Output = Result<Vec<Entry>, Stopped>>>(
     entries: Range<Lsn>,
     read: impl Fn(Range<Lsn>) -> F,
-    mut replay: impl FnMut(Entry) -> Result<(), Error>,
+    mut replay: impl FnMut(Entry) -> Result<(), Stopped>,
 ) -> Result<(), Stopped> {
     let (mut unasked, mut stretches) = (entries, FuturesOrdered::new());
     loop {

@@ -199,6 +199,11 @@ impl Log {
         self.shared.window.lock().kept_bytes()
     }
 
+    /// Gives the log up, and acknowledges nothing more.
+    pub(crate) fn stop(&self, stopped: Stopped) {
+        self.shared.stop(stopped);
+    }
+
     pub(crate) fn client(&self) -> &LogClient {
         &self.shared.client
     }

@@ -16,6 +16,9 @@ pub enum Stopped {
     Superseded(OwnerEpoch),
     #[error(transparent)]
     Failed(#[from] Error),
+    /// Applying a record broke an invariant of the state machine. Any other owner would probably meet the same.
+    #[error("an invariant is broken: {0}")]
+    Halted(String),
 }
 
 pub(crate) struct Ownership {

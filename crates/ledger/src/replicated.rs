@@ -3,6 +3,8 @@
 //! A record is applied when it is proposed, so the next request is judged against it without waiting. The state
 //! therefore runs ahead of the log, and **nothing learned from it may be told to anyone until the entries behind it
 //! are durable**. If the owner is fenced first, the state is thrown away, and the next owner replays what the log has.
+//!
+//! Applying first also keeps a record that breaks an invariant out of the log: see [`Replicated::propose_or_halt`].
 
 use anabranch_model::{Error, Lsn, codec};
 use anabranch_wire::calls::log_server::{Entry, Urgency};
@@ -53,6 +55,7 @@ pub struct Replicated<M> {
     scratch: Vec<u8>,
     flushed_bodies: Vec<(Lsn, Bytes)>,
     snapshots: Snapshots,
+    is_halted: bool,
 }
 
 #[derive(Default)]
@@ -91,14 +94,17 @@ impl<M: Machine> Replicated<M> {
             scratch: Vec::new(),
             flushed_bodies: Vec::new(),
             snapshots: Snapshots { checkpoint: log.checkpoint(), ..Snapshots::default() },
+            is_halted: false,
             log,
         };
-        let mut assembler = Assembler::default();
+        let (env, mut assembler) = (replicated.log.client().env.clone(), Assembler::default());
         let replay = |entry: Entry| {
             replicated.snapshots.note_entry(entry.head.len(), entry.info.body_bytes as usize);
-            match assembler.add(M::VERSION, &entry.head)? {
-                Some((contents, batch)) => replicated.replay(entry.info.lsn, contents, batch),
-                None => Ok(()),
+            let Some((contents, batch)) = assembler.add(M::VERSION, &entry.head)? else { return Ok(()) };
+            let lsn = entry.info.lsn;
+            match env.confine(|| replicated.replay(lsn, contents, batch)) {
+                Ok(replayed) => Ok(replayed?),
+                Err(broken) => Err(Stopped::Halted(format!("{broken}, in replaying entry {lsn} of the log"))),
             }
         };
         heads::for_each(unread, |entries| reader.read_heads_patiently(entries, waiting), replay).await?;
@@ -169,6 +175,26 @@ impl<M: Machine> Replicated<M> {
         place.lsn
     }
 
+    /// As [`Replicated::propose_with`], but a record that breaks an invariant halts only this log, not the process.
+    ///
+    /// The half-changed state is then replaced by an empty one, and the open batch, with the record, is never sent. Nothing
+    /// more is applied, logged, truncated or acknowledged, so the entry that is returned never becomes durable.
+    pub fn propose_or_halt(&mut self, record: M::Record, body: &[u8], urgency: Urgency) -> Lsn {
+        if !self.is_halted {
+            let env = self.log.client().env.clone();
+            match env.confine(|| self.propose_with(record, body, urgency)) {
+                Ok(lsn) => return lsn,
+                Err(broken) => self.log.stop(Stopped::Halted(broken)),
+            }
+            (self.is_halted, self.state) = (true, M::default());
+        }
+        self.log.next()
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.is_halted
+    }
+
     /// An entry that has not been sent yet. Once it is durable, so is the present state, and this process was
     /// still the owner at some time after this call.
     pub fn barrier(&mut self) -> Lsn {
@@ -196,7 +222,7 @@ impl<M: Machine> Replicated<M> {
 
     /// Sends the open batch to the log.
     pub fn flush(&mut self) {
-        let Some(urgency) = self.urgency.take() else { return };
+        let Some(urgency) = self.urgency.take().filter(|_| !self.is_halted) else { return };
         let body = if self.bodies.is_empty() { Bytes::new() } else { self.bodies.split().freeze() };
         let mut heads =
             batch::heads(M::VERSION, Contents::Records, &self.records, self.entry_bytes).peekable();
@@ -225,6 +251,9 @@ impl<M: Machine> Replicated<M> {
     /// As [`Replicated::compact`], for a machine with bodies. `oldest_body` is the oldest entry whose body
     /// its *durable* state may refer to, now or later.
     pub fn compact_keeping(&mut self, oldest_body: Option<Lsn>) {
+        if self.is_halted {
+            return;
+        }
         let durable = self.durable();
         if let Some((first, _)) = self.snapshots.pending.take_if(|(_, last)| *last < durable) {
             self.snapshots.checkpoint = first;

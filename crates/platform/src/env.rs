@@ -10,6 +10,7 @@ use anabranch_model::{Address, Timestamp};
 use async_trait::async_trait;
 use futures::future::{BoxFuture, Either, select};
 
+use crate::confine::confine;
 use crate::{Caller, Listener, Mailbox, MailboxFor, Shield, Socket, Task, Vitals};
 
 /// As good as for ever. A span may come from a caller, and one that overflowed the clock would stop the node.
@@ -31,6 +32,9 @@ pub trait Platform: Send + Sync + 'static {
     fn random(&self) -> u64;
     fn secret(&self) -> u64;
     fn count(&self, event: &'static str);
+    fn confines_panics(&self) -> bool {
+        false
+    }
     async fn connect(&self, address: &Address) -> io::Result<Socket>;
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
     async fn resolve(&self, address: &Address) -> io::Result<SocketAddr>;
@@ -123,6 +127,12 @@ impl Env {
     pub fn count(&self, event: &'static str) {
         self.vitals.count(event);
         self.platform.count(event);
+    }
+
+    /// Runs `work`, and returns the message of its panic, if it has one. The caller must then throw away all that
+    /// `work` could change. In the simulator the panic ends the run, unless the scenario expects it.
+    pub fn confine<T>(&self, work: impl FnOnce() -> T) -> Result<T, String> {
+        confine(work).inspect_err(|message| assert!(self.platform.confines_panics(), "{message}"))
     }
 
     pub fn vitals(&self) -> &Arc<Vitals> {

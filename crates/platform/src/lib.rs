@@ -11,6 +11,7 @@ mod accepted;
 mod alarm;
 mod backoff;
 mod buffer;
+mod confine;
 mod disk;
 mod env;
 mod lull;
@@ -24,6 +25,7 @@ mod vitals;
 
 pub use backoff::Backoff;
 pub use buffer::AlignedBuffer;
+pub use confine::is_confined;
 pub use disk::{Disk, DiskFile};
 pub use env::{Env, Platform};
 pub use lull::{Damper, Lull};

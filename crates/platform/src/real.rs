@@ -91,6 +91,10 @@ impl Platform for Real {
         getrandom::u64().expect("the operating system gives random bytes")
     }
 
+    fn confines_panics(&self) -> bool {
+        true
+    }
+
     fn count(&self, event: &'static str) {
         tracing::trace!(event);
     }

@@ -30,6 +30,20 @@ impl Machine for Longest {
     }
 }
 
+/// Counts records, and panics half way through applying one that is over `LIMIT`.
+#[derive(Default, Serialize, Deserialize)]
+struct Picky<const LIMIT: u8>(u32);
+
+impl<const LIMIT: u8> Machine for Picky<LIMIT> {
+    const VERSION: u8 = 1;
+    type Record = u8;
+
+    fn apply(&mut self, record: u8, _: BodyPlace) {
+        self.0 += 1;
+        assert!(record <= LIMIT, "{record} is too much");
+    }
+}
+
 async fn start(world: &World, log_servers: usize) -> (Arc<Cluster>, LogClient) {
     let budget_bytes = BUDGET_BYTES as u64;
     let shape = Shape { copies: 3, log_servers, file_bytes: 8 << 10, budget_bytes, believe_after: None };
@@ -64,6 +78,32 @@ async fn compact_for(world: &World, machine: &mut Replicated<Longest>, seconds: 
         machine.compact();
         world.sleep(SECOND / 10).await;
     }
+}
+
+#[test]
+fn a_record_that_breaks_an_invariant_is_never_logged_and_one_that_is_in_the_log_halts_the_replay() {
+    World::run(0, async |world| {
+        world.confine_panics();
+        let (_cluster, client) = start(&world, 3).await;
+        let log = async |epoch| take_over(&client, LogId::Controller, epoch).await;
+        let mut machine = Replicated::<Picky<5>>::recover(log(1).await, &drop).await.unwrap();
+        let good = machine.propose_or_halt(5, &[], Urgency::Control);
+        machine.flush();
+        machine.log().acknowledgement(good).await.unwrap();
+        let halted = Err(Stopped::Halted("6 is too much".into()));
+        for record in [6, 1] {
+            let lsn = machine.propose_or_halt(record, &[], Urgency::Control);
+            machine.barrier();
+            machine.flush();
+            machine.compact();
+            assert_eq!(machine.log().acknowledgement(lsn).await, halted);
+            assert_eq!((machine.state().0, machine.log().next()), (0, good.next()));
+        }
+
+        assert_eq!(Replicated::<Picky<9>>::recover(log(2).await, &drop).await.unwrap().state().0, 1);
+        let stopped = Replicated::<Picky<4>>::recover(log(3).await, &drop).await.err().unwrap();
+        assert_eq!(stopped, Stopped::Halted(format!("5 is too much, in replaying entry {good} of the log")));
+    });
 }
 
 #[test]

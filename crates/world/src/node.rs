@@ -189,6 +189,10 @@ impl Platform for Simulated {
         }
     }
 
+    fn confines_panics(&self) -> bool {
+        self.world.state().confines_panics
+    }
+
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
         socket::connect(&self.world, self.process, address).await
     }

@@ -66,6 +66,7 @@ pub(crate) struct State {
     pub running: NodeId,
     pub time_limit: Micros,
     pub longest_poll: Micros,
+    pub confines_panics: bool,
     rested_at_poll: u64,
 }
 
@@ -84,6 +85,7 @@ impl State {
             running: NodeId(0),
             time_limit: DEFAULT_TIME_LIMIT,
             longest_poll: 0,
+            confines_panics: false,
             rested_at_poll: 0,
         }
     }

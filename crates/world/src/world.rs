@@ -112,6 +112,11 @@ impl World {
         self.state().longest_poll = micros(span);
     }
 
+    /// Has `Env::confine` catch panics, as it does in production. Otherwise every broken invariant ends the run.
+    pub fn confine_panics(&self) {
+        self.state().confines_panics = true;
+    }
+
     pub fn set_conditions(&self, conditions: Conditions) {
         self.state().network.conditions = conditions;
     }

@@ -296,6 +296,13 @@ impl Roster {
                 };
                 Some((better.filter(|host| !placement.draining.contains(host))?, seat.epoch))
             }
+            // It would halt anywhere, so it moves only to let its host be drained.
+            Some(Phase::Halted(_)) => {
+                self.unserved.remove(&container);
+                let other = self.least_loaded(seat, placement, spread, now)?;
+                let is_draining = |host| placement.draining.contains(host);
+                (is_draining(&seat.host) && !is_draining(&other)).then_some((other, seat.epoch))
+            }
             phase @ (Some(Phase::TakingOver(_) | Phase::WithoutQuorum) | None) => {
                 if !self.is_stuck(container, seat, now) {
                     return None;

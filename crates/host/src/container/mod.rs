@@ -115,7 +115,7 @@ impl Container {
         }
     }
 
-    /// Works until the log has another owner.
+    /// Works until the log has another owner, or a broken invariant has halted it.
     pub async fn run(self: &Arc<Self>) -> Stopped {
         let this = || self.clone();
         let _chores: [_; 5] = [

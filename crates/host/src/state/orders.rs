@@ -54,10 +54,13 @@ impl State {
 
     fn merge(&mut self, piece: &Piece, commit: CommitNumber) {
         if piece.length.0 > 0 {
-            let shadow = self
-                .shadows
-                .remove(&(piece.shadow, piece.segment))
-                .expect("a verified piece stays until merged");
+            let Piece { shadow: id, segment, .. } = piece;
+            let Some(shadow) = self.shadows.remove(&(*id, *segment)) else {
+                panic!(
+                    "commit {commit} needs a shadow of transaction {} for segment {segment}, which is missing",
+                    id.txn
+                );
+            };
             self.runs.cut_to(shadow.run, piece.length.0);
             self.segments.get_mut(&piece.segment).expect(ORDERED).merge(shadow.run, commit, &mut self.runs);
         }

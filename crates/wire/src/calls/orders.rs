@@ -87,6 +87,8 @@ pub enum Phase {
     Lost(OwnerEpoch),
     /// It has been serving, but too few log servers answer it.
     WithoutQuorum,
+    /// A record or an order broke an invariant, with this message. Another host would only meet it again.
+    Halted(String),
 }
 
 impl fmt::Display for Phase {
@@ -96,6 +98,7 @@ impl fmt::Display for Phase {
             Self::TakingOver(None) => f.write_str("taking over"),
             Self::TakingOver(Some(obstacle)) => write!(f, "taking over, waiting for {obstacle}"),
             Self::WithoutQuorum => f.write_str("waiting for log servers"),
+            Self::Halted(reason) => write!(f, "HALTED by a broken invariant: {reason}"),
             Self::Lost(_) => f.write_str("lost to another owner"),
         }
     }

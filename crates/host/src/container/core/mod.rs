@@ -114,7 +114,7 @@ impl Core {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.standing == Standing::Serving
+        self.standing == Standing::Serving && !self.machine.is_halted()
     }
 
     pub fn lacks_quorum(&self) -> bool {
@@ -136,7 +136,7 @@ impl Core {
     }
 
     pub fn propose(&mut self, record: Record, urgency: Urgency) -> Lsn {
-        self.machine.propose(record, urgency)
+        self.machine.propose_or_halt(record, &[], urgency)
     }
 
     /// Readers will see `segment` as it now is once `lsn` is durable.
@@ -223,7 +223,7 @@ impl Core {
         let lsn = if let Some(record) = record {
             load.into_iter().for_each(|load| load.note_bytes(append.bytes));
             self.throttle.spend(events.len());
-            self.machine.propose_with(record, &events, Urgency::Data)
+            self.machine.propose_or_halt(record, &events, Urgency::Data)
         } else {
             self.env.count(if outcome == Outcome::Stale { "append_stale" } else { "append_not_stored" });
             self.machine.barrier_at(Urgency::Data)
