@@ -20,6 +20,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "No host serves {{ $labels.log }}, so its segments' writers are waiting."
+      - alert: AnabranchContainerHalted
+        expr: anabranch_container_halted == 1
+        labels: { severity: page }
+        annotations:
+          summary: "A broken invariant has stopped {{ $labels.log }}. /readyz on {{ $labels.instance }} says which."
       - alert: AnabranchLostQuorum
         expr: increase(anabranch_occurrences_total{what="container_lost_quorum"}[10m]) > 0
         labels: { severity: ticket }
@@ -84,6 +89,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Long-term storage is falling behind {{ $labels.log }}."
+      - alert: AnabranchCollectionHeldBack
+        expr: increase(anabranch_occurrences_total{what=~"index_page_unreadable|collection_failed"}[2m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot delete objects that retention has freed ({{ $labels.what }}). Its log says why."
       - alert: AnabranchThrottling
         expr: avg_over_time(anabranch_throttled[2m]) > 0.5
         labels: { severity: page }

@@ -69,7 +69,7 @@ async fn repair(
         let member = Member { server: server.clone(), identity: holdings.identity };
         for gap in missing_from(holdings, ledger.number, entries.clone()) {
             if let Err(error) = fill(log, ledger, &member, gap).await {
-                tracing::debug!(log = %log.id, %server, %error, "cannot repair a ledger yet");
+                tracing::warn!(log = %log.id, %server, %error, "cannot repair a ledger yet");
             }
         }
     }

@@ -23,6 +23,8 @@ pub struct Plan {
     pub hosts: usize,
     /// Must not change while the folder has data.
     pub file_stores: usize,
+    /// What hosts are given as `--long-term`, in place of the file stores.
+    pub long_term: Option<String>,
     /// Three etcd members, in place of the embedded registry.
     pub etcd: bool,
     /// TLS everywhere, with certificates that are made in `certs`, in the folder.
@@ -42,6 +44,7 @@ impl Plan {
             folder,
             hosts: 3,
             file_stores: 1,
+            long_term: None,
             etcd: false,
             secure: false,
             first_hosts: Vec::new(),
@@ -75,7 +78,7 @@ impl Plan {
             binary: self.binary,
             folder: self.folder,
             registry: etcd.as_ref().map_or_else(|| of(Role::Registry), Etcd::location),
-            long_term: format!("file-store://{}", of(Role::FileStore)),
+            long_term: self.long_term.unwrap_or_else(|| format!("file-store://{}", of(Role::FileStore))),
             flags: self.flags,
         };
         let mut nodes = Vec::new();

@@ -76,7 +76,9 @@ mod tests {
 
     #[test]
     fn no_prefix_lies_among_the_keys_of_another() {
-        for (prefix, is_valid) in [("x/keys/hosts", false), ("x/deleted", false), ("keys/x", true), ("x/y", true)] {
+        for (prefix, is_valid) in
+            [("x/keys/hosts", false), ("x/deleted", false), ("keys/x", true), ("x/y", true)]
+        {
             assert_eq!(format!("etcd://a:1/{prefix}").parse::<Location>().is_ok(), is_valid, "{prefix}");
         }
     }

@@ -1,4 +1,6 @@
 //! A directory or S3, through `object_store`.
+//!
+//! An object goes to S3 in one request, so no unfinished multipart upload is ever left there.
 
 use std::fmt::Display;
 use std::fs::{self, File};
@@ -14,9 +16,10 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use tokio::task::spawn_blocking;
 
-use crate::LongTerm;
 use crate::long_term::{check_name, missing};
+use crate::{LongTerm, partial_files};
 
 pub(crate) struct Bucket {
     store: Box<dyn ObjectStore>,
@@ -54,7 +57,7 @@ impl Bucket {
     async fn sync_path_to(&self, name: &str) -> io::Result<()> {
         let Some(root) = &self.root else { return Ok(()) };
         let folders: Vec<_> = Path::new(name).ancestors().skip(2).map(|folder| root.join(folder)).collect();
-        tokio::task::spawn_blocking(|| sync_folders(folders)).await?
+        spawn_blocking(|| sync_folders(folders)).await?
     }
 
     async fn read(&self, path: &object_store::path::Path, range: Range<u64>) -> object_store::Result<Bytes> {
@@ -83,17 +86,36 @@ impl LongTerm for Bucket {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        // `object_store` lists only whole folders.
-        let folder = prefix.rsplit_once('/').map(|(folder, _)| folder.into());
-        let names = self.store.list(folder.as_ref()).map_ok(|object| object.location.to_string());
-        let mut names: Vec<_> = names.try_collect().await.map_err(unavailable)?;
+        // Only whole folders can be listed.
+        let folder = prefix.rsplit_once('/').map(|(folder, _)| folder);
+        folder.map_or(Ok(()), check_name)?;
+        let mut names = match self.root.clone() {
+            Some(root) => {
+                let folder = PathBuf::from(folder.unwrap_or_default());
+                let names = spawn_blocking(move || partial_files::names_under(&root, &folder));
+                names.await.map_err(unavailable)?.map_err(unavailable)?
+            }
+            None => {
+                let objects = self.store.list(folder.map(Into::into).as_ref());
+                objects
+                    .map_ok(|object| object.location.to_string())
+                    .try_collect()
+                    .await
+                    .map_err(unavailable)?
+            }
+        };
         names.retain(|name| name.starts_with(prefix));
         names.sort();
+        names.dedup();
         Ok(names)
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
         check_name(name)?;
+        if let Some(path) = self.root.as_ref().map(|root| root.join(name)) {
+            let removal = spawn_blocking(move || partial_files::remove(&path));
+            return removal.await.map_err(interrupted)?.map_err(interrupted);
+        }
         match self.store.delete(&name.into()).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(interrupted(error)),

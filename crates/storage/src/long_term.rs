@@ -27,10 +27,11 @@ pub trait LongTerm: Send + Sync + 'static {
     /// A range past the object's end is cut short. A missing object is `Error::NotFound`.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;
 
-    /// Every name that starts with `prefix`, in order, or else an error.
+    /// Every name that starts with `prefix`, in order, or else an error. It includes names that a killed process
+    /// left half-written, if those take room.
     async fn list(&self, prefix: &str) -> Result<Vec<String>>;
 
-    /// Succeeds also if there is no such object.
+    /// Succeeds also if there is no such object, and then removes anything that was left half-written under the name.
     async fn delete(&self, name: &str) -> Result<()>;
 
     /// Names that begin with `stem`, one for each of the places among which objects are divided. With other

@@ -17,6 +17,25 @@ async fn a_directory_conforms() {
 }
 
 #[tokio::test]
+async fn what_a_killed_host_left_half_written_in_a_directory_is_listed_and_deleted_but_never_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Location::Directory(folder.path().into()).connect(&Env::real()).unwrap();
+    store.put("a/10", vec![random(1)]).await.unwrap();
+    let files = || std::fs::read_dir(folder.path().join("a")).unwrap().count();
+    for left in ["a/1#1", "a/1#3", "a/10#1"] {
+        std::fs::write(folder.path().join(left), "half").unwrap();
+    }
+    assert_eq!(store.list("a/").await.unwrap(), ["a/1", "a/10"]);
+    assert!(matches!(store.get("a/1", 0..1).await, Err(Error::NotFound(_))));
+    store.delete("a/1").await.unwrap();
+    assert_eq!((store.list("a/").await.unwrap(), files()), (vec!["a/10".into()], 2));
+    while let Some(name) = store.list("a/").await.unwrap().pop() {
+        store.delete(&name).await.unwrap();
+    }
+    assert_eq!(files(), 0);
+}
+
+#[tokio::test]
 async fn a_file_store_on_disks_conforms() {
     let (env, folder) = (Env::real(), tempfile::tempdir().unwrap());
     let shelf = |name| DiskShelf::open(&folder.path().join(name)).unwrap();

@@ -2,6 +2,8 @@
 //!
 //! An owner that has been replaced may still be doing this, so it goes only by what was durable in its own log, and
 //! never touches a later owner's objects. What was unreferenced then is unreferenced for ever.
+//!
+//! An index page that cannot be read, or an object that cannot be deleted, is reported and holds back nothing else.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,7 +23,8 @@ pub(super) async fn collect(container: Arc<Container>) {
     loop {
         container.env.sleep(container.settings.collect_interval).await;
         if let Err(error) = collector.round().await {
-            tracing::debug!(container = %container.id, %error, "cannot collect objects yet");
+            tracing::warn!(container = %container.id, %error, "cannot collect objects yet");
+            container.env.count("collection_failed");
         }
     }
 }
@@ -38,35 +41,36 @@ impl Collector<'_> {
         let container = self.container;
         let mut floors = BTreeMap::new();
         for stream in container.inspect(|state| Vec::from_iter(state.shelves().keys().copied())) {
-            floors.insert(stream, self.oldest_in_use(stream).await?);
+            floors.insert(stream, self.oldest_in_use(stream).await);
         }
         let lost_a_stream = self.floors.keys().any(|stream| !floors.contains_key(stream));
-        if lost_a_stream || self.rounds_until_listing == 0 {
+        let garbage = if lost_a_stream || self.rounds_until_listing == 0 {
             let listed = container.storage.list(&ObjectName::folder(container.id)).await?;
             let names = listed.iter().filter_map(|name| ObjectName::parse(container.id, name));
-            self.delete(
-                container
-                    .inspect(|state| names.filter(|name| self.is_garbage(state, &floors, name)).collect()),
-            )
-            .await?;
             self.rounds_until_listing = ROUNDS_PER_LISTING;
+            container.inspect(|state| names.filter(|name| self.is_garbage(state, &floors, name)).collect())
         } else {
-            self.delete(container.inspect(|state| self.released(state, &floors))).await?;
             self.rounds_until_listing -= 1;
-        }
+            container.inspect(|state| self.released(state, &floors))
+        };
         self.floors = floors;
-        Ok(())
+        // The next listing finds what is left.
+        self.delete(garbage).await.inspect_err(|_| self.rounds_until_listing = 0)
     }
 
+    /// Returns the last failure, having tried them all.
     async fn delete(&self, names: Vec<ObjectName>) -> Result<()> {
         if !names.is_empty() {
             self.container.durably(Urgency::Control, |_| Ok(())).await?;
         }
+        let mut outcome = Ok(());
         for name in names {
-            self.container.storage.delete(&name.to_string()).await?;
-            self.container.env.count("object_deleted");
+            match self.container.storage.delete(&name.to_string()).await {
+                Ok(()) => self.container.env.count("object_deleted"),
+                Err(error) => outcome = Err(error),
+            }
         }
-        Ok(())
+        outcome
     }
 
     /// The objects between the last round's floors and these.
@@ -95,8 +99,8 @@ impl Collector<'_> {
         }
     }
 
-    /// The oldest object that the stream refers to, or will.
-    async fn oldest_in_use(&self, stream: StreamId) -> Result<ObjectNumber> {
+    /// The oldest object that the stream refers to, or will. A page that cannot be read keeps all that it ever referred to.
+    async fn oldest_in_use(&self, stream: StreamId) -> ObjectNumber {
         let (mut oldest, mut cut_pages) = (ObjectNumber(u64::MAX), Vec::new());
         // A page that is partly truncated must be opened, or it would keep all that it ever referred to.
         let mut note = |items: &[Archived], head: Offset, cut_pages: &mut Vec<_>| {
@@ -117,9 +121,18 @@ impl Collector<'_> {
                 .filter_map(|(_, run)| run.tiered.front())
                 .fold(next, |oldest, extent| oldest.min(extent.within))
         });
+        let mut unread = ObjectNumber(u64::MAX);
         while let Some((page, head)) = cut_pages.pop() {
-            note(&self.container.page(stream, page).await?, head, &mut cut_pages);
+            match self.container.page(stream, page).await {
+                Ok(items) => note(&items, head, &mut cut_pages),
+                Err(error) => {
+                    let container = self.container.id;
+                    tracing::warn!(%container, %stream, %error, "keeping old objects, since an index page cannot be read");
+                    self.container.env.count("index_page_unreadable");
+                    unread = unread.min(page.oldest);
+                }
+            }
         }
-        Ok(oldest.min(in_runs))
+        oldest.min(in_runs).min(unread)
     }
 }

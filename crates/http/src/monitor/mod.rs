@@ -21,9 +21,11 @@ const OCCURRENCES: Metric =
     Metric::new("occurrences_total", "Uncommon things that have happened, such as ledger_rolled");
 
 /// Prometheus cannot see a rise in a counter that it has not seen before, so those that alerts need start at 0.
-const ALARMING: [&str; 5] = [
+const ALARMING: [&str; 7] = [
+    "collection_failed",
     "container_lost_quorum",
     "controller_took_over",
+    "index_page_unreadable",
     "log_server_disk_full",
     "log_server_lineage_broken",
     "log_server_read_damaged_entry",

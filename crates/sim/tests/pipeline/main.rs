@@ -2,10 +2,12 @@
 
 mod bypass;
 mod carrying;
+mod collection;
 mod crash_points;
 mod distance;
 mod frozen_owner;
 mod full_queues;
+mod halting;
 mod late_datagrams;
 mod little_room;
 mod lull;

@@ -1,0 +1,110 @@
+//! What a container deletes from long-term storage, and what it must leave alone.
+
+use std::collections::BTreeMap;
+
+use anabranch_client::{Retention, StreamSettings};
+use anabranch_sim::pipeline::Tuning;
+use anabranch_storage::file_store::{Draft, MemoryShelf, Shelf};
+use anabranch_world::World;
+use bytes::Bytes;
+
+use crate::rig::{Rig, SECOND};
+
+/// One container, which makes an object every second, and an index page of every two.
+async fn start(world: &World) -> Rig {
+    let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+    (tuning.host.tier_after, tuning.host.collect_interval) = (SECOND / 2, SECOND / 10);
+    (tuning.host.page_extents, tuning.controller.retention_interval) = (2, SECOND / 4);
+    Rig::start(world, tuning, 1).await
+}
+
+async fn make_objects(rig: &Rig, count: usize, filler_bytes: usize) {
+    for _ in 0..count {
+        rig.write(10, filler_bytes).await.unwrap();
+        rig.world.sleep(SECOND).await;
+    }
+}
+
+async fn store(shelf: &MemoryShelf, objects: &BTreeMap<String, Bytes>) {
+    for (name, bytes) in objects {
+        let mut draft = shelf.begin(name, bytes.len() as u64).await.unwrap();
+        draft.push(bytes);
+        draft.publish().await.unwrap();
+    }
+}
+
+/// The second is also what the first becomes if its registry and its log servers are wiped.
+#[test]
+fn a_second_cluster_on_the_same_storage_neither_deletes_nor_overwrites_the_first_ones_objects() {
+    let theirs = World::run(0, async |world| {
+        let rig = start(&world).await;
+        make_objects(&rig, 3, 100).await;
+        assert!(rig.deployment.objects().len() >= 3);
+        rig.deployment.shelf.objects()
+    });
+    World::run(1, async |world| {
+        let rig = start(&world).await;
+        let shelf = &rig.deployment.shelf;
+        store(shelf, &theirs).await;
+        let harmed = || {
+            let now = shelf.objects();
+            Vec::from_iter(theirs.keys().filter(|name| now.get(*name) != theirs.get(*name)))
+        };
+        make_objects(&rig, 3, 200).await;
+        assert_eq!(harmed(), [""; 0], "these were overwritten");
+        assert_eq!(rig.audit().await, 30);
+
+        rig.stream.delete().await.unwrap();
+        let own_are_gone = async || {
+            let own = rig.deployment.objects().into_keys().find(|name| !theirs.contains_key(name));
+            own.map_or(Ok(()), Err)
+        };
+        rig.deployment.require("collection", own_are_gone).await;
+        assert_eq!(harmed(), [""; 0], "these were deleted");
+    });
+}
+
+#[test]
+fn an_unreadable_index_page_is_reported_and_keeps_only_what_it_may_refer_to() {
+    World::run(0, async |world| {
+        let rig = start(&world).await;
+        let other = rig.client.create_stream("other", 1, Default::default()).await.unwrap();
+        other.writer().write("key", "data").await.unwrap().await.unwrap();
+        make_objects(&rig, 12, 1000).await;
+        let retention = Retention { age: None, bytes: Some(1 << 20) };
+        rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
+        make_objects(&rig, 12, 1000).await;
+        let objects_of = |stream| {
+            let mut objects = rig.deployment.objects();
+            objects.retain(|name, _| name.contains(&format!("/stream-{stream}/")));
+            objects
+        };
+        let intact = objects_of(rig.stream.id());
+        assert_eq!(objects_of(other.id()).len(), 1);
+        intact.keys().for_each(|name| rig.deployment.shelf.damage(name, |bytes| bytes[0] ^= 1));
+        // So that no page is in a cache.
+        rig.deployment.hosts()[0].crash();
+        rig.deployment.hosts()[0].start();
+
+        let retention = Retention { age: None, bytes: Some(95_000) };
+        rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
+        let is_tried = async || (world.count("index_page_read") > 0).then_some(()).ok_or(String::new());
+        rig.deployment.require("a truncation within a page", is_tried).await;
+        other.delete().await.unwrap();
+        let is_collected = async || objects_of(other.id()).into_keys().next().map_or(Ok(()), Err);
+        rig.deployment.require("the other stream's collection", is_collected).await;
+        assert!(world.count("index_page_unreadable") > 0);
+
+        let kept = objects_of(rig.stream.id());
+        store(&rig.deployment.shelf, &kept.keys().map(|it| (it.clone(), intact[it].clone())).collect()).await;
+        let is_freed =
+            async || (objects_of(rig.stream.id()).len() < kept.len()).then_some(()).ok_or("".into());
+        rig.deployment.require("collection once the page is restored", is_freed).await;
+        let mut reader = rig.stream.reader(Default::default()).await.unwrap();
+        let mut read = 0;
+        while read < 90 {
+            read +=
+                rig.deployment.finish("reading what is retained", reader.next_batch()).await.unwrap().len();
+        }
+    });
+}

@@ -1,0 +1,82 @@
+//! A container that meets a broken invariant stops, and takes nothing else with it.
+
+use anabranch_client::NodeRole;
+use anabranch_model::{ContainerId, KeyHash, Offset, Participant, Segment, ShadowId};
+use anabranch_sim::pipeline::Tuning;
+use anabranch_wire::calls::control::{Commit, Receipt};
+use anabranch_wire::calls::orders::{ContainerReport, Phase, Report};
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_world::World;
+use futures::{FutureExt, StreamExt};
+
+use crate::rig::{AGES, Rig, SECOND};
+
+/// Has the controller decide to merge a shadow that was never written, as a bug in it might. The proof of the
+/// shadow's length is forged with the owner's own key.
+async fn commit_a_missing_shadow(rig: &Rig, segment: Segment) -> impl Future<Output = ()> + use<> {
+    let routes = rig.client.routes().await.unwrap();
+    let (address, _) = routes.hosts.iter().find(|it| it.1.contains(&segment.container)).unwrap();
+    let owner = Peer::new(&rig.world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES });
+    let (report, _) = owner.subscribe(&Report { interval_ms: 1000 }, 1).next().await.unwrap().unwrap();
+    let transaction = rig.begin_filled(AGES, 0).await;
+    let (txn, participant, length) = (transaction.id(), Participant(0), Offset(40));
+    let voucher = Some(report.voucher_key.vouch(ShadowId { txn, origin: segment.id, participant }, length));
+    let receipt = Some(Receipt { participant, shadows: vec![(segment.id, length)], advances: Vec::new() });
+    let answer = owner.call(&Commit { txn, receipt, voucher });
+    answer.map(move |answer| panic!("the commit of {} was answered: {answer:?}", transaction.id()))
+}
+
+/// Waits until the container has halted, and no other has.
+async fn halted(rig: &Rig, container: ContainerId) -> ContainerReport {
+    let is_alone = async || {
+        let mut idle = rig.containers().await;
+        idle.retain(|it| it.phase != Phase::Serving);
+        match &idle[..] {
+            [it] if it.container == container && matches!(it.phase, Phase::Halted(_)) => Ok(it.clone()),
+            _ => Err(format!("{idle:?}")),
+        }
+    };
+    rig.deployment.require("a halt", is_alone).await
+}
+
+#[test]
+fn a_merge_whose_shadow_is_missing_halts_its_container_where_it_is_and_no_other() {
+    World::run(0, async |world| {
+        world.confine_panics();
+        let mut tuning = Tuning::default();
+        (tuning.host.containers, tuning.host.tier_after) = (2, SECOND);
+        let rig = Rig::start(&world, tuning, 6).await;
+        rig.write(100, 10).await.unwrap();
+        world.sleep(3 * SECOND).await;
+        rig.write(100, 10).await.unwrap();
+        let (objects, map) = (rig.deployment.objects(), rig.stream.map().await.unwrap());
+        let victim = map.segments[0];
+        let mut commit = commit_a_missing_shadow(&rig, victim).await.boxed_local();
+
+        let report = halted(&rig, victim.container).await;
+        assert!(report.phase.to_string().contains("which is missing"), "{}", report.phase);
+        let (moves, mut writer) = (world.count("container_moved"), rig.stream.writer());
+        assert!(world.env().timeout(600 * SECOND, &mut commit).await.is_none());
+        assert_eq!((world.count("container_moved"), world.count("container_halted")), (moves, 1));
+        assert!(objects.keys().all(|name| rig.deployment.objects().contains_key(name)), "an object is gone");
+        for key in (0..100).map(|key: u32| key.to_string()) {
+            if !victim.range.contains(KeyHash::of(key.as_bytes())) {
+                let ack = writer.write(key, "data").await.unwrap();
+                rig.deployment.finish("a write to another container", ack).await;
+            }
+        }
+        let mut pending = Vec::new();
+        let whole = rig.client.wait_until_whole(1, |now| pending = now.to_vec());
+        assert!(world.env().timeout(10 * SECOND, whole).await.is_none());
+        assert!(pending.iter().any(|it| it.contains("which is missing")), "{pending:?}");
+
+        // The bad command never reached the log, so the next owner gets as far as serving before it is sent again.
+        let status = rig.client.status().await.unwrap();
+        let owner = status.hosts.iter().find(|host| host.containers.contains(&report)).unwrap();
+        let drain = rig.client.drain_node(NodeRole::Host, owner.name.as_str(), |_| {});
+        world.env().timeout(30 * SECOND, drain).await;
+        let again = halted(&rig, victim.container).await;
+        assert!(again.epoch > report.epoch && again.phase == report.phase, "{again:?}");
+        assert_eq!(world.count("container_halted"), 2);
+    });
+}

@@ -1,0 +1,50 @@
+//! The half-written objects that killed hosts leave in a directory.
+//!
+//! `object_store` writes an object as `NAME#NUMBER` and then renames it, and can neither list nor delete such files.
+//! Here they are listed and deleted under the object's name. So the rule that says when that name is garbage covers
+//! them too, and no age need be guessed at after which a slow upload must have died.
+
+use std::fs::{self, DirEntry};
+use std::io;
+use std::path::Path;
+
+/// The name of every object under `folder`, whole or not, in no order and perhaps more than once.
+pub(crate) fn names_under(root: &Path, folder: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in entries(&root.join(folder))? {
+        if unless_gone(entry.file_type())?.is_some_and(|kind| kind.is_dir()) {
+            names.extend(names_under(root, &folder.join(entry.file_name()))?);
+        } else {
+            names.push(folder.join(object_of(&entry)).to_string_lossy().into());
+        }
+    }
+    Ok(names)
+}
+
+/// Removes the object at `path`, or if there is none, its half-written files. Looking for those reads the whole
+/// folder, which would be too slow for every deletion.
+pub(crate) fn remove(path: &Path) -> io::Result<()> {
+    if unless_gone(fs::remove_file(path))?.is_none() {
+        for entry in entries(path.parent().expect("an object is in a folder"))? {
+            if path.ends_with(object_of(&entry)) {
+                unless_gone(fs::remove_file(entry.path()))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn object_of(entry: &DirEntry) -> String {
+    entry.file_name().to_string_lossy().split('#').next().unwrap_or_default().into()
+}
+
+fn entries(folder: &Path) -> io::Result<Vec<DirEntry>> {
+    unless_gone(fs::read_dir(folder))?.into_iter().flatten().collect()
+}
+
+fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
