@@ -190,6 +190,25 @@ fn writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarte
     });
 }
 
+#[test]
+fn a_new_owner_of_a_full_log_throttles_the_appends_that_waited_for_its_takeover() {
+    World::run(0, async |world| {
+        let load = Load::start(&world, Tuning { hosts: 1, ..Tuning::default() }).await;
+        load.stop_storage().await;
+        // The throttle lets less and less through before it stops.
+        world.sleep(300 * SECOND).await;
+        let (backlog_bytes, host) = (load.backlog_bytes().await, load.rig.deployment.hosts().swap_remove(0));
+        // Takeovers are slow enough for the writer's next try to come during one.
+        world.set_conditions(anabranch_world::Conditions { latency: SECOND / 50, ..Default::default() });
+        while world.count("append_awaited_takeover") == 0 {
+            host.crash();
+            host.start();
+            world.sleep(10 * SECOND).await;
+        }
+        assert_eq!(load.backlog_bytes().await, backlog_bytes);
+    });
+}
+
 /// The next object is then always planned while the last is still on its way.
 #[test]
 fn the_index_is_paged_out_while_storage_cannot_keep_up() {

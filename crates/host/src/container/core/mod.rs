@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::{Progress, Replicated, Urgency};
+use anabranch_ledger::{Progress, Replicated, Room, Urgency};
 use anabranch_model::{ContainerId, Error, Lsn, SegmentId, ShadowId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Outcome, Source};
@@ -84,7 +84,8 @@ impl Core {
         settings: &Arc<Settings>,
         voucher_key: VoucherKey,
     ) -> Self {
-        Self {
+        let room = machine.log().progress().room;
+        let mut core = Self {
             id,
             voucher_key,
             env: env.clone(),
@@ -102,7 +103,10 @@ impl Core {
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
             later_oldest_bodies: VecDeque::new(),
             machine,
-        }
+        };
+        // Appends that waited for the takeover come before the first step.
+        core.update_throttle(env.now(), room);
+        core
     }
 
     pub fn state(&self) -> &State {
@@ -254,11 +258,7 @@ impl Core {
         self.window.note_durable(progress.acknowledged, now);
         self.note_quorum(progress.has_quorum);
 
-        let index_use =
-            self.state().runs().logged_extents() as f64 / self.settings.max_logged_extents() as f64;
-        if self.throttle.update(now, progress.room, index_use) {
-            self.env.count("throttle_engaged");
-        }
+        self.update_throttle(now, progress.room);
         while let Some((lane, pending)) =
             self.admission.pop(|lane| has_room_for(&self.machine, &self.throttle, &self.window, lane))
         {
@@ -269,6 +269,14 @@ impl Core {
         cache.lock().drop_entries_before(self.oldest_body);
 
         (!self.admission.is_empty()).then(|| self.throttle.allows_at()).flatten()
+    }
+
+    fn update_throttle(&mut self, now: Instant, room: Room) {
+        let index_use =
+            self.state().runs().logged_extents() as f64 / self.settings.max_logged_extents() as f64;
+        if self.throttle.update(now, room, index_use) {
+            self.env.count("throttle_engaged");
+        }
     }
 
     /// When the open batch should go to the log, if there is one.
