@@ -162,6 +162,7 @@ class Client:
         name: str | None = None,
         mode: Literal["worker", "aligned", "stage"] = "worker",
         start: str = "head",
+        max_batch_events: int = 500,
         transaction_timeout: float = 60,
         member_timeout: float = 10,
     ) -> Stage:
@@ -171,7 +172,8 @@ class Client:
             name: A worker of the same name is replaced at once. None draws a name.
             mode: Workers commit each at its own time, all at the same time, or all in one transaction.
             start: Where the group starts, if it is new: "head", "tail", or a position or a cut.
-            transaction_timeout: Work that is uncommitted for this long is done again.
+            max_batch_events: The most in one batch. A slow stage gets fewer, so that it commits on time.
+            transaction_timeout: Work is done again if it is uncommitted, and the stage silent, for this long.
             member_timeout: A worker whose process is silent for this long loses its keys.
         """
         options = dict(
@@ -179,6 +181,7 @@ class Client:
             commit_every=commit_every,
             mode=mode,
             start=start,
+            max_batch_events=max_batch_events,
             transaction_timeout=transaction_timeout,
             member_timeout=member_timeout,
         )

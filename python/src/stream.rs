@@ -44,6 +44,7 @@ pub struct StageOptions {
     commit_every: f64,
     mode: String,
     start: String,
+    max_batch_events: usize,
     transaction_timeout: f64,
     member_timeout: f64,
 }
@@ -143,6 +144,7 @@ impl Stream {
             commit_every: seconds(options.commit_every)?,
             mode,
             start: self.start(&options.start)?,
+            max_batch_events: options.max_batch_events,
             transaction_timeout: seconds(options.transaction_timeout)?,
             member_timeout: seconds(options.member_timeout)?,
             ..WorkerOptions::default()

@@ -84,6 +84,13 @@ impl Deref for StoredEvent {
     }
 }
 
+/// A batch ends once it has reached either. It has one event in any case.
+#[derive(Clone, Copy)]
+pub(crate) struct BatchLimit {
+    pub events: usize,
+    pub bytes: usize,
+}
+
 /// Reads a stream, or some of its keys. Segments take turns, so none is starved.
 pub struct Reader {
     stream: Stream,
@@ -160,12 +167,12 @@ impl Reader {
 
     /// The next events of one segment, at least one, or `None` once `until` is reached. Safe to cancel.
     pub async fn next_batch(&mut self) -> Result<Option<Vec<StoredEvent>>> {
-        self.next(usize::MAX).await
+        self.next(|| BatchLimit { events: usize::MAX, bytes: usize::MAX }).await
     }
 
     /// The next event, or `None` once `until` is reached. Safe to cancel.
     pub async fn next_event(&mut self) -> Result<Option<StoredEvent>> {
-        Ok(self.next(1).await?.and_then(|mut batch| batch.pop()))
+        Ok(self.next(|| BatchLimit { events: 1, bytes: usize::MAX }).await?.and_then(|mut batch| batch.pop()))
     }
 
     /// Just after all that has been returned. A reader started there gets exactly the rest.
@@ -180,9 +187,10 @@ impl Reader {
         self.plan();
     }
 
-    pub(crate) async fn next(&mut self, full_bytes: usize) -> Result<Option<Vec<StoredEvent>>> {
+    /// The `limit` is asked for again after each wait.
+    pub(crate) async fn next(&mut self, limit: impl Fn() -> BatchLimit) -> Result<Option<Vec<StoredEvent>>> {
         loop {
-            let batch = self.take(full_bytes.min(FULL_BATCH_BYTES));
+            let batch = self.take(limit());
             if !batch.is_empty() {
                 self.head = Head::Left;
                 return Ok(Some(batch));
@@ -221,10 +229,11 @@ impl Reader {
     }
 
     /// Takes events off the current haul, and moves the cursor past them.
-    fn take(&mut self, full_bytes: usize) -> Vec<StoredEvent> {
+    fn take(&mut self, limit: BatchLimit) -> Vec<StoredEvent> {
         let Some((tag, mut haul)) = self.current.take() else { return Vec::new() };
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        while bytes < full_bytes
+        while bytes < limit.bytes.min(FULL_BATCH_BYTES)
+            && batch.len() < limit.events
             && let Some(event) = haul.events.pop_front()
         {
             bytes += event.encoded().len();

@@ -4,12 +4,13 @@
 //! and goes on from there. The controller refuses a position that does not start at the committed one, so no mistake
 //! here can make input count twice.
 
+mod batch_size;
 mod member;
 mod options;
-mod ration;
+mod read_budget;
 mod trial;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{
     CommitNumber, Error, ErrorKind, Event, GroupName, KeyRange, Position, Result, Timestamp,
@@ -17,12 +18,17 @@ use anabranch_model::{
 use anabranch_wire::calls::control::{Advance, Attempt, Begin, JoinGroup, Share};
 use bytes::BytesMut;
 
+use crate::reader::BatchLimit;
 use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Transaction, position};
+use batch_size::{BatchSize, Timed};
 use member::Member;
 pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
-use ration::Ration;
+use read_budget::ReadBudget;
 use trial::Trial;
+
+/// Long enough for a runtime to look at its sockets, and to run what they wake.
+const PAUSE_FOR_HEARTBEATS: Duration = Duration::from_millis(1);
 
 pub enum Step {
     /// At least one event, all from one segment.
@@ -54,7 +60,12 @@ pub struct Worker {
     /// Covers the same keys as the reader. `None` while only the controller knows it.
     committed: Option<Position>,
     work: Option<Work>,
-    ration: Ration,
+    /// The batch that the stage is working on.
+    batch: Option<Batch>,
+    batch_size: BatchSize,
+    /// The time spent in batches since the worker last made way for the client's own tasks.
+    busy: Duration,
+    budget: ReadBudget,
     trial: Trial,
     idle_commit_at: Instant,
     scratch: BytesMut,
@@ -67,6 +78,14 @@ struct Work {
     /// Kept, so that beginning again after a cancellation finds the same transaction.
     attempt: Attempt,
     transaction: Option<Transaction>,
+    /// When the transaction was begun, or last renewed.
+    renewed_at: Instant,
+}
+
+struct Batch {
+    events: usize,
+    bytes: usize,
+    given_at: Instant,
 }
 
 impl Worker {
@@ -74,6 +93,9 @@ impl Worker {
         let hosts = source.hosts();
         if options.commit_every.is_zero() || options.idle_commit_every.is_zero() {
             return Err(Error::Invalid("a worker's intervals between commits must be more than 0".into()));
+        }
+        if options.max_batch_events == 0 {
+            return Err(Error::Invalid("a worker's largest batch must have at least one event".into()));
         }
         if options.mode == CommitMode::Worker {
             options.origin.get_or_insert_with(|| Timestamp(hosts.env.random()));
@@ -104,7 +126,10 @@ impl Worker {
             reader: Reader::new(source, position.clone(), reading, Some(options.clock())),
             committed: Some(position),
             work: None,
-            ration: Ration::default(),
+            batch: None,
+            batch_size: BatchSize::new(&options),
+            busy: Duration::ZERO,
+            budget: ReadBudget::new(options.renew_after()),
             trial: Trial::new(),
             idle_commit_at: hosts.env.now() + options.idle_commit_every,
             scratch: BytesMut::new(),
@@ -138,6 +163,7 @@ impl Worker {
 
     /// As [`Worker::write`], for an event that was read, or made with [`Event::encode`].
     pub async fn write_event(&mut self, stream: &Stream, event: &Event) -> Result<()> {
+        self.renew_if_late().await;
         unless_aborted(self.open().await?.write_event(stream, event).await)
     }
 
@@ -152,6 +178,12 @@ impl Worker {
     /// to cancel.
     pub async fn step(&mut self) -> Result<Step> {
         let env = self.source.hosts().env.clone();
+        self.finish_batch();
+        // With a backlog nothing else here need wait, so a stage that blocks its thread would silence the member.
+        if self.busy > self.batch_size.usual_limit / 2 {
+            self.busy = Duration::ZERO;
+            env.sleep(PAUSE_FOR_HEARTBEATS).await;
+        }
         loop {
             if let Some(tick) = self.tick_due(env.now()) {
                 return Ok(Step::Tick(tick));
@@ -165,17 +197,25 @@ impl Worker {
                 self.trial.note_flushed(env.now());
                 continue;
             }
-            let wake_at = self.work.as_ref().map_or(self.idle_commit_at, |work| work.tick.due);
-            let left_bytes = self.ration.left_bytes();
+            let (due, bytes) = (self.work.as_ref().map(|work| work.tick.due), self.budget.left_bytes());
+            let wake_at = due.unwrap_or(self.idle_commit_at);
+            let limit = || {
+                let until_commit = match due {
+                    Some(due) => due.saturating_duration_since(env.now()),
+                    None => self.options.clock().next_tick(env.wall_clock()).1,
+                };
+                let singly = self.budget.takes_events_singly();
+                BatchLimit { events: if singly { 1 } else { self.batch_size.events(until_commit) }, bytes }
+            };
             let events = tokio::select! {
                 biased;
-                events = self.reader.next(left_bytes), if left_bytes > 0 => events?.expect("a worker reads for ever"),
+                events = self.reader.next(limit), if bytes > 0 => events?.expect("a worker reads for ever"),
                 () = self.member.changed() => continue,
                 () = async { env.sleep_until(wake_at).await } => continue,
             };
             self.work().tick.events += events.len() as u64;
             let bytes = events.iter().map(|event| event.encoded().len()).sum();
-            self.ration.take(bytes);
+            self.batch = Some(Batch { events: events.len(), bytes, given_at: env.now() });
             self.trial.take(bytes);
             return Ok(Step::Events(events));
         }
@@ -197,13 +237,21 @@ impl Worker {
         if self.work.is_none() {
             return Ok(None);
         }
+        self.finish_batch();
         let outcome = self.prepare().await?.commit().await;
-        if let Err(error) = &outcome {
-            self.ration.note_failure(error);
+        if let Err(error) = &outcome
+            && let Some(Timed { events, took }) = self.budget.on_failure(error)
+        {
+            let (plural, timeout) = (if events == 1 { "" } else { "s" }, self.options.transaction_timeout);
+            tracing::error!(
+                "a stage's batch of {events} event{plural} took {took:.1?}, and its transaction, whose timeout is \
+                 {timeout:?}, failed. If one event can take so long, raise transaction_timeout, or the stage may \
+                 never get past it"
+            );
         }
         match &outcome {
             Ok(_) => {
-                self.ration.note_commit();
+                self.budget.on_commit();
                 self.trial.end();
                 self.committed = self.committed.take().map(|_| self.reader.position());
                 self.end_work();
@@ -257,6 +305,28 @@ impl Worker {
         }
     }
 
+    fn finish_batch(&mut self) {
+        let Some(Batch { events, bytes, given_at }) = self.batch.take() else { return };
+        let batch = Timed { events, took: self.source.hosts().env.now() - given_at };
+        self.busy += batch.took;
+        self.batch_size.record(batch);
+        self.budget.record(batch, bytes);
+    }
+
+    /// A batch can outlast the commit that it was sized for, if its events are slower than the last. A stage that is
+    /// still writing has not hung, so its work is kept.
+    async fn renew_if_late(&mut self) {
+        let Some(Work { tick, transaction: Some(transaction), renewed_at, .. }) = &mut self.work else {
+            return;
+        };
+        let now = self.source.hosts().env.now();
+        if now > tick.due && now - *renewed_at > self.options.renew_after() {
+            // Whatever has gone wrong, the commit will tell.
+            transaction.renew(self.options.transaction_timeout).await.ok();
+            *renewed_at = now;
+        }
+    }
+
     fn tick_due(&mut self, now: Instant) -> Option<Tick> {
         if self.work.is_none() && now >= self.idle_commit_at {
             self.idle_commit_at = now + self.options.idle_commit_every;
@@ -266,7 +336,7 @@ impl Worker {
             }
         }
         let Work { tick, transaction, .. } = self.work.as_mut()?;
-        let is_done = !self.wanted.is_empty() || self.ration.left_bytes() == 0;
+        let is_done = !self.wanted.is_empty() || self.budget.left_bytes() == 0;
         if (is_done && self.options.mode != CommitMode::Stage)
             || transaction.as_ref().is_some_and(Transaction::is_over)
         {
@@ -310,8 +380,9 @@ impl Worker {
     }
 
     fn end_work(&mut self) {
+        self.finish_batch();
         self.work = None;
-        self.ration.start_again();
+        self.budget.start_again();
         self.trial.start_again();
         self.idle_commit_at = self.source.hosts().env.now() + self.options.idle_commit_every;
     }
@@ -326,12 +397,12 @@ impl Worker {
         self.work.get_or_insert_with(|| {
             let (round, wait) = self.options.clock().next_tick(hosts.env.wall_clock());
             let tick = Tick { due: hosts.env.now() + wait, events: 0 };
-            Work { round, tick, attempt: hosts.attempt(), transaction: None }
+            Work { round, tick, attempt: hosts.attempt(), transaction: None, renewed_at: hosts.env.now() }
         })
     }
 
     async fn open(&mut self) -> Result<&mut Transaction> {
-        let &mut Work { round, tick, attempt, ref transaction } = self.work();
+        let &mut Work { round, tick, attempt, ref transaction, .. } = self.work();
         if transaction.is_none() {
             // A worker that is only moving its position must not end the round for the others.
             let shared = self.options.mode == CommitMode::Stage && tick.events > 0;
@@ -343,7 +414,8 @@ impl Worker {
             if self.options.mode != CommitMode::Worker {
                 transaction.expect_crowd();
             }
-            self.work().transaction = Some(transaction);
+            let (now, work) = (hosts.env.now(), self.work());
+            (work.transaction, work.renewed_at) = (Some(transaction), now);
         }
         Ok(self.work().transaction.as_mut().expect("it has just been begun"))
     }

@@ -29,7 +29,10 @@ pub struct WorkerOptions {
     pub origin: Option<Timestamp>,
     /// Where the group starts, if it is new.
     pub start: Start,
-    /// The store aborts a transaction that is open for this long. Keep it well above `commit_every`.
+    /// The most events in one batch. There are fewer if the stage would not get through them before its commit.
+    pub max_batch_events: usize,
+    /// The store aborts a transaction that is open for this long, unless the stage is late with a batch and is still
+    /// writing. Keep it well above `commit_every`, and above twice the longest that one event can take.
     pub transaction_timeout: Duration,
     /// A worker that the store has not heard from for this long loses its keys.
     pub member_timeout: Duration,
@@ -48,6 +51,7 @@ impl Default for WorkerOptions {
             mode: CommitMode::default(),
             origin: None,
             start: Start::Head,
+            max_batch_events: 500,
             transaction_timeout: Duration::from_secs(60),
             member_timeout: Duration::from_secs(10),
             idle_commit_every: Duration::from_secs(60),
@@ -59,6 +63,10 @@ impl Default for WorkerOptions {
 impl WorkerOptions {
     pub(super) fn clock(&self) -> TickClock {
         TickClock { origin: self.origin.unwrap_or_default(), period: self.commit_every }
+    }
+
+    pub(super) fn renew_after(&self) -> Duration {
+        self.transaction_timeout / 2
     }
 
     /// Input that waits this long adds little to the wait for a commit, and comes in far fewer deliveries.
