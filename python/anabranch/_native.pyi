@@ -16,12 +16,14 @@ __all__ = [
     "Writer",
     "connect",
     "forked",
+    "log_descriptor",
 ]
 
 _T = TypeVar("_T")
 
 def connect(addresses: str, options: dict[str, Any]) -> Call[Client]: ...
 def forked() -> None: ...
+def log_descriptor() -> int: ...
 
 @final
 class Bell:

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
 from typing import Any, Literal
 
-from . import _native
+from . import _log, _native
 from ._loop import wait
 from ._native import Event
 from .errors import AnabranchError, RefusedError, UnfinishedBatchError
@@ -47,6 +47,7 @@ async def connect(
         write_deadline=write_deadline,
         call_deadline=call_deadline,
     )
+    _log.start()
     return Client(await wait(_native.connect(addresses, options)))
 
 

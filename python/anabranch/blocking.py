@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any, Literal
 
-from . import _native
+from . import _log, _native
 from ._native import Call, Event
 from .errors import AnabranchError, RefusedError, UnfinishedBatchError
 from .values import Autoscale, GroupInfo, Outcome, StreamInfo, WriteCounts, _group_info, _stream_info
@@ -45,6 +45,7 @@ def connect(
         write_deadline=write_deadline,
         call_deadline=call_deadline,
     )
+    _log.start()
     return Client(Call.wait(_native.connect(addresses, options)))
 
 
@@ -160,6 +161,7 @@ class Client:
         name: str | None = None,
         mode: Literal["worker", "aligned", "stage"] = "worker",
         start: str = "head",
+        max_batch_events: int = 500,
         transaction_timeout: float = 60,
         member_timeout: float = 10,
     ) -> Stage:
@@ -169,7 +171,8 @@ class Client:
             name: A worker of the same name is replaced at once. None draws a name.
             mode: Workers commit each at its own time, all at the same time, or all in one transaction.
             start: Where the group starts, if it is new: "head", "tail", or a position or a cut.
-            transaction_timeout: Work that is uncommitted for this long is done again.
+            max_batch_events: The most in one batch. A slow stage gets fewer, so that it commits on time.
+            transaction_timeout: Work is done again if it is uncommitted, and the stage silent, for this long.
             member_timeout: A worker whose process is silent for this long loses its keys.
         """
         options = dict(
@@ -177,6 +180,7 @@ class Client:
             commit_every=commit_every,
             mode=mode,
             start=start,
+            max_batch_events=max_batch_events,
             transaction_timeout=transaction_timeout,
             member_timeout=member_timeout,
         )

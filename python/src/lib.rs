@@ -6,6 +6,7 @@ mod call;
 mod client;
 mod error;
 mod event;
+mod log;
 mod process;
 mod reader;
 mod stream;
@@ -25,6 +26,7 @@ mod _native {
         call::Call,
         client::{Client, connect},
         event::Event,
+        log::log_descriptor,
         process::forked,
         reader::Reader,
         stream::Stream,

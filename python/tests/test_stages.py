@@ -1,6 +1,7 @@
 """However a stage's loop ends, each input has its output committed exactly once."""
 
 import threading
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 
@@ -140,3 +141,22 @@ def test_a_worker_whose_name_is_taken_is_told(client: Client, stream: str, pytho
     wait_until(lambda: any(group.name == stream and group.members for group in client.groups()))
     python(f"list(client.stage('{stream}', source='{stream}', name='only'))")
     assert line(first) == "replaced"
+
+
+def test_a_slow_stage_gets_batches_that_fit_its_transactions(
+    client: Client, stream: str, output: str
+) -> None:
+    fill(client, stream, range(5000))
+    stage = client.stage(stream, source=stream, commit_every=1, transaction_timeout=30, max_batch_events=7)
+    seen, sizes = [], []
+    for batch in stage:
+        sizes.append(len(batch))
+        assert len(batch) <= 7
+        for event in batch:
+            time.sleep(0.02)
+            seen.append(int(event.data))
+            batch.write(output, event.key, event.data)
+        if len(seen) > 100 and numbers(client, output):
+            stage.stop()
+    assert sizes[0] == 1 and max(sizes) > 1
+    assert seen == numbers(client, output) == list(range(len(seen)))

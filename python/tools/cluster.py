@@ -21,11 +21,15 @@ class Cluster:
 
     def hosts(self) -> dict[str, int]:
         """The process id of each host, by its address."""
+        return self.nodes("host")
+
+    def nodes(self, role: str) -> dict[str, int]:
+        """The same for any role."""
         found = {}
         for children in Path(f"/proc/{self.pid}/task").glob("*/children"):
             for pid in children.read_text().split():
                 words = Path(f"/proc/{pid}/cmdline").read_text().replace("=", "\0").split("\0")
-                if words[1:2] == ["host"]:
+                if words[1:2] == [role]:
                     found[words[words.index("--listen") + 1]] = int(pid)
         return found
 

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use crate::doubt::Doubt;
-use crate::hosts::{Hosts, Need, Wait, retry, retry_query};
+use crate::hosts::{Awaited, Hosts, Need, Wait, retry, retry_query};
 
 /// Where events go in one epoch.
 #[derive(Clone, Debug)]
@@ -110,7 +110,8 @@ impl Atlas {
         let asks = all.iter().map(|(&container, segments)| {
             retry_query(&self.hosts.env, deadline, move || self.marks(container, segments, writer, current))
         });
-        Ok(Layout::new(map, try_join_all(asks).await?.concat()))
+        let marks = self.hosts.waits.watch(Awaited::Writes, |_| true, try_join_all(asks)).await?;
+        Ok(Layout::new(map, marks.concat()))
     }
 
     pub async fn forget(&self, through: Epoch, writer: WriterId) -> Result<()> {

@@ -32,6 +32,8 @@ pub trait Appender: Send + 'static {
     /// Its epoch, if it has learnt that there is a later one.
     fn outdated(&self) -> Option<Epoch>;
     fn adopt(&mut self, now: Instant, layout: Layout);
+    /// Whether something has been unacknowledged since `cutoff`.
+    fn has_waited_since(&self, cutoff: Instant) -> bool;
     /// Fails for good whatever has been unacknowledged since `cutoff`.
     fn give_up(&mut self, cutoff: Instant, cause: &Error);
     fn is_idle(&self) -> bool;

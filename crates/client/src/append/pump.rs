@@ -18,7 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::{Appender, Atlas, Layout, Parcel, StoreClock, Ticket};
-use crate::hosts::{Need, Wait};
+use crate::hosts::{Awaited, Need, Wait};
 
 /// A backlog goes in several calls, so that the first is being stored while the next travels.
 const FULL_CALL_BYTES: usize = 1 << 20;
@@ -89,6 +89,11 @@ impl<A: Appender> Pump<A> {
     }
 
     async fn run(self: Arc<Self>) {
+        let has_waited_since = |cutoff| self.look(|appender| appender.has_waited_since(cutoff));
+        self.atlas.hosts.waits.watch(Awaited::Writes, has_waited_since, self.drive()).await;
+    }
+
+    async fn drive(&self) {
         let hosts = &self.atlas.hosts;
         let mut flights = FuturesUnordered::new();
         let mut later_layout = Fuse::terminated();

@@ -36,7 +36,7 @@ impl Hosts {
             if wait == Wait::Suspicious || result.is_err() {
                 self.note_delay(&route.peer, sent, result.as_ref().err());
             }
-            result
+            result.inspect_err(|error| self.waits.record_failure(route, error))
         };
         // A relaying host notices a lost owner by itself.
         if route.is_relayed() && wait == Wait::Suspicious {
@@ -74,6 +74,7 @@ impl Hosts {
 
     /// Notes that an append has failed, in a call that was answered. Being throttled says nothing against a route.
     pub fn note_failed_append(self: &Arc<Self>, route: &Route, error: &Error) {
+        self.waits.record_failure(route, error);
         if route.direct || !matches!(error, Error::Unavailable(_) | Error::NoRoom { .. }) {
             self.note_error(route, error);
         }

@@ -3,6 +3,7 @@
 //! A request is given a [`Route`] here, and `attend` waits for its reply. A small write may go by `datagrams` instead.
 //! Either has `lookout` ask for newer routes when there is cause. Those four files share [`State`], under one lock.
 //! What is in it does no I/O: `routing`, `shortcuts`, `wariness` and `adviser`. The datagram socket is in `post`.
+//! A long wait is logged by `waits`.
 
 mod adviser;
 mod attend;
@@ -12,6 +13,7 @@ mod post;
 mod retry;
 mod routing;
 mod shortcuts;
+mod waits;
 mod wariness;
 
 use std::sync::Arc;
@@ -34,6 +36,8 @@ use post::Post;
 pub use retry::{Trouble, retry, retry_query};
 use routing::{Owner, Routing};
 use shortcuts::Shortcuts;
+pub use waits::Awaited;
+use waits::Waits;
 use wariness::Wariness;
 
 /// Nothing else would tell a terminal of a new host.
@@ -42,6 +46,7 @@ const RELAYED_CALLS_PER_LOOK: u64 = 128;
 pub struct Hosts {
     pub env: Env,
     pub settings: Settings,
+    pub waits: Waits,
     state: Mutex<State>,
     post: Post,
 }
@@ -102,8 +107,8 @@ impl Hosts {
             shortcuts: Shortcuts::default(),
             followed_hint: None,
         };
-        let hosts =
-            Arc::new(Self { env: env.clone(), settings, state: Mutex::new(state), post: Post::default() });
+        let (state, waits) = (Mutex::new(state), Waits::new(env));
+        let hosts = Arc::new(Self { env: env.clone(), settings, waits, state, post: Post::default() });
         hosts.fetch_routes().await?;
         // Every client may have been given the same seed, so each now picks its home at random.
         let mut state = hosts.state.lock();
@@ -141,12 +146,21 @@ impl Hosts {
 
     /// Asks the controller for a change, until the deadline for calls.
     pub async fn ask<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
-        retry(&self.env, self.settings.call_deadline, || self.call_once(request, Wait::Suspicious)).await
+        self.change_until(request, self.settings.call_deadline).await
     }
 
     /// Asks the controller for a change, until the deadline for writes.
     pub async fn insist<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
-        retry(&self.env, self.settings.write_deadline, || self.call_once(request, Wait::Suspicious)).await
+        self.change_until(request, self.settings.write_deadline).await
+    }
+
+    async fn change_until<C: Call + Sync>(
+        self: &Arc<Self>,
+        request: &C,
+        deadline: Option<Duration>,
+    ) -> Result<C::Reply> {
+        let tries = retry(&self.env, deadline, || self.call_once(request, Wait::Suspicious));
+        self.waits.watch(Awaited::Controller, |_| true, tries).await
     }
 
     /// Asks the controller something that changes nothing, until the deadline for calls.
@@ -160,7 +174,8 @@ impl Hosts {
         deadline: Option<Duration>,
         wait: Wait,
     ) -> Result<C::Reply> {
-        retry_query(&self.env, deadline, || self.call_once(request, wait)).await
+        let tries = retry_query(&self.env, deadline, || self.call_once(request, wait));
+        self.waits.watch(Awaited::Controller, |_| wait == Wait::Suspicious, tries).await
     }
 
     async fn call_once<C: Call + Sync>(self: &Arc<Self>, request: &C, wait: Wait) -> Result<C::Reply> {

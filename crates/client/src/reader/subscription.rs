@@ -1,18 +1,21 @@
 //! Reads one leg to its end, through any failovers, and checks every event on the way.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Instant;
 
-use anabranch_model::{Error, Event, KeyRange, Offset, Result, Segment};
+use anabranch_model::{Error, Event, KeyRange, Offset, Place, Result, Segment};
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::events::{Delivery, Subscribe};
 use bytes::Bytes;
 use futures::StreamExt;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::StoredEvent;
 use super::cursor::Leg;
-use crate::hosts::{Hosts, Need, Wait};
+use crate::hosts::{Awaited, Hosts, Need, Route, Wait};
 use crate::worker::TickClock;
 
 /// A delivery that has been checked.
@@ -41,20 +44,31 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    pub async fn run(mut self) {
-        let mut backoff = Backoff::default();
+    pub async fn run(self) {
+        let (hosts, failing_since) = (self.hosts.clone(), Mutex::new(None));
+        let has_waited_since = |cutoff| failing_since.lock().is_some_and(|since| since <= cutoff);
+        hosts.waits.watch(Awaited::Reads, has_waited_since, self.follow_to_the_end(&failing_since)).await;
+    }
+
+    async fn follow_to_the_end(mut self, failing_since: &Mutex<Option<Instant>>) {
+        let (hosts, mut backoff) = (self.hosts.clone(), Backoff::default());
         loop {
-            let from = self.leg.from.offset;
-            match self.follow().await {
+            let from = self.leg.from;
+            let followed = tokio::select! {
+                biased;
+                followed = self.follow() => followed,
+                never = notice_recovery(&hosts, from, failing_since) => match never {},
+            };
+            match followed {
                 Ok(()) => return,
                 Err(error) if error.is_refusal() => {
                     return drop(self.hauls.send((self.tag, Err(error))).await);
                 }
-                Err(_) if self.leg.from.offset > from => backoff.reset(),
-                Err(_) => {}
+                Err(_) if self.leg.from.offset > from.offset => backoff.reset(),
+                Err(_) => _ = failing_since.lock().get_or_insert(hosts.env.now()),
             }
-            self.hosts.env.count("client_resubscribed");
-            backoff.wait(&self.hosts.env).await;
+            hosts.env.count("client_resubscribed");
+            backoff.wait(&hosts.env).await;
         }
     }
 
@@ -82,6 +96,33 @@ impl Subscription {
             }
         }
     }
+}
+
+/// A quiet stream sends nothing, so this asks for an empty stretch, which a host that serves it answers at once.
+async fn notice_recovery(
+    hosts: &Arc<Hosts>,
+    from: Place,
+    failing_since: &Mutex<Option<Instant>>,
+) -> Infallible {
+    let Place { segment: Segment { id: segment, container, .. }, range, offset: from } = from;
+    while failing_since.lock().is_some() {
+        hosts.env.sleep(hosts.settings.patience).await;
+        let Ok(Route { peer, direct: relayed, .. }) = hosts.route(Need::Owner(container)) else { continue };
+        let request = Subscribe {
+            relayed,
+            container,
+            segment,
+            range,
+            from,
+            until: Some(from),
+            linger_ms: 0,
+            ticks: None,
+        };
+        if let Some(Ok(_)) = peer.subscribe(&request, 1).next().await {
+            *failing_since.lock() = None;
+        }
+    }
+    std::future::pending().await
 }
 
 /// Takes a delivery apart without copying, and drops whatever lies past the leg's end.

@@ -339,8 +339,12 @@ impl Appender for Shadows {
         }
     }
 
+    fn has_waited_since(&self, cutoff: Instant) -> bool {
+        self.moved_at.is_some_and(|moved_at| moved_at <= cutoff)
+    }
+
     fn give_up(&mut self, cutoff: Instant, cause: &Error) {
-        if cause.is_refusal() || self.moved_at.is_some_and(|moved_at| moved_at <= cutoff) {
+        if cause.is_refusal() || self.has_waited_since(cutoff) {
             self.stop(Halt::Failed(cause.clone()));
         }
     }

@@ -191,6 +191,10 @@ impl Appender for Writers {
         });
     }
 
+    fn has_waited_since(&self, cutoff: Instant) -> bool {
+        self.queues.values().any(|queue| queue.has_waited_since(cutoff))
+    }
+
     fn give_up(&mut self, cutoff: Instant, cause: &Error) {
         let overdue = self.queues.extract_if(|_, queue| queue.has_waited_since(cutoff));
         for (_, mut queue) in overdue {

@@ -79,12 +79,16 @@ impl Cluster {
     }
 
     pub fn start_log_server(&self, machine: usize) {
+        self.start_log_server_with_budget(machine, 1 << 30);
+    }
+
+    pub fn start_log_server_with_budget(&self, machine: usize, budget_bytes: u64) {
         let name = format!("log-{machine}");
         let disk = Arc::new(self.world.node(&name).disk());
         self.serve(
             &name,
-            |env, anabranch_ledger::Node { name, machine, address }, registry, listener| async move {
-                let mut settings = anabranch_log_server::Settings::new(name, machine, address, 1 << 30);
+            move |env, anabranch_ledger::Node { name, machine, address }, registry, listener| async move {
+                let mut settings = anabranch_log_server::Settings::new(name, machine, address, budget_bytes);
                 settings.file_bytes = Some(4 << 20);
                 anabranch_log_server::run(&env, disk, registry, listener, settings).await;
             },

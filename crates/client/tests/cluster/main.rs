@@ -13,6 +13,7 @@ mod readers;
 mod slow_stages;
 mod stages;
 mod transactions;
+mod waiting;
 mod writers;
 
 use std::time::Duration;
