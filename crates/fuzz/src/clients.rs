@@ -116,6 +116,7 @@ impl<'a> Scene<'a> {
         };
         let write = Write {
             relayed: false,
+            from_relay: false,
             leisure_ms: 0,
             appends: vec![Append { container, segment, bytes, source }; 2],
         };

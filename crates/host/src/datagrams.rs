@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ClusterId, OwnerEpoch};
-use anabranch_platform::{Env, Mailbox, MailboxFor, Timing};
+use anabranch_platform::{Env, Mailbox, MailboxFor};
 use anabranch_wire::calls::events::Append;
 use anabranch_wire::datagram::{
     Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, is_rejection, suits,
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 use crate::host::Host;
-use crate::write::{Relaying, with_their_events};
+use crate::write::{Relaying, record_latency, with_their_events};
 
 /// So many are taken before other work gets a turn.
 const DATAGRAMS_PER_TURN: usize = 1024;
@@ -119,9 +119,7 @@ impl Host {
         let (env, datagrams, routes_version) = (self.env.clone(), datagrams.clone(), self.routes_version());
         self.write(appends, Relaying::Forbidden, Duration::ZERO, move |written| {
             datagrams.unanswered.lock().remove(&id);
-            if !written.outcomes.is_empty() {
-                env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
-            }
+            record_latency(&env, &written, arrived);
             if may_reject || !written.outcomes.iter().any(is_rejection) {
                 let answer = Answer { id, cluster: datagrams.cluster, routes_version, written };
                 datagrams.send(from, &Datagram::Answer(answer));

@@ -123,6 +123,7 @@ impl Host {
         let held_bytes = appends.iter().map(Pending::held_bytes).sum();
         let write = Write {
             relayed: true,
+            from_relay: true,
             leisure_ms: 0,
             appends: appends.iter().map(|pending| pending.append).collect(),
         };

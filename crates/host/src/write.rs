@@ -4,10 +4,10 @@
 //! nothing can be left unanswered.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, MAX_EVENT_BYTES, Result, Timestamp};
-use anabranch_platform::Timing;
+use anabranch_platform::{Env, Timing};
 use anabranch_wire::calls::events::{Append, Outcome, Sequenced, Source, Write, Written};
 use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
@@ -93,12 +93,14 @@ impl Host {
             Ok(appends) => appends,
             Err(error) => return responder.fail(&error),
         };
-        let (env, arrived) = (self.env.clone(), self.env.now());
+        let (env, arrived, from_relay) = (self.env.clone(), self.env.now(), request.from_relay);
         let leisure = Duration::from_millis(request.leisure_ms.into());
         let relaying = if request.relayed { Relaying::Forbidden } else { Relaying::Allowed };
         self.write(appends, relaying, leisure, move |written| {
             responder.reply(&written);
-            env.vitals().time(Timing::Acknowledgement, env.now() - arrived);
+            if !from_relay {
+                record_latency(&env, &written, arrived);
+            }
         });
     }
 
@@ -127,6 +129,19 @@ impl Host {
                 },
             }
         }
+    }
+}
+
+/// Times a client's write if it was served. One that is turned away at once would make a failing host look fast.
+/// Transactions are timed apart, because their writes are deferred on purpose while no one is waiting for them.
+pub(crate) fn record_latency(env: &Env, written: &Written, arrived: Instant) {
+    let timing = written.outcomes.iter().find_map(|outcome| match outcome {
+        Outcome::Mark(_) => Some(Timing::Acknowledgement),
+        Outcome::Shadow { .. } => Some(Timing::TransactionWrite),
+        _ => None,
+    });
+    if let Some(timing) = timing {
+        env.vitals().time(timing, env.now() - arrived);
     }
 }
 

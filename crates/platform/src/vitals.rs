@@ -12,8 +12,10 @@ use parking_lot::Mutex;
 
 #[derive(Clone, Copy)]
 pub enum Timing {
-    /// From a write's arrival at a host to its answer.
+    /// From when a writer's events first reach a host to their acknowledgement.
     Acknowledgement,
+    /// The same for a transaction's events, which may be deferred on purpose.
+    TransactionWrite,
     /// From a commit request's arrival at the controller to its outcome.
     Commit,
     /// One synced write of a log server's journal.
@@ -25,7 +27,7 @@ type Examiner = Box<dyn Fn() -> Option<Checkup> + Send>;
 #[derive(Default)]
 pub struct Vitals {
     counts: Mutex<BTreeMap<&'static str, u64>>,
-    timings: [Mutex<Latencies>; 3],
+    timings: [Mutex<Latencies>; 4],
     examiner: Mutex<Option<Examiner>>,
 }
 

@@ -87,7 +87,11 @@ pub fn run(settings: &Settings) -> Result<()> {
         if memory_bytes >= 2 * AMPLE_MEMORY_BYTES {
             let env = env.clone();
             let writes = move || {
-                env.vitals().latencies(anabranch_platform::Timing::Acknowledgement).counts.iter().sum::<u64>()
+                use anabranch_platform::Timing::{Acknowledgement, TransactionWrite};
+                [Acknowledgement, TransactionWrite]
+                    .into_iter()
+                    .flat_map(|it| env.vitals().latencies(it).counts)
+                    .sum::<u64>()
             };
             crate::headroom::keep(move || writes() >= WRITES_OF_A_LOAD);
         }

@@ -70,6 +70,7 @@ fn metrics_count_what_was_done_even_after_its_segments_are_sealed() {
         wait_until(&format!("{metric} to be {expected}"), || total(&site, role, metric) == expected);
     }
     assert!(total(&site, Role::Host, "acknowledgement_seconds_sum") > 0.0);
+    assert!(total(&site, Role::Host, "transaction_write_seconds_sum") > 0.0);
     assert!(total(&site, Role::LogServer, "log_sync_seconds_count") > 0.0);
     assert!(
         total(&site, Role::LogServer, "log_free_bytes") < total(&site, Role::LogServer, "log_room_bytes")

@@ -214,7 +214,10 @@ fn tiny_appends_that_are_held_for_an_object_leave_a_host_bounded() -> Result<()>
         let source =
             Source::Shadow { txn: transaction.id(), participant: Default::default(), offset: Offset(0) };
         let appends = vec![Append { container, segment, bytes: body.len() as u32, source }];
-        let tiny = Request { body, ..Request::of(Write { relayed: true, leisure_ms: u16::MAX, appends }) };
+        let tiny = Request {
+            body,
+            ..Request::of(Write { relayed: true, from_relay: false, leisure_ms: u16::MAX, appends })
+        };
         let large = Request { body: vec![1; 4 * MB], ..Request::of(GetRoutes) };
         let routes = rig.root.routes().await?.hosts;
         let (owner, _) = routes.iter().find(|(_, containers)| containers.contains(&container)).unwrap();
@@ -233,8 +236,12 @@ fn a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaite
         let (scene, env, host) = (Scene::set(rig).await?, attacker(rig).await?, &rig.hosts()[0]);
         let source = Source::Shadow { txn: scene.txn, participant: Default::default(), offset: Offset(0) };
         let tiny = Append { container: scene.segment.container, segment: scene.segment.id, bytes: 0, source };
-        let swelling =
-            Request::of(Write { relayed: false, leisure_ms: 0, appends: vec![tiny; MAX_HEAD_BYTES / 8] });
+        let swelling = Request::of(Write {
+            relayed: false,
+            from_relay: false,
+            leisure_ms: 0,
+            appends: vec![tiny; MAX_HEAD_BYTES / 8],
+        });
         assert!(matches!(swelling.ask(&env, host).await?, Some(Error::Unavailable(_))));
         let mut socket =
             raw::open(&env, host, &Request::of(GetRoutes).announcing(1, 0, u32::MAX as usize)).await?;

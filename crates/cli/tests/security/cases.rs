@@ -89,7 +89,7 @@ impl Scene {
 
     pub fn write(&self, source: Source) -> Request {
         let append = Append { container: self.segment.container, segment: self.segment.id, bytes: 0, source };
-        Request::of(Write { relayed: false, leisure_ms: 0, appends: vec![append] })
+        Request::of(Write { relayed: false, from_relay: false, leisure_ms: 0, appends: vec![append] })
     }
 
     pub fn stamped(stamp: Timestamp) -> Source {

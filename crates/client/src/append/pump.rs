@@ -171,7 +171,14 @@ impl<A: Appender> Pump<A> {
         let leisure_ms = if is_large { leisure.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
         let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
             let call = if leisure_ms > 0 { Peer::call_at_leisure } else { Peer::call_with };
-            (call(&route.peer, &Write { relayed: route.direct, leisure_ms, appends }, body), route)
+            (
+                call(
+                    &route.peer,
+                    &Write { relayed: route.direct, from_relay: false, leisure_ms, appends },
+                    body,
+                ),
+                route,
+            )
         });
         Either::Right(async move {
             let (reply, route) = sent?;

@@ -31,8 +31,18 @@ const ALARMING: [&str; 7] = [
     "log_server_read_damaged_entry",
 ];
 
-const TIMINGS: [(Timing, Metric); 3] = [
-    (Timing::Acknowledgement, Metric::new("acknowledgement_seconds", "From a write's arrival to its answer")),
+const TIMINGS: [(Timing, Metric); 4] = [
+    (
+        Timing::Acknowledgement,
+        Metric::new("acknowledgement_seconds", "From a writer's write to its acknowledgement"),
+    ),
+    (
+        Timing::TransactionWrite,
+        Metric::new(
+            "transaction_write_seconds",
+            "The same in a transaction, which may be deferred on purpose",
+        ),
+    ),
     (Timing::Commit, Metric::new("commit_seconds", "From a commit request's arrival to its outcome")),
     (Timing::Sync, Metric::new("log_sync_seconds", "One synced write of the journal")),
 ];

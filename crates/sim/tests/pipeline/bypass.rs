@@ -165,7 +165,8 @@ fn events_in_an_object_are_neither_acknowledged_nor_verified_until_the_log_has_t
         let verify = Verify { container, shadows };
 
         rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.pause());
-        let written = host.call_with(&Write { relayed: true, leisure_ms: 2000, appends }, &body);
+        let written =
+            host.call_with(&Write { relayed: true, from_relay: false, leisure_ms: 2000, appends }, &body);
         while world.count("log_bypassed") == 0 {
             world.next_count().await;
         }

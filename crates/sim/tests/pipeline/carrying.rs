@@ -111,7 +111,8 @@ fn a_carry_does_not_read_a_shadow_that_a_late_append_has_made_again_after_its_me
             }
             rig.deployment.finish("a commit", rig.commit(&mut transaction)).await;
             rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.pause());
-            let _unanswered = host.call_with(&Write { relayed: true, leisure_ms: 0, appends }, &body);
+            let _unanswered =
+                host.call_with(&Write { relayed: true, from_relay: false, leisure_ms: 0, appends }, &body);
             world.sleep(SECOND).await;
             rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.resume());
         };

@@ -46,7 +46,10 @@ fn append_at(rig: &Rig, host: &Peer, segment: Segment) -> impl Future<Output = O
     });
     let append =
         Append { container: segment.container, segment: segment.id, bytes: event.len() as u32, source };
-    let reply = host.call_with(&Write { relayed: true, leisure_ms: 0, appends: vec![append] }, &[event]);
+    let reply = host.call_with(
+        &Write { relayed: true, from_relay: false, leisure_ms: 0, appends: vec![append] },
+        &[event],
+    );
     async { reply.await.ok().map(|(written, _)| written) }
 }
 
@@ -65,7 +68,10 @@ async fn freeze_the_owner(world: World, unreachable: &[&str]) {
     let map = rig.stream.map().await.unwrap();
     let segment = *map.segments.iter().find(|it| it.container == containers[0]).unwrap();
     let loyal = Peer::new(&env, address, PeerSettings { cluster: None, patience: AGES });
-    loyal.call(&Write { relayed: true, leisure_ms: 0, appends: Vec::new() }).await.unwrap();
+    loyal
+        .call(&Write { relayed: true, from_relay: false, leisure_ms: 0, appends: Vec::new() })
+        .await
+        .unwrap();
 
     let mut writers: Vec<_> = (0..WRITERS).map(|_| rig.stream.writer()).collect();
     rig.deployment.finish("the first round", send_round(&rig, &mut writers).await).await;

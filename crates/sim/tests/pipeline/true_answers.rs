@@ -1,11 +1,12 @@
 //! What clients and operators are told must be so: errors, latencies, and a transaction's state and timeout.
 
 use anabranch_client::{ErrorKind, Settings};
+use anabranch_model::Latencies;
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_storage::file_store::Conditions;
 use anabranch_world::World;
 
-use crate::rig::{Rig, SECOND};
+use crate::rig::{AGES, Rig, SECOND};
 
 #[test]
 fn a_writer_that_gives_up_on_a_full_log_does_not_say_try_again_of_events_that_are_stored_later() {
@@ -42,5 +43,62 @@ fn a_writer_that_gives_up_on_a_full_log_does_not_say_try_again_of_events_that_ar
                 "{error}"
             );
         }
+    });
+}
+
+/// As the status page gets them, once every host has reported.
+async fn acknowledgements(rig: &Rig) -> Vec<Latencies> {
+    rig.world.sleep(5 * SECOND).await;
+    rig.client.status().await.unwrap().hosts.into_iter().map(|host| host.acknowledgements).collect()
+}
+
+fn count(latencies: &[Latencies]) -> u64 {
+    latencies.iter().flat_map(|host| host.counts).sum()
+}
+
+#[test]
+fn each_write_is_counted_as_one_acknowledgement_whether_it_is_relayed_or_a_datagram() {
+    const WRITES: u32 = 40;
+    for datagrams in [false, true] {
+        World::run(0, async |world| {
+            let rig = Rig::start(&world, Tuning { hosts: 3, ..Tuning::default() }, 6).await;
+            let client = rig.deployment.client_with(Settings { datagrams, ..Settings::default() }).await;
+            let mut writer = client.stream("payments").await.unwrap().writer();
+            for key in 0..WRITES {
+                rig.send(&mut writer, key..key + 1, 10).await.await.unwrap();
+                world.sleep(SECOND).await;
+            }
+            assert_eq!(count(&acknowledgements(&rig).await), u64::from(WRITES));
+        });
+    }
+}
+
+#[test]
+fn a_transactions_deferred_writes_are_not_counted_as_acknowledgements() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.host.object_bytes, tuning.host.tier_after) = (1 << 20, AGES);
+        let rig = Rig::start(&world, tuning, 4).await;
+        let mut transaction = rig.client.begin(AGES).await.unwrap();
+        transaction.expect_flush_in(10 * SECOND);
+        for key in 0..300_u32 {
+            transaction.write(&rig.stream, key.to_le_bytes(), [0; 1000]).await.unwrap();
+        }
+        world.sleep(10 * SECOND).await;
+        rig.write(1, 10).await.unwrap();
+        let latencies = acknowledgements(&rig).await;
+        assert!(world.count("log_bypassed") > 0);
+        assert!(count(&latencies) == 1 && latencies[0].sum_us < 50_000, "{latencies:?}");
+    });
+}
+
+#[test]
+fn a_write_that_is_turned_away_is_not_counted_as_an_acknowledgement() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning { hosts: 1, ..Tuning::default() }, 1).await;
+        rig.stream.delete().await.unwrap();
+        world.sleep(SECOND).await;
+        rig.write(1, 10).await.unwrap_err();
+        assert_eq!(count(&acknowledgements(&rig).await), 0);
     });
 }

@@ -51,7 +51,7 @@ impl Unruly {
         let (offset, end) = (self.offset(events.start), self.offset(events.end));
         let source = Source::Shadow { txn: self.txn, participant: Participant(0), offset };
         let append = Append { container: to.container, segment: to.id, bytes: (end - offset) as u32, source };
-        let write = Write { relayed: true, leisure_ms, appends: vec![append] };
+        let write = Write { relayed: true, from_relay: false, leisure_ms, appends: vec![append] };
         let reply = self.host.call_with(&write, &self.events[events]);
         async {
             let Outcome::Shadow { mark, .. } = reply.await.ok()?.0.outcomes[0] else { return None };

@@ -29,6 +29,8 @@ pub const MAX_APPEND_BYTES: usize = 256 << 10;
 pub struct Write {
     /// Set by a host that relays it, or a client that takes this host for the owner. It is then not relayed.
     pub relayed: bool,
+    /// Set only by a host that relays it. That host times the write, since its clients wait longer than the owner sees.
+    pub from_relay: bool,
     /// How long shadows' appends may wait to go straight to long-term storage, which costs far less than the log. An
     /// append with no leisure ends the wait for all of its participant's earlier ones to that stream and container.
     pub leisure_ms: u16,
