@@ -135,7 +135,11 @@ class Client:
         return await wait(self._native.cut([await self._open(stream) for stream in streams]))
 
     async def transaction(self, *, timeout: float = 60) -> Transaction:
-        """Begins a transaction, which the store aborts if it is still open after `timeout`."""
+        """Begins a transaction, which the store aborts unless it is ready to commit within `timeout`.
+
+        Time in which no controller leads does not count, and nor does the commit's own. So it may commit long
+        after `timeout` has passed on your clock. To rule that out, abort it.
+        """
         return Transaction(self, await wait(self._native.begin(timeout)), joined=False)
 
     async def join_transaction(self, txn: int) -> Transaction:

@@ -133,7 +133,11 @@ class Client:
         return Call.wait(self._native.cut([self._open(stream) for stream in streams]))
 
     def transaction(self, *, timeout: float = 60) -> Transaction:
-        """Begins a transaction, which the store aborts if it is still open after `timeout`."""
+        """Begins a transaction, which the store aborts unless it is ready to commit within `timeout`.
+
+        Time in which no controller leads does not count, and nor does the commit's own. So it may commit long
+        after `timeout` has passed on your clock. To rule that out, abort it.
+        """
         return Transaction(self, Call.wait(self._native.begin(timeout)), joined=False)
 
     def join_transaction(self, txn: int) -> Transaction:

@@ -3,8 +3,12 @@
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
-Outcome = Literal["open", "committing", "committed", "aborted", "forgotten"]
-"""A transaction's state. One that is forgotten ended too long ago for the store to say how."""
+Outcome = Literal["open", "preparing", "committing", "committed", "aborted", "forgotten"]
+"""A transaction's state.
+
+One that is preparing has been asked to commit, and may still abort. One that is committing cannot.
+One that is forgotten ended too long ago for the store to say how.
+"""
 
 
 class Autoscale(NamedTuple):

@@ -110,6 +110,7 @@ impl Client {
         Ok(Call::new(async move {
             Ok(match client.outcome(TxnId(txn)).await? {
                 TxnStatus::Open => "open",
+                TxnStatus::Preparing => "preparing",
                 TxnStatus::Committing => "committing",
                 TxnStatus::Committed(_) => "committed",
                 TxnStatus::Aborted(_) => "aborted",

@@ -74,7 +74,9 @@ impl Client {
         self.hosts.query(&TakeCut { streams: streams.iter().map(|stream| stream.id()).collect() }).await
     }
 
-    /// Begins a transaction, which the store aborts if it is still open after `timeout`.
+    /// Begins a transaction, which the store aborts unless, within `timeout`, every participant has finished and a
+    /// commit has been asked for. Time in which no controller leads does not count, and nor does the commit's own. So a
+    /// transaction may commit long after `timeout` has passed on your clock. To rule that out, abort it.
     pub async fn begin(&self, timeout: Duration) -> Result<Transaction> {
         let request = Begin { attempt: self.hosts.attempt(), timeout, member: None, round: None };
         Ok(Transaction::new(&self.hosts, self.hosts.insist(&request).await?))
@@ -86,7 +88,7 @@ impl Client {
         Ok(Transaction::new(&self.hosts, self.hosts.insist(&request).await?))
     }
 
-    /// The transactions that are open or committing.
+    /// The transactions that have not ended.
     pub async fn transactions(&self) -> Result<Vec<TxnSummary>> {
         self.hosts.query(&ListTxns).await
     }

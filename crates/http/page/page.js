@@ -55,7 +55,7 @@ function show(overview) {
   fillTable("groups", ["Group", "Reads", "Members", "Lag"],
     overview.groups.map((it) => [it.name, it.stream, it.members, size(it.lag_bytes)]));
   fillTable("transactions", ["Transaction", "State", "Handed in", "Age"], overview.transactions.map((it) =>
-    [it.id, it.committing ? "committing" : "open", `${it.receipts} of ${it.participants}`, span(overview.taken_us - it.began_us)]));
+    [it.id, it.state, `${it.receipts} of ${it.participants}`, span(overview.taken_us - it.began_us)]));
 }
 
 const byTone = (a, b) => (b.tone === "bad") - (a.tone === "bad");

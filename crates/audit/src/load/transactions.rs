@@ -172,7 +172,7 @@ impl Actor for Inquirer {
             let (began, asking) = (life.now(), life.ask(Request::Outcome(txn)));
             asking.answer(life.client.outcome(txn).await, |status| match *status {
                 TxnStatus::Open => Answer::Open,
-                TxnStatus::Committing => Answer::Committing,
+                TxnStatus::Preparing | TxnStatus::Committing => Answer::Committing,
                 TxnStatus::Committed(number) => Answer::Committed(number),
                 TxnStatus::Aborted(_) => Answer::Aborted,
                 TxnStatus::Forgotten => Answer::Forgotten,

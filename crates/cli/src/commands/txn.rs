@@ -32,7 +32,7 @@ enum Action {
     Begin(Timeout),
     /// Lists the transactions that have not ended
     List,
-    /// Says whether a transaction is open, committing, committed or aborted
+    /// Says whether a transaction is open, preparing (a commit is asked for, and it may still abort), committed or aborted
     Status { id: u64 },
     /// Makes all of a transaction visible, once its writers have finished. It is safe to repeat
     Commit { id: u64 },
@@ -48,7 +48,7 @@ enum Action {
 
 #[derive(Args)]
 struct Timeout {
-    /// Abort it if it has not committed this long from now
+    /// Abort it unless its writers have finished and a commit is asked for within this long. Time without a controller does not count
     #[arg(long, value_parser = units::duration, default_value = "10m", value_name = "DURATION")]
     timeout: Duration,
 }
@@ -106,6 +106,7 @@ fn status_json(id: TxnId, status: TxnStatus) -> Value {
 fn status_text(status: TxnStatus) -> String {
     match status {
         TxnStatus::Open => "open".into(),
+        TxnStatus::Preparing => "preparing".into(),
         TxnStatus::Committing => "committing".into(),
         TxnStatus::Committed(commit) => format!("committed, as commit {commit}"),
         TxnStatus::Aborted(reason) => format!("aborted ({reason})"),

@@ -96,7 +96,7 @@ impl Transactions {
     pub fn status(&self, txn: TxnId) -> Result<TxnStatus> {
         Ok(match (self.open.get(&txn), self.outcomes.get(&txn)) {
             (Some(Transaction { closed: false, .. }), _) => TxnStatus::Open,
-            (Some(_), _) => TxnStatus::Committing,
+            (Some(_), _) => TxnStatus::Preparing,
             (None, Some(&Ok(commit))) => TxnStatus::Committed(commit),
             (None, Some(&Err(reason))) => TxnStatus::Aborted(reason),
             (None, None) if self.merging.contains_key(&txn) => TxnStatus::Committing,
@@ -108,7 +108,7 @@ impl Transactions {
     /// The answer to a commit request, once there is one.
     pub fn outcome(&self, txn: TxnId) -> Option<Result<CommitNumber>> {
         Some(match self.status(txn) {
-            Ok(TxnStatus::Open | TxnStatus::Committing) => return None,
+            Ok(TxnStatus::Open | TxnStatus::Preparing | TxnStatus::Committing) => return None,
             Ok(TxnStatus::Committed(commit)) => Ok(commit),
             Ok(TxnStatus::Aborted(reason)) => Err(Error::Aborted { txn, reason }),
             Ok(TxnStatus::Forgotten) => Err(Error::Forgotten(format!("transaction {txn}"))),

@@ -6,7 +6,7 @@ use crate::page::View;
 
 const HOST_UP: Metric = Metric::new("host_up", "1 if the leader hears from the host");
 const LOG_SERVER_UP: Metric = Metric::new("log_server_up", "1 if the log server answers the leader");
-const OPEN: Metric = Metric::new("open_transactions", "Transactions that are open or committing");
+const OPEN: Metric = Metric::new("open_transactions", "Transactions that have not ended");
 const OLDEST: Metric = Metric::new("oldest_transaction_age_seconds", "Of the oldest open transaction, or 0");
 const SEGMENTS: Metric = Metric::new("stream_segments", "Segments in the stream's latest epoch");
 const STREAM_BYTES: Metric = Metric::new("stream_bytes", "What the stream retains");

@@ -70,7 +70,11 @@ fn group(group: &GroupDescription) -> Value {
 fn transaction(transaction: &TxnSummary) -> Value {
     json!({
         "id": transaction.txn,
-        "committing": transaction.status == TxnStatus::Committing,
+        "state": match transaction.status {
+            TxnStatus::Open => "open",
+            TxnStatus::Preparing => "preparing",
+            _ => "committing",
+        },
         "began_us": transaction.began,
         "participants": transaction.participants,
         "receipts": transaction.receipts,

@@ -1,6 +1,6 @@
 //! What clients and operators are told must be so: errors, latencies, and a transaction's state and timeout.
 
-use anabranch_client::{ErrorKind, Settings};
+use anabranch_client::{AbortReason, Error, ErrorKind, Settings, TxnStatus};
 use anabranch_model::Latencies;
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_storage::file_store::Conditions;
@@ -100,5 +100,36 @@ fn a_write_that_is_turned_away_is_not_counted_as_an_acknowledgement() {
         world.sleep(SECOND).await;
         rig.write(1, 10).await.unwrap_err();
         assert_eq!(count(&acknowledgements(&rig).await), 0);
+    });
+}
+
+#[test]
+fn a_transaction_that_can_still_abort_is_never_said_to_be_committing() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 1).await;
+        let mut transaction = rig.begin_filled(5 * SECOND, 1).await;
+        let txn = transaction.id();
+        let _silent = rig.client.join_transaction(txn).await.unwrap();
+        assert!(world.env().timeout(SECOND, transaction.commit()).await.is_none());
+        assert_eq!(rig.client.outcome(txn).await, Ok(TxnStatus::Preparing));
+        assert_eq!(rig.client.transactions().await.unwrap()[0].status, TxnStatus::Preparing);
+        assert_eq!(transaction.commit().await, Err(Error::Aborted { txn, reason: AbortReason::TimedOut }));
+    });
+}
+
+#[test]
+fn a_timeout_does_not_run_while_no_controller_leads() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 1).await;
+        let (mut prompt, mut tardy) =
+            (rig.begin_filled(3 * SECOND, 1).await, rig.begin_filled(3 * SECOND, 1).await);
+        rig.deployment.controllers.iter().for_each(|controller| controller.crash());
+        world.sleep(60 * SECOND).await;
+        rig.deployment.controllers.iter().for_each(|controller| controller.start());
+        rig.deployment.finish("the commit", rig.commit(&mut prompt)).await;
+        world.sleep(5 * SECOND).await;
+        let aborted = Error::Aborted { txn: tardy.id(), reason: AbortReason::TimedOut };
+        assert_eq!(rig.commit(&mut tardy).await, Err(aborted));
+        assert_eq!(rig.audit().await, 1);
     });
 }

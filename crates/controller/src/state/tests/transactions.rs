@@ -13,6 +13,7 @@ fn commit_is_answered_only_when_every_container_has_merged() {
     let writer = story.begin();
     story.hand_in(writer, &[(left, 10), (right, 20)], &[]).unwrap();
     story.close(writer.txn);
+    assert_eq!(story.status(writer), TxnStatus::Preparing);
     story.decide(writer.txn);
 
     assert_eq!(merges(&story.obey(left.container)), [(1, left.id, left.id, 0)]);

@@ -98,7 +98,7 @@ impl Actor {
         match self.client.outcome(txn).await? {
             TxnStatus::Committed(commit) => self.play.history.end(txn, &Ok(commit)),
             TxnStatus::Aborted(_) => self.play.history.note_aborted(txn),
-            TxnStatus::Open | TxnStatus::Committing | TxnStatus::Forgotten => {}
+            TxnStatus::Open | TxnStatus::Preparing | TxnStatus::Committing | TxnStatus::Forgotten => {}
         }
         Ok(())
     }

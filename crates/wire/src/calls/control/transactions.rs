@@ -97,14 +97,17 @@ pub struct GetOutcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TxnStatus {
     Open,
-    /// A commit has been asked for, and has not been answered. This never follows `Committed`.
+    /// A commit has been asked for, and is not decided. It may wait for other participants, and may still be aborted.
+    Preparing,
+    /// It is decided, and cannot be aborted, but not all of it can be read yet. Only [`ListTxns`] says this, since
+    /// [`GetOutcome`] waits for the rest.
     Committing,
     Committed(CommitNumber),
     Aborted(AbortReason),
     Forgotten,
 }
 
-/// The transactions that are open or committing.
+/// The transactions that have not ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListTxns;
 
