@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{Error, Position, Result, StreamId, StreamMap, StreamName, StreamSettings, WriterId};
+use anabranch_model::{
+    Error, Position, Result, StreamId, StreamMap, StreamName, StreamSettings, WriterGeneration,
+};
 use anabranch_wire::calls::control::{
     ConfigureStream, DeleteStream, DescribeStream, GetHead, OpenStream, Scale, ScalePlan, StreamDescription,
     TakeCut,
 };
 
-use crate::append::Atlas;
+use crate::append::{Atlas, Name};
 use crate::hosts::Hosts;
 use crate::writer::{Buffer, Outlet};
 use crate::{NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer};
@@ -44,12 +46,25 @@ impl Stream {
 
     /// A writer that numbers its own events, and so can replay them after a restart.
     pub async fn named_writer(&self, name: &str) -> Result<NamedWriter> {
-        NamedWriter::open(&self.0.outlet, self.map().await?, WriterId::named(name)).await
+        let map = self.map().await?;
+        NamedWriter::open(&self.0.outlet, map, Name::find(&self.0.atlas, name).await?.open().await?).await
     }
 
-    /// Frees what the store remembers of a named writer. Anything that it then replays is stored again.
+    /// As [`Stream::named_writer`], but it is refused if that generation of the writer has been forgotten.
+    pub async fn resume_writer(&self, name: &str, generation: WriterGeneration) -> Result<NamedWriter> {
+        let (map, name) = (self.map().await?, Name::find(&self.0.atlas, name).await?);
+        NamedWriter::open(&self.0.outlet, map, name.resume(generation)).await
+    }
+
+    /// Frees what the store remembers of a named writer, and stops any process that still has it open. The name starts
+    /// afresh when it is next opened, so anything that it then replays is stored again.
     pub async fn forget_writer(&self, name: &str) -> Result<()> {
-        self.0.atlas.forget(self.map().await?.epoch, WriterId::named(name)).await
+        Name::find(&self.0.atlas, name).await?.forget(None).await
+    }
+
+    /// As [`Stream::forget_writer`], but it spares any later generation.
+    pub async fn forget_writer_generation(&self, name: &str, generation: WriterGeneration) -> Result<()> {
+        Name::find(&self.0.atlas, name).await?.forget(Some(generation)).await
     }
 
     pub async fn reader(&self, options: ReadOptions) -> Result<Reader> {

@@ -96,7 +96,8 @@ impl<'a> Scene<'a> {
         let (txn, participant, bytes) = (self.txn, self.receipt.participant, events.len() as u32);
         let written = self.receipt.shadows.iter().find(|it| it.0 == segment);
         let (offset, origin) = (written.map_or(Offset(0), |it| it.1), dice.pick(&self.segments).id);
-        let writer = dice.pick(&[WriterId::Named([1; 16]), WriterId::Anonymous([1; 16])]);
+        let writer = dice
+            .pick(&[WriterId::Named(WriterName([1; 16]), WriterGeneration(0)), WriterId::Anonymous([1; 16])]);
         let source = match dice.below(5) {
             0 | 1 => Source::Shadow { txn, participant, offset },
             2 => Source::Carried {
@@ -118,7 +119,7 @@ impl<'a> Scene<'a> {
             relayed: false,
             from_relay: false,
             leisure_ms: 0,
-            appends: vec![Append { container, segment, bytes, source }; 2],
+            appends: vec![Append { container, segment, bytes, source, caller: Default::default() }; 2],
         };
         let written = self.caller.call_with(write, events.repeat(2).into()).await?;
         if let (Source::Shadow { .. }, Outcome::Shadow { length, voucher, .. }) =
@@ -134,10 +135,25 @@ impl<'a> Scene<'a> {
     async fn read(&mut self, world: &World) -> Option<()> {
         let Self { caller, positions, .. } = self;
         let Segment { id: segment, container, range } = caller.dice.pick(&self.segments);
-        let (relayed, writer, segments) = (false, WriterId::Named([1; 16]), vec![segment; 2]);
+        let (relayed, name, segments) = (false, WriterName([1; 16]), vec![segment; 2]);
         match caller.dice.below(8) {
-            0 => caller.call(GetMarks { relayed, container, writer, segments }).await.map(drop),
-            1 => caller.call(ForgetWriter { relayed, container, writer, segments }).await,
+            0 => caller.call(GetMarks { relayed, container, name, segments }).await.map(drop),
+            1 => {
+                let register = WriterChange::Register {
+                    generation: WriterGeneration(0),
+                    seen: WritersRevision(self.calls),
+                };
+                let change = caller.dice.pick(&[
+                    register,
+                    register,
+                    WriterChange::Forget { before: WriterGeneration(1) },
+                ]);
+                let client = ClientId::default();
+                caller
+                    .call(ChangeWriter { relayed, container, segment, client, name, change })
+                    .await
+                    .map(drop)
+            }
             2 => caller.call(GetRoutes).await.map(drop),
             3 | 4 => {
                 let (from, until) = (Offset(0), caller.dice.pick(&[None, Some(Offset(56))]));

@@ -81,11 +81,14 @@ fn append(
         newest_stamp: Timestamp(number),
     };
     let source = match dice.below(12) {
-        10 => Source::Writer(Sequenced { writer: WriterId::Named([1; 16]), ..sequenced }),
+        10 => Source::Writer(Sequenced {
+            writer: WriterId::Named(WriterName([1; 16]), Default::default()),
+            ..sequenced
+        }),
         11 => Source::Shadow { txn: TxnId(1), participant: Participant(0), offset: Offset(0) },
         _ => Source::Writer(sequenced),
     };
-    Append { container, segment, bytes: bytes as u32, source }
+    Append { container, segment, bytes: bytes as u32, source, caller: Default::default() }
 }
 
 fn bend_behind_the_checksum(datagram: Vec<u8>, dice: &mut Dice) -> Vec<u8> {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Error, KeyRange, Offset, Result, Segment, SegmentId, ShadowId, TxnId};
+use anabranch_model::{CallerId, Error, KeyRange, Offset, Result, Segment, SegmentId, ShadowId, TxnId};
 use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, Piece};
 use bytes::Bytes;
@@ -158,7 +158,8 @@ impl Host {
             let from = Some(mark).filter(|mark| events.range.contains(mark))?;
             let events = Bytes::from(events.select(target.range, from).parts.concat());
             let (bytes, source) = (events.len() as u32, Source::Carried { shadow, from, to });
-            Some((Append { container: target.container, segment: target.id, bytes, source }, events))
+            let caller = CallerId::default();
+            Some((Append { container: target.container, segment: target.id, bytes, source, caller }, events))
         };
         let appends = cargo.targets.iter().zip(carries.progress(cargo)).filter_map(append).collect();
         drop(events);

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use anabranch_ledger::{LogClient, Node};
 use anabranch_model::{BootId, NodeName, Result};
 use anabranch_platform::{Env, Listener};
-use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
+use anabranch_registry::{QuotaStore, Registry};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
-use anabranch_wire::calls::events::{EventsCall, ForgetWriter, GetMarks};
+use anabranch_wire::calls::events::{ChangeWriter, EventsCall, GetMarks};
 use anabranch_wire::calls::orders::{Obey, OrdersCall};
 use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server, ServerLimits};
 use anabranch_wire::voucher::VoucherKey;
@@ -30,6 +30,7 @@ use crate::datagrams::Datagrams;
 use crate::forward::Forwarder;
 use crate::relay::Relay;
 use crate::rounds::Rounds;
+use crate::state::State;
 use crate::tenancy::Tenancies;
 
 pub(crate) struct Host {
@@ -69,6 +70,7 @@ pub async fn run(
 
     let peers = PeerSettings { cluster: Some(cluster), patience: settings.patience };
     let settings = Arc::new(settings);
+    let quotas = env.is_shielded().then(|| QuotaStore::follow(env, registry.clone()));
     let host = Arc::new(Host {
         env: env.clone(),
         name: record.name,
@@ -81,6 +83,7 @@ pub async fn run(
             turns: Arc::new(Turns::new(env)),
             rounds: Arc::new(Rounds::new(env, settings.gather)),
             voucher_key: VoucherKey::draw(env),
+            quotas: quotas.as_ref().map(QuotaStore::watch),
         },
         logs: LogClient::new(env, &registry, cluster, node, settings.log.clone()),
         carries: Carries::new(&settings),
@@ -104,7 +107,7 @@ pub async fn run(
             let host = for_control.clone();
             for_control.env.spawn(async move { host.forwarder.forward(call).await }).detach();
         });
-    let server = Access::guard(server, env, &registry, host.forwarder.clone(), host.settings.max_clock_error);
+    let server = Access::guard(server, env, &registry, host.forwarder.clone(), quotas);
     let rounds = host.surroundings.rounds.clone();
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     let _postman = env.spawn(host.clone().serve_datagrams());
@@ -117,6 +120,11 @@ pub async fn run(
 }
 
 impl Host {
+    /// Whom a call says that it is from. Without security nothing has checked that, so all callers count as one.
+    pub fn believe<Id: Default>(&self, caller: Id) -> Id {
+        if self.env.is_shielded() { caller } else { Id::default() }
+    }
+
     fn take_events_call(self: &Arc<Self>, call: EventsCall) {
         match call {
             EventsCall::Write(write) => self.take_write(write),
@@ -124,7 +132,7 @@ impl Host {
             EventsCall::GetMarks(Inbound { request, responder, .. }) => {
                 self.answer(responder, |host| async move {
                     match host.container(request.container) {
-                        Ok(container) => container.marks(request.writer, &request.segments).await,
+                        Ok(container) => container.marks(&request).await,
                         Err(_) => {
                             host.owner(request.container, request.relayed)?
                                 .call(&GetMarks { relayed: true, ..request })
@@ -133,13 +141,14 @@ impl Host {
                     }
                 })
             }
-            EventsCall::ForgetWriter(Inbound { request, responder, .. }) => {
+            EventsCall::ChangeWriter(Inbound { mut request, responder, .. }) => {
+                request.client = self.believe(request.client);
                 self.answer(responder, |host| async move {
                     match host.container(request.container) {
-                        Ok(container) => container.forget(request.writer, &request.segments).await,
+                        Ok(container) => container.change_writer(&request).await,
                         Err(_) => {
                             host.owner(request.container, request.relayed)?
-                                .call(&ForgetWriter { relayed: true, ..request })
+                                .call(&ChangeWriter { relayed: true, ..request })
                                 .await
                         }
                     }
@@ -166,6 +175,9 @@ impl Host {
                 self.answer(responder, |host| async move {
                     host.container(request.container)?.verify(&request.shadows).await
                 });
+            }
+            OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {
+                responder.finish(self.container(request.container).map(|it| it.inspect(State::usage)));
             }
             OrdersCall::Carry(Inbound { request, responder, .. }) => {
                 self.answer(responder, |host| async move {

@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::{Env, Task};
-use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write};
+use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write, Written};
 use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -21,7 +21,7 @@ use tokio::sync::Notify;
 
 use crate::departures::Departures;
 use crate::host::Host;
-use crate::write::Pending;
+use crate::write::{Pending, Slot};
 
 /// A call is sent without waiting for more once it has this much.
 const CALL_BYTES: usize = 256 << 10;
@@ -142,10 +142,7 @@ impl Host {
                 lane.departures.lock().note_answer(&host.env, host.env.now() - sent);
             }
             match reply {
-                Ok((written, _)) => slots.into_iter().zip(written.outcomes).for_each(|(slot, outcome)| {
-                    slot.raise_stamp(written.stamp);
-                    slot.fill(outcome);
-                }),
+                Ok((written, _)) => pass_back(written, slots),
                 Err(error) => slots.into_iter().for_each(|slot| slot.fail(error.clone())),
             }
         };
@@ -181,5 +178,15 @@ impl Host {
 
     fn was_silence(&self, peer: &Peer, error: &Error, sent: Instant) -> bool {
         peer.is_lost_by(error) && peer.is_slow(self.env.now() - sent)
+    }
+}
+
+fn pass_back(Written { outcomes, stamp, later_stamps }: Written, slots: Vec<Slot>) {
+    for (index, later) in later_stamps {
+        slots.get(index as usize).inspect(|slot| slot.raise_stamp(later));
+    }
+    for (slot, outcome) in slots.into_iter().zip(outcomes) {
+        slot.raise_clock(stamp);
+        slot.fill(outcome);
     }
 }

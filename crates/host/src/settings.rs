@@ -38,10 +38,6 @@ pub struct Settings {
     pub collect_interval: Duration,
     /// How long an anonymous writer's retries can be checked, unless there are more than `max_writers`.
     pub marks_for: Duration,
-    /// A secure host turns away stamps that are further ahead than this. Retries that a wrong clock has stamped must
-    /// keep their stamps, so it should be long. But a container that drops a writer's marks refuses all stamps up to that
-    /// writer's, whoever sends them, so it is also how long a hostile client's harm can last.
-    pub max_clock_error: Duration,
     /// The most anonymous writers that a container remembers, and the most named ones that it accepts.
     pub max_writers: usize,
     /// With this many shadows and carried pieces, a container refuses appends that would begin another shadow.
@@ -65,7 +61,6 @@ impl Default for Settings {
             cache_for: Duration::from_secs(15),
             collect_interval: Duration::from_secs(5),
             marks_for: Duration::from_secs(3600),
-            max_clock_error: Duration::from_secs(45 * 24 * 3600),
             max_writers: 400_000,
             max_shadows: 2_000_000,
         }

@@ -48,8 +48,7 @@ pub(crate) struct Slot {
 impl Slot {
     #[cfg(test)]
     pub fn unheard() -> Self {
-        let answer = Answer { outcomes: vec![None], stamp: Timestamp(0), deliver: Some(Box::new(drop)) };
-        Self { answer: Arc::new(Mutex::new(answer)), index: 0 }
+        Self { answer: Answer::new(1, Timestamp(0), drop), index: 0 }
     }
 
     pub fn fill(self, outcome: Outcome) {
@@ -60,16 +59,37 @@ impl Slot {
         self.fill(Outcome::Failed(error));
     }
 
-    pub fn raise_stamp(&self, stamp: Timestamp) {
+    /// Passes on the time at the host that the append was relayed to.
+    pub fn raise_clock(&self, stamp: Timestamp) {
         let mut answer = self.answer.lock();
         answer.stamp = answer.stamp.max(stamp);
+    }
+
+    /// Says that the container takes no earlier stamp from this append's caller.
+    pub fn raise_stamp(&self, stamp: Timestamp) {
+        let mut answer = self.answer.lock();
+        if stamp > answer.stamp {
+            answer.later_stamps.push((self.index as u32, stamp));
+        }
     }
 }
 
 struct Answer {
     outcomes: Vec<Option<Outcome>>,
     stamp: Timestamp,
+    later_stamps: Vec<(u32, Timestamp)>,
     deliver: Option<Box<dyn FnOnce(Written) + Send>>,
+}
+
+impl Answer {
+    fn new(
+        appends: usize,
+        stamp: Timestamp,
+        deliver: impl FnOnce(Written) + Send + 'static,
+    ) -> Arc<Mutex<Self>> {
+        let (outcomes, later_stamps) = (vec![None; appends], Vec::new());
+        Arc::new(Mutex::new(Self { outcomes, stamp, later_stamps, deliver: Some(Box::new(deliver)) }))
+    }
 }
 
 impl Drop for Answer {
@@ -77,7 +97,9 @@ impl Drop for Answer {
         let unknown =
             || Outcome::Failed(Error::Interrupted("the container lost its log's quorum, or moved".into()));
         let outcomes = self.outcomes.drain(..).map(|outcome| outcome.unwrap_or_else(unknown)).collect();
-        self.deliver.take().expect("an answer is dropped once")(Written { outcomes, stamp: self.stamp });
+        let written =
+            Written { outcomes, stamp: self.stamp, later_stamps: std::mem::take(&mut self.later_stamps) };
+        self.deliver.take().expect("an answer is dropped once")(written);
     }
 }
 
@@ -112,13 +134,9 @@ impl Host {
         leisure: Duration,
         deliver: impl FnOnce(Written) + Send + 'static,
     ) {
-        let answer = Answer {
-            outcomes: vec![None; appends.len()],
-            stamp: self.env.wall_clock(),
-            deliver: Some(Box::new(deliver)),
-        };
-        let answer = Arc::new(Mutex::new(answer));
-        for (index, (append, events)) in appends.enumerate() {
+        let answer = Answer::new(appends.len(), self.env.wall_clock(), deliver);
+        for (index, (mut append, events)) in appends.enumerate() {
+            append.caller = self.believe(append.caller);
             let pending = Pending { append, events, slot: Slot { answer: answer.clone(), index } };
             match self.container(append.container) {
                 Ok(container) => container.submit(pending, leisure),

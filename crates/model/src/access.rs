@@ -7,7 +7,7 @@ use ring::digest::{Context, SHA256, digest};
 use ring::rand::SystemRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientName, Error, Result, StreamName, TokenId, WriterId};
+use crate::{ClientName, Error, Result, StreamName, TokenId, WriterId, WriterName};
 
 const SECRET_PREFIX: &str = "anb_";
 const SECRET_BYTES: usize = 32;
@@ -149,15 +149,20 @@ impl Principal {
 
     /// What the store calls this client's writer. No other client can find an id that gives the same.
     pub fn own_writer(&self, writer: WriterId) -> WriterId {
-        let own = |id: [u8; 16]| {
-            let mut hash = Context::new(&SHA256);
-            hash.update(&id);
-            hash.update(self.client.as_str().as_bytes());
-            *hash.finish().as_ref().first_chunk().expect("a hash is longer than an id")
-        };
         match writer {
-            WriterId::Anonymous(id) => WriterId::Anonymous(own(id)),
-            WriterId::Named(id) => WriterId::Named(own(id)),
+            WriterId::Anonymous(id) => WriterId::Anonymous(self.own_id(id)),
+            WriterId::Named(name, generation) => WriterId::Named(self.own_writer_name(name), generation),
         }
+    }
+
+    pub fn own_writer_name(&self, name: WriterName) -> WriterName {
+        WriterName(self.own_id(name.0))
+    }
+
+    fn own_id(&self, id: [u8; 16]) -> [u8; 16] {
+        let mut hash = Context::new(&SHA256);
+        hash.update(&id);
+        hash.update(self.client.as_str().as_bytes());
+        *hash.finish().as_ref().first_chunk().expect("a hash is longer than an id")
     }
 }

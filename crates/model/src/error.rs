@@ -63,6 +63,10 @@ pub enum Error {
     Closed(TxnId),
     #[error("{member} has left group {group}, or been replaced; stop, or join again")]
     Replaced { group: GroupName, member: MemberName },
+    #[error(
+        "this writer has been forgotten; open it again to start afresh, and replay nothing that it has written"
+    )]
+    WriterForgotten,
     #[error("{0} is too old to check, and may have taken effect; read the stream to find out")]
     Forgotten(String),
     #[error("access denied: {0}")]
@@ -114,6 +118,7 @@ impl Error {
             | Self::Aborted { .. }
             | Self::Closed(_)
             | Self::Replaced { .. }
+            | Self::WriterForgotten
             | Self::Denied(_) => ErrorKind::Refused,
             Self::OverQuota { resource, .. } => match resource.info().at_quota {
                 AtQuota::Retry => ErrorKind::NotApplied,

@@ -159,6 +159,14 @@ counter!(
     /// Raised each time that a member joins a reader group.
     Generation(u64)
 );
+counter!(
+    /// One life of a named writer, from its first opening until it is forgotten. Each is higher than the last.
+    WriterGeneration(u64)
+);
+counter!(
+    /// Raised each time that a container registers or forgets a named writer.
+    WritersRevision(u64)
+);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LogId {
@@ -191,14 +199,25 @@ impl FromStr for LogId {
 pub enum WriterId {
     /// Drawn at random. Its marks expire when it has long been idle.
     Anonymous([u8; 16]),
-    /// The hash of a name. Its marks stay until it is forgotten, since it may replay its outbox at any time.
-    Named([u8; 16]),
+    /// Its marks stay until it is forgotten, since it may replay its outbox at any time.
+    Named(WriterName, WriterGeneration),
 }
 
-impl WriterId {
-    pub fn named(name: &str) -> Self {
-        Self::Named(xxhash_rust::xxh3::xxh3_128(name.as_bytes()).to_le_bytes())
+/// The hash of a writer's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriterName(pub [u8; 16]);
+
+impl WriterName {
+    pub fn of(name: &str) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_128(name.as_bytes()).to_le_bytes())
     }
+}
+
+/// Who made a call. The default stands for a node, and for every client of a cluster without security.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallerId {
+    pub client: ClientId,
+    pub token: TokenId,
 }
 
 /// What one participant of a transaction wrote for one segment.

@@ -22,6 +22,9 @@ pub enum Resource {
     OpenTransactions,
 
     NamedWriters,
+    /// Beyond its quota a client loses the marks of its idlest ones, and nothing is refused.
+    AnonymousWriters,
+    Shadows,
 }
 
 /// Where a resource is counted.
@@ -58,6 +61,8 @@ impl Resource {
             Self::OpenTransactions => (Cluster, 20_000, Retry),
 
             Self::NamedWriters => (Container, 100_000, Refuse),
+            Self::AnonymousWriters => (Container, 200_000, Retry),
+            Self::Shadows => (Container, 1_000_000, Refuse),
         };
         ResourceInfo { scope, default, at_quota }
     }

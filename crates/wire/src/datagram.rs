@@ -9,8 +9,8 @@
 //!
 //! The network may deliver a copy twice, and at any time. Marks make that harmless, given three rules:
 //!
-//! - Only anonymous writers use datagrams. A named writer's marks can be dropped on request, and a late copy would
-//!   then be stored again.
+//! - Only anonymous writers use datagrams. A named writer replays its events after a restart, so the last rule would not
+//!   cover all their copies.
 //! - An append that failed counts as unknown, unless it was refused for good. A later copy may succeed.
 //! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and "stale" or a refusal is believed only if it
 //!   comes in half that time. So neither is ever believed of an event that an earlier copy has stored.

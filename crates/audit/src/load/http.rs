@@ -67,6 +67,15 @@ impl Api {
         self.send(host, Method::POST, &path, body).await.map(drop)
     }
 
+    /// Returns the part of a query that names the writer.
+    async fn open_writer(&self, host: usize, author: Author) -> Result<String> {
+        let writer = format!("writer=author-{}", author.0);
+        let opened = self.send(host, Method::POST, &format!("writer?{writer}"), Vec::new()).await?;
+        let opened: Opened =
+            serde_json::from_slice(&opened.bytes().await.map_err(unknown)?).map_err(unknown)?;
+        Ok(format!("{writer}&generation={}", opened.generation))
+    }
+
     async fn send(&self, host: usize, method: Method, path: &str, body: Vec<u8>) -> Result<Response> {
         let url = self.urls.get(host).ok_or(Error::Unavailable("no HTTP address was given".into()))?;
         let mut request = self.client.request(method, format!("{url}/{path}")).body(body);
@@ -83,6 +92,11 @@ impl Api {
         };
         Err(error(response.text().await.unwrap_or_default()))
     }
+}
+
+#[derive(Deserialize)]
+struct Opened {
+    generation: String,
 }
 
 fn unknown(error: impl std::fmt::Debug) -> Error {
@@ -126,6 +140,7 @@ impl Actor for HttpWriter {
             let count = if life.rng.bool() { 1 } else { life.rng.usize(2..20) };
             first.onwards().take(count).collect::<Vec<_>>()
         };
+        let writer = api.open_writer(life.rng.usize(..api.urls.len()), self.ids[0].author).await?;
         loop {
             life.pause(10..100).await;
             let (began, first) = (life.now(), self.ids[0]);
@@ -134,7 +149,7 @@ impl Actor for HttpWriter {
                 self.append(life, &api, &ids, "").await.ok();
                 continue;
             }
-            let query = format!("writer=author-{}&sequence={}", first.author.0, first.number);
+            let query = format!("{writer}&sequence={}", first.number);
             match self.append(life, &api, &self.ids, &query).await {
                 Ok(()) if life.one_in(4) => {}
                 Ok(()) => {

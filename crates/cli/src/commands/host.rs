@@ -44,11 +44,6 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     marks_for: Option<Duration>,
 
-    /// With --certs, how far ahead a host's clock may jump without holding up writers. It is also how long a hostile
-    /// writer can go on harming others after it is stopped. By default, 45d
-    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
-    max_clock_error: Option<Duration>,
-
     /// The most anonymous writers that a container remembers, and named ones that it accepts. By default, 400000, or
     /// one for every 2KB of --memory if that is fewer
     #[arg(long, value_name = "COUNT")]
@@ -74,7 +69,6 @@ pub fn run(settings: &Settings) -> Result<()> {
         relay_gather: settings.gather.unwrap_or(defaults.relay_gather),
         tier_after: settings.tier_after.unwrap_or(defaults.tier_after),
         marks_for: settings.marks_for.unwrap_or(defaults.marks_for),
-        max_clock_error: settings.max_clock_error.unwrap_or(defaults.max_clock_error),
         max_writers: settings.max_writers.unwrap_or(defaults.max_writers),
         ..defaults
     };

@@ -33,6 +33,7 @@ fn repeats_through_any_host_are_stored_once_across_scales_and_a_crash() {
     let mut site = site();
     let hosts = [0, 1, 2].map(|host| Api::at(&site, host));
     hosts[0].succeeds("POST", r#"{"name": "s"}"#);
+    let till = hosts[0].open_writer("till");
     for round in 0..12 {
         match round {
             3 | 9 => drop(hosts[1].succeeds("POST /s/scale", format!("{{\"segments\": {}}}", 11 - round))),
@@ -41,7 +42,7 @@ fn repeats_through_any_host_are_stored_once_across_scales_and_a_crash() {
         }
         // Each round repeats half of the one before, and goes to several hosts at once.
         let (first, alive) = (1 + 10 * round, &hosts[usize::from(round >= 6)..]);
-        let request = format!("POST /s/batch?writer=till&sequence={first}");
+        let request = format!("POST /s/batch?{till}&sequence={first}");
         let send = |host: &Api| {
             crate::wait_until("a 200", || host.call(&request, batch(first..first + 20)).status == 200)
         };
@@ -49,7 +50,7 @@ fn repeats_through_any_host_are_stored_once_across_scales_and_a_crash() {
     }
     // And these go on from where each host's writer stopped, though another has written in between.
     for number in 131..141 {
-        let request = format!("POST /s/batch?writer=till&sequence={number}");
+        let request = format!("POST /s/batch?{till}&sequence={number}");
         hosts[1 + number as usize % 2].succeeds(&request, batch(number..number + 1));
     }
     assert_each_once_in_key_order(&data(&hosts[2].succeeds("GET /s/events", "")), 1..141);
@@ -60,11 +61,12 @@ fn an_append_says_how_many_events_it_stored_and_how_many_it_skipped() {
     let site = site();
     let hosts = [0, 1].map(|host| Api::at(&site, host));
     hosts[0].succeeds("POST", r#"{"name": "s"}"#);
+    let till = hosts[0].open_writer("till");
     // The third finds the first host's writer still open, and unaware of what the second has stored.
     for (host, numbers, stored, skipped) in
         [(0, 1..3, 2, 0), (1, 1..6, 3, 2), (0, 3..7, 1, 3), (0, 7..8, 1, 0)]
     {
-        let request = format!("POST /s/batch?writer=till&sequence={}", numbers.start);
+        let request = format!("POST /s/batch?{till}&sequence={}", numbers.start);
         let answer = hosts[host].succeeds(&request, batch(numbers));
         assert_eq!(answer, serde_json::json!({ "stored": stored, "skipped": skipped }), "{request}");
     }
@@ -142,14 +144,21 @@ fn a_bad_request_is_refused_and_stores_nothing() {
         ("POST", r#"{"name": "t", "settings": {"retain_for_s": -1}}"#, 400),
         ("POST /t/events", "x", 404),
         ("POST /%ff/events", "x", 400),
-        ("POST /s/events?writer=w", "x", 400),
+        ("POST /s/events?writer=w&generation=1-0", "x", 400),
+        ("POST /s/events?writer=w&sequence=1", "x", 400),
+        ("POST /s/events?writer=w&generation=1&sequence=1", "x", 400),
+        ("POST /s/writer?writer=", "", 400),
         ("POST /s/events?sequence=1", "x", 400),
-        ("POST /s/events?writer=w&sequence=0", "x", 400),
+        ("POST /s/events?writer=w&generation=1-0&sequence=0", "x", 400),
         ("POST /s/events?writter=w", "x", 400),
         ("POST /s/events", &large, 413),
         ("POST /s/batch", "", 400),
         ("POST /s/batch", "{\"data\": 1}\nnot JSON", 400),
-        ("POST /s/batch?writer=w&sequence=5", "{\"data\": 1}\n{\"data\": 2, \"sequence\": 5}", 400),
+        (
+            "POST /s/batch?writer=w&generation=1-0&sequence=5",
+            "{\"data\": 1}\n{\"data\": 2, \"sequence\": 5}",
+            400,
+        ),
         ("POST /s/batch", &many, 400),
         ("GET /s/events?from=nowhere", "", 400),
         ("GET /s/nothing", "", 404),
@@ -166,7 +175,8 @@ fn an_append_finds_the_new_stream_that_has_taken_a_name() {
     let (writing, administering) = (Api::at(&site, 0), Api::at(&site, 1));
     for (sequence, life) in [(1, "first"), (2, "second")] {
         administering.succeeds("POST", r#"{"name": "s"}"#);
-        writing.succeeds(&format!("POST /s/events?writer=w&sequence={sequence}"), life);
+        let writer = administering.open_writer("w");
+        writing.succeeds(&format!("POST /s/events?{writer}&sequence={sequence}"), life);
         assert_eq!(data(&administering.succeeds("GET /s/events", "")), [life]);
         administering.succeeds("DELETE /s", "");
     }
@@ -178,22 +188,26 @@ fn without_a_quorum_an_append_is_not_acknowledged_and_its_repeat_is_stored_once(
     let mut site = site();
     let api = Api::at(&site, 0);
     api.succeeds("POST", r#"{"name": "s"}"#);
-    api.succeeds("POST /s/events?writer=w&sequence=1", "1");
+    let writer = api.open_writer("w");
+    let other = api.open_writer("other");
+    api.succeeds(&format!("POST /s/events?{writer}&sequence=1"), "1");
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.freeze().unwrap());
     let reply = std::thread::scope(|scope| {
         scope.spawn(|| api.fails("GET /s/events", "", 503, "not_applied"));
-        api.call("POST /s/events?writer=w&sequence=2", "2")
+        api.call(&format!("POST /s/events?{writer}&sequence=2"), "2")
     });
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.resume().unwrap());
     // It has the same key, so it comes after all that the log has kept.
-    crate::wait_until("a 200", || api.call("POST /s/events?writer=other&sequence=1", "0").status == 200);
+    crate::wait_until("a 200", || api.call(&format!("POST /s/events?{other}&sequence=1"), "0").status == 200);
     let stored = || data(&api.succeeds("GET /s/events", ""));
     match (reply.status, reply.json()["kind"].as_str()) {
         (504, Some("unknown")) => {}
         (503, Some("not_applied")) => assert_eq!(stored(), ["1", "0"], "{reply:?}"),
         _ => panic!("{reply:?}"),
     }
-    crate::wait_until("a 200", || api.call("POST /s/events?writer=w&sequence=2", "2").status == 200);
+    crate::wait_until("a 200", || {
+        api.call(&format!("POST /s/events?{writer}&sequence=2"), "2").status == 200
+    });
     let stored = stored();
     assert!(stored == ["1", "2", "0"] || stored == ["1", "0", "2"], "{stored:?}");
 }
@@ -203,11 +217,14 @@ fn an_append_in_doubt_is_answered_as_unknown_and_its_prompt_repeat_is_stored_onc
     let mut site = site();
     let api = Api::at(&site, 0);
     api.succeeds("POST", r#"{"name": "s"}"#);
-    api.succeeds("POST /s/events?writer=w&sequence=1", "1");
+    let writer = api.open_writer("w");
+    api.succeeds(&format!("POST /s/events?{writer}&sequence=1"), "1");
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.freeze().unwrap());
-    api.fails("POST /s/events?writer=w&sequence=2", "2", 504, "unknown");
+    api.fails(&format!("POST /s/events?{writer}&sequence=2"), "2", 504, "unknown");
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.resume().unwrap());
-    crate::wait_until("a 200", || api.call("POST /s/events?writer=w&sequence=2", "2").status == 200);
+    crate::wait_until("a 200", || {
+        api.call(&format!("POST /s/events?{writer}&sequence=2"), "2").status == 200
+    });
     assert_eq!(data(&api.succeeds("GET /s/events", "")), ["1", "2"]);
 }
 
@@ -216,9 +233,37 @@ fn appends_go_on_without_a_controller_even_after_a_read_has_failed() {
     let mut site = site();
     let api = Api::at(&site, 0);
     api.succeeds("POST", r#"{"name": "s"}"#);
-    api.succeeds("POST /s/events?writer=w&sequence=1", "1");
+    let writer = api.open_writer("w");
+    api.succeeds(&format!("POST /s/events?{writer}&sequence=1"), "1");
     let controllers = site.cluster.nodes.iter_mut().filter(|node| node.role == Role::Controller);
     controllers.for_each(|node| node.process.kill().unwrap());
     api.fails("GET /s/events", "", 503, "not_applied");
-    api.succeeds("POST /s/events?writer=w&sequence=2", "2");
+    api.succeeds(&format!("POST /s/events?{writer}&sequence=2"), "2");
+}
+
+/// The repeats here are what a host that was paused with the first copies in hand would do on waking.
+#[test]
+fn requests_that_come_after_their_writer_was_forgotten_change_nothing() {
+    let site = site();
+    let (api, paused) = (Api::at(&site, 0), Api::at(&site, 1));
+    api.succeeds("POST", r#"{"name": "s", "segments": 1}"#);
+    let monday = api.open_writer("import");
+    let (append, forget) =
+        (format!("POST /s/events?{monday}&sequence=2"), format!("DELETE /s/writer?{monday}"));
+    paused.succeeds(&format!("POST /s/events?{monday}&sequence=1"), "monday-1");
+    api.succeeds(&append, "monday-2");
+    api.succeeds(&forget, "");
+    paused.fails(&append, "monday-2", 410, "refused");
+
+    let replay = format!("POST /s/events?{}&sequence=1", api.open_writer("import"));
+    api.succeeds(&replay, "tuesday-1");
+    paused.fails(&append, "monday-2", 410, "refused");
+    paused.succeeds(&forget, "");
+    paused.succeeds(&replay, "tuesday-1");
+    assert_eq!(data(&api.succeeds("GET /s/events", "")), ["monday-1", "monday-2", "tuesday-1"]);
+
+    api.succeeds("DELETE /s", "");
+    api.succeeds("POST", r#"{"name": "s", "segments": 1}"#);
+    api.open_writer("import");
+    paused.fails(&append, "monday-2", 410, "refused");
 }

@@ -82,9 +82,15 @@ fn a_writer_that_the_gateway_has_dropped_for_others_is_still_checked() {
     let site = site_with(|plan| plan.flag(Role::Host, "--gather=0s"));
     let api = Api::at(&site, 0);
     api.succeeds("POST", r#"{"name": "s", "segments": 1}"#);
-    let url = format!("{}/v1/streams/s/events?sequence=1&writer=[1-1500]", api.url);
+    let opened = curl(&["-X", "POST", &format!("{}/v1/streams/s/writer?writer=[1-1500]", api.url)], b"").text;
+    let generations = opened.split(r#""generation":""#).skip(1).filter_map(|rest| rest.split('"').next());
+    let url = |(name, generation)| {
+        format!("{}/v1/streams/s/events?sequence=1&writer={name}&generation={generation}", api.url)
+    };
+    let urls: Vec<_> = (1..=1500).zip(generations).map(url).collect();
+    let arguments: Vec<_> = ["--parallel"].into_iter().chain(urls.iter().map(String::as_str)).collect();
     for answer in [r#"{"skipped":0,"stored":1}"#, r#"{"skipped":1,"stored":0}"#] {
-        assert_eq!(curl(&["--parallel", &url], b"x").text.matches(answer).count(), 1500);
+        assert_eq!(curl(&arguments, b"x").text.matches(answer).count(), 1500);
     }
     assert_eq!(api.succeeds("GET /s/events?limit=5000", "")["events"].as_array().unwrap().len(), 1500);
 }

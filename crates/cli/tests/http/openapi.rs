@@ -49,6 +49,13 @@ impl Api {
         serde_json::from_str(&reply.text).unwrap_or_default()
     }
 
+    /// Opens a writer of the stream `s`, and returns the part of a query that names it.
+    #[track_caller]
+    pub fn open_writer(&self, name: &str) -> String {
+        let opened = self.succeeds(&format!("POST /s/writer?writer={name}"), "");
+        format!("writer={name}&generation={}", opened["generation"].as_str().unwrap())
+    }
+
     #[track_caller]
     pub fn fails(&self, request: &str, body: impl AsRef<[u8]>, status: u16, kind: &str) {
         let reply = self.call(request, body);
@@ -79,12 +86,13 @@ fn validate(pointer: &str, content_type: &str, text: &str) {
     }
 }
 
-/// One request for each operation, in an order in which they succeed.
-pub const TOUR: [(&str, &str); 11] = [
+/// One request for each operation, in an order in which they succeed once the true generation is put in.
+pub const TOUR: [(&str, &str); 12] = [
     ("POST", r#"{"name": "s", "segments": 2, "settings": {"retain_bytes": 1000000000}}"#),
-    ("POST /s/events?key_base64=%2Fw%3D%3D&writer=w&sequence=1", "text"),
+    ("POST /s/writer?writer=w", ""),
+    ("POST /s/events?key_base64=%2Fw%3D%3D&writer=w&generation=0-0&sequence=1", "text"),
     (
-        "POST /s/batch?key=k&writer=w&sequence=2",
+        "POST /s/batch?key=k&writer=w&generation=0-0&sequence=2",
         "{\"data\": 1}\n{\"data_base64\": \"/w==\", \"time_us\": 1, \"sequence\": 9}",
     ),
     ("POST /s/scale", r#"{"segments": 3}"#),
@@ -96,7 +104,7 @@ pub const TOUR: [(&str, &str); 11] = [
     ("GET /s/events?from=head&limit=3", ""),
     ("GET /s", ""),
     ("GET", ""),
-    ("DELETE /s/writer?writer=w", ""),
+    ("DELETE /s/writer?writer=w&generation=0-0", ""),
     ("DELETE /s", ""),
 ];
 
@@ -106,7 +114,9 @@ fn the_server_does_all_that_the_document_describes_and_says_only_what_it_allows(
     let api = Api::at(&site, 0);
     assert_eq!(get(&format!("{}/openapi.json", api.url)).json(), *DOCUMENT);
     let mut called = BTreeSet::new();
+    let mut generation = String::new();
     for (request, body) in TOUR {
+        let request = &request.replace("0-0", &generation);
         let (answer, operation) = (api.succeeds(request, body), operation(request));
         let content =
             DOCUMENT.pointer(&format!("{operation}/requestBody/content")).and_then(Value::as_object);
@@ -114,6 +124,7 @@ fn the_server_does_all_that_the_document_describes_and_says_only_what_it_allows(
             validate(&format!("{operation}/requestBody"), content_type, body);
         }
         called.insert(operation);
+        generation.extend(answer["generation"].as_str());
         if let Some(cut) = answer["cut"].as_str() {
             let follow = format!("GET /s/follow?until={cut}");
             assert!(api.call(&follow, "").text.ends_with("\"done\":true}\n"));

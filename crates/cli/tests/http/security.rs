@@ -57,7 +57,8 @@ fn every_call_is_refused_with_a_missing_wrong_revoked_or_too_weak_token() {
     assert_eq!(outsider.succeeds("GET", "")["streams"], serde_json::json!([]));
 
     let [reader, writer] = [Right::Read, Right::Write].map(|right| with(&token(&site, "weak", right, "s")));
-    for request in ["POST /s/events", "POST /s/events?writer=w&sequence=1"] {
+    reader.fails("POST /s/writer?writer=w", "", 403, "refused");
+    for request in ["POST /s/events", &format!("POST /s/events?{}&sequence=1", writer.open_writer("w"))] {
         reader.fails(request, "x", 403, "refused");
         writer.succeeds(request, "x");
     }

@@ -213,7 +213,8 @@ fn tiny_appends_that_are_held_for_an_object_leave_a_host_bounded() -> Result<()>
         let body = Event::encode(&mut Default::default(), &key, &[], env.wall_clock())?.encoded().to_vec();
         let source =
             Source::Shadow { txn: transaction.id(), participant: Default::default(), offset: Offset(0) };
-        let appends = vec![Append { container, segment, bytes: body.len() as u32, source }];
+        let appends =
+            vec![Append { container, segment, bytes: body.len() as u32, source, caller: Default::default() }];
         let tiny = Request {
             body,
             ..Request::of(Write { relayed: true, from_relay: false, leisure_ms: u16::MAX, appends })
@@ -235,12 +236,18 @@ fn a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaite
     Rig::secure(async |rig| {
         let (scene, env, host) = (Scene::set(rig).await?, attacker(rig).await?, &rig.hosts()[0]);
         let source = Source::Shadow { txn: scene.txn, participant: Default::default(), offset: Offset(0) };
-        let tiny = Append { container: scene.segment.container, segment: scene.segment.id, bytes: 0, source };
+        let tiny = Append {
+            container: scene.segment.container,
+            segment: scene.segment.id,
+            bytes: 0,
+            source,
+            caller: Default::default(),
+        };
         let swelling = Request::of(Write {
             relayed: false,
             from_relay: false,
             leisure_ms: 0,
-            appends: vec![tiny; MAX_HEAD_BYTES / 8],
+            appends: vec![tiny; MAX_HEAD_BYTES / 10],
         });
         assert!(matches!(swelling.ask(&env, host).await?, Some(Error::Unavailable(_))));
         let mut socket =

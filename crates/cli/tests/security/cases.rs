@@ -4,7 +4,7 @@ use anabranch_client::{Client, Stream};
 use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, ForgetWriter, GetMarks, GetRoutes, Sequenced, Source, Subscribe, Write,
+    Append, ChangeWriter, GetMarks, GetRoutes, Sequenced, Source, Subscribe, Write, WriterChange,
 };
 use anabranch_wire::calls::tokens::{CreateToken, GetQuotas, ListTokens, RevokeToken, SetQuotas};
 
@@ -88,13 +88,19 @@ impl Scene {
     }
 
     pub fn write(&self, source: Source) -> Request {
-        let append = Append { container: self.segment.container, segment: self.segment.id, bytes: 0, source };
+        let append = Append {
+            container: self.segment.container,
+            segment: self.segment.id,
+            bytes: 0,
+            source,
+            caller: Default::default(),
+        };
         Request::of(Write { relayed: false, from_relay: false, leisure_ms: 0, appends: vec![append] })
     }
 
-    pub fn stamped(stamp: Timestamp) -> Source {
+    fn from_a_writer() -> Source {
         let (none, one, writer) = (Sequence(0), Sequence(1), WriterId::Anonymous([1; 16]));
-        let (oldest_stamp, newest_stamp) = (Timestamp(0), stamp);
+        let (oldest_stamp, newest_stamp) = (Timestamp(0), Timestamp(0));
         Source::Writer(Sequenced {
             writer,
             previous: none,
@@ -108,7 +114,8 @@ impl Scene {
 
     fn events(&self) -> Vec<Case> {
         let (Segment { id, container, range }, txn) = (self.segment, self.txn);
-        let (writer, participant, start) = (WriterId::named("till"), Participant(0), Offset(0));
+        let (name, participant, start) = (WriterName::of("till"), Participant(0), Offset(0));
+        let (client, change) = (ClientId::default(), WriterChange::Forget { before: WriterGeneration(1) });
         let shadow = ShadowId { txn, origin: SegmentId(1), participant };
         let subscribe = |relayed| {
             Request::of(Subscribe {
@@ -123,13 +130,16 @@ impl Scene {
             })
         };
         vec![
-            (self.write(Self::stamped(Timestamp(0))), WRITERS),
+            (self.write(Self::from_a_writer()), WRITERS),
             (self.write(Source::Shadow { txn, participant, offset: start }), &[Writer, Root]),
             (self.write(Source::Carried { shadow, from: start, to: Offset(1) }), &[]),
             (subscribe(false), READERS),
             (subscribe(true), READERS),
-            (Request::of(GetMarks { relayed: false, container, writer, segments: vec![id] }), WRITERS),
-            (Request::of(ForgetWriter { relayed: true, container, writer, segments: vec![id] }), WRITERS),
+            (Request::of(GetMarks { relayed: false, container, name, segments: vec![id] }), WRITERS),
+            (
+                Request::of(ChangeWriter { relayed: true, container, segment: id, client, name, change }),
+                WRITERS,
+            ),
             (Request::of(GetRoutes), Holder::ALL),
         ]
     }

@@ -2,6 +2,7 @@
 
 mod abuse;
 mod cases;
+mod containers;
 mod datagrams;
 mod every_call;
 mod neighbours;

@@ -1,7 +1,7 @@
 //! What clients of one cluster can and cannot do to each other.
 
 use anabranch_client::Right::{Read, Write};
-use anabranch_client::{Client, Error, Sequence, Timestamp, TxnId, WorkerOptions};
+use anabranch_client::{Client, Error, Sequence, TxnId, WorkerOptions};
 use anabranch_model::{Offset, Participant};
 use anabranch_processes::Role;
 use anabranch_wire::calls::events::{Source, Subscribe};
@@ -98,19 +98,10 @@ fn a_new_group_needs_the_right_to_read() -> Result<()> {
 }
 
 #[test]
-fn no_one_writes_with_a_far_future_stamp_or_into_a_transaction_yet_to_begin() -> Result<()> {
+fn no_one_writes_into_a_transaction_yet_to_begin() -> Result<()> {
     Rig::secure(async |rig| {
         let (scene, env) = (Scene::set(rig).await?, rig.bearing(&Holder::Root.token(rig).await?));
         let ask = async |source| scene.write(source).ask(&env, &rig.hosts()[0]).await;
-        assert_eq!(ask(Scene::stamped(env.wall_clock())).await?, None);
-        let (limit, margin) = (45 * 24 * AN_HOUR, AN_HOUR / 12);
-        // This may be a retry, stamped while a host's clock was wrong.
-        assert_eq!(ask(Scene::stamped(env.wall_clock() + (limit - margin))).await?, None);
-        for stamp in [env.wall_clock() + limit + margin, Timestamp(u64::MAX)] {
-            assert!(
-                matches!(ask(Scene::stamped(stamp)).await?, Some(Error::Unavailable(it)) if it.contains("stamp"))
-            );
-        }
         let (txn, participant) = (TxnId(scene.txn.0 + 1000), Participant(0));
         assert!(matches!(
             ask(Source::Shadow { txn, participant, offset: Offset(0) }).await?,

@@ -1,20 +1,15 @@
 //! What a client knows of a stream's segments, and how it learns more.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{
-    ContainerId, Epoch, Error, KeyHash, KeyRange, Result, Segment, SegmentId, Sequence, StreamId, StreamMap,
-    WriterId,
-};
+use anabranch_model::{Epoch, KeyHash, KeyRange, Result, Segment, Sequence, StreamId, StreamMap};
 use anabranch_wire::calls::control::{GetMap, GetSegments};
-use anabranch_wire::calls::events::{ForgetWriter, GetMarks, Mark};
-use futures::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
-use crate::doubt::Doubt;
-use crate::hosts::{Awaited, Hosts, Need, Wait, retry, retry_query};
+use super::Named;
+use crate::hosts::{Awaited, Hosts, Wait};
 
 /// Where events go in one epoch.
 #[derive(Clone, Debug)]
@@ -49,6 +44,7 @@ pub struct Atlas {
     pub stream: StreamId,
     map: Mutex<Arc<StreamMap>>,
     learned_at: Mutex<Instant>,
+    first_segments: OnceCell<Vec<Segment>>,
 }
 
 impl Atlas {
@@ -58,6 +54,7 @@ impl Atlas {
             stream: map.stream,
             map: Mutex::new(Arc::new(map)),
             learned_at: Mutex::new(hosts.env.now()),
+            first_segments: OnceCell::new(),
         }
     }
 
@@ -85,7 +82,7 @@ impl Atlas {
     }
 
     /// Waits, for as long as it takes, for an epoch later than `after`.
-    pub async fn layout_after(&self, after: Epoch, named: Option<WriterId>) -> Result<Layout> {
+    pub async fn layout_after(&self, after: Epoch, named: Option<&Named>) -> Result<Layout> {
         let mut map = self.map();
         if map.epoch <= after {
             let request = GetMap { stream: self.stream, after };
@@ -101,59 +98,25 @@ impl Atlas {
     pub async fn layout_of(
         &self,
         map: Arc<StreamMap>,
-        writer: WriterId,
+        writer: &Named,
         deadline: Option<Duration>,
     ) -> Result<Layout> {
         let request = GetSegments { stream: self.stream, through: map.epoch };
-        let all = by_container(self.hosts.query_until(&request, deadline, Wait::Suspicious).await?);
-        let current = &Layout::new(map.clone(), Vec::new());
-        let asks = all.iter().map(|(&container, segments)| {
-            retry_query(&self.hosts.env, deadline, move || self.marks(container, segments, writer, current))
-        });
-        let marks = self.hosts.waits.watch(Awaited::Writes, |_| true, try_join_all(asks)).await?;
-        Ok(Layout::new(map, marks.concat()))
+        let all = self.hosts.query_until(&request, deadline, Wait::Suspicious).await?;
+        let current = Layout::new(map, Vec::new());
+        let marks =
+            self.hosts.waits.watch(Awaited::Writes, |_| true, writer.marks(all, &current, deadline)).await?;
+        Ok(Layout::new(current.map, marks))
     }
 
-    pub async fn forget(&self, through: Epoch, writer: WriterId) -> Result<()> {
-        let hosts = &self.hosts;
-        let all = by_container(hosts.query(&GetSegments { stream: self.stream, through }).await?);
-        let asks = all.iter().map(|(&container, segments)| {
-            retry(&hosts.env, hosts.settings.call_deadline, move || async move {
-                let route = hosts.route(Need::Relay(container))?;
-                let request =
-                    ForgetWriter { relayed: route.direct, container, writer, segments: ids(segments) };
-                hosts.attend(&route, Wait::Suspicious, route.peer.call(&request)).await
-            })
-        });
-        let doubt = Doubt::default();
-        try_join_all(asks.map(|ask| doubt.track(ask))).await.map(drop)
+    /// Those that the stream was created with, in key order.
+    pub async fn first_segments(&self) -> Result<&[Segment]> {
+        let ask = async || {
+            let mut segments =
+                self.hosts.query(&GetSegments { stream: self.stream, through: Epoch(0) }).await?;
+            segments.sort_by_key(|segment| segment.range.start());
+            Ok(segments)
+        };
+        self.first_segments.get_or_try_init(ask).await.map(Vec::as_slice)
     }
-
-    async fn marks(
-        &self,
-        container: ContainerId,
-        segments: &[Segment],
-        writer: WriterId,
-        current: &Layout,
-    ) -> Result<Vec<(KeyRange, Sequence)>> {
-        let route = self.hosts.route(Need::Relay(container))?;
-        let request = GetMarks { relayed: route.direct, container, writer, segments: ids(segments) };
-        let marks = self.hosts.attend(&route, Wait::Suspicious, route.peer.call(&request)).await?;
-        let is_settled = |(&segment, mark): (_, &Mark)| mark.sealed || current.has(segment);
-        if marks.len() != segments.len() || !segments.iter().zip(&marks).all(is_settled) {
-            return Err(Error::Unavailable("a writer's marks are not final yet".into()));
-        }
-        let all = segments.iter().zip(marks).map(|(segment, mark)| (segment.range, mark.sequence));
-        Ok(all.filter(|(_, mark)| *mark > Sequence(0)).collect())
-    }
-}
-
-fn by_container(segments: Vec<Segment>) -> BTreeMap<ContainerId, Vec<Segment>> {
-    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    segments.into_iter().for_each(|segment| groups.entry(segment.container).or_default().push(segment));
-    groups
-}
-
-fn ids(segments: &[Segment]) -> Vec<SegmentId> {
-    segments.iter().map(|segment| segment.id).collect()
 }

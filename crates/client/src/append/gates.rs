@@ -198,7 +198,13 @@ mod tests {
         let source =
             Source::Shadow { txn: Default::default(), participant: Default::default(), offset: Offset(0) };
         Ticket {
-            append: Append { container: CONTAINER, segment: SegmentId(0), bytes: APPEND_BYTES, source },
+            append: Append {
+                container: CONTAINER,
+                segment: SegmentId(0),
+                bytes: APPEND_BYTES,
+                source,
+                caller: Default::default(),
+            },
             pass,
         }
     }

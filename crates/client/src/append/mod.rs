@@ -7,6 +7,7 @@
 mod atlas;
 mod gates;
 mod pump;
+mod registration;
 
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 pub use atlas::{Atlas, Layout};
 pub use gates::{Dose, Gates};
 pub use pump::Pump;
+pub use registration::{Name, Named};
 
 pub trait Appender: Send + 'static {
     /// When [`Appender::take`] will next have something.

@@ -7,18 +7,18 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Epoch, Error, Result, WriterId};
-use anabranch_wire::calls::events::{Outcome, Source, Write, Written};
+use anabranch_model::{Epoch, Error, Result};
+use anabranch_wire::calls::events::{Append, Outcome, Source, Write, Written};
 use anabranch_wire::rpc::Peer;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::{Appender, Atlas, Layout, Parcel, StoreClock, Ticket};
-use crate::hosts::{Awaited, Need, Wait};
+use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Ticket};
+use crate::hosts::{Awaited, Hosts, Need, Wait};
 
 /// A backlog goes in several calls, so that the first is being stored while the next travels.
 const FULL_CALL_BYTES: usize = 1 << 20;
@@ -28,7 +28,7 @@ const SPINS_BEFORE_SLEEP: usize = 1000;
 
 pub struct Pump<A> {
     pub atlas: Arc<Atlas>,
-    named: Option<WriterId>,
+    named: Option<Arc<Named>>,
     state: Mutex<State<A>>,
     nudge: Notify,
     progress: Notify,
@@ -43,7 +43,7 @@ struct State<A> {
 type Flight = BoxFuture<'static, (Vec<Ticket>, Instant, Result<Written>)>;
 
 impl<A: Appender> Pump<A> {
-    pub fn new(atlas: &Arc<Atlas>, named: Option<WriterId>, appender: A) -> Arc<Self> {
+    pub fn new(atlas: &Arc<Atlas>, named: Option<Arc<Named>>, appender: A) -> Arc<Self> {
         let state = Mutex::new(State { appender, running: false, last_error: None });
         Arc::new(Self { atlas: atlas.clone(), named, state, nudge: Notify::new(), progress: Notify::new() })
     }
@@ -108,7 +108,7 @@ impl<A: Appender> Pump<A> {
             let Some((parcels, due, outdated)) = self.turn(now, flights.is_empty()) else { return };
             self.send(now, parcels, &mut flights);
             if let Some(epoch) = outdated.filter(|_| later_layout.is_terminated()) {
-                later_layout = self.atlas.layout_after(epoch, self.named).boxed().fuse();
+                later_layout = self.atlas.layout_after(epoch, self.named.as_deref()).boxed().fuse();
             }
             let wake_at = due.into_iter().chain(check_at).min();
             let alarm = async {
@@ -150,56 +150,33 @@ impl<A: Appender> Pump<A> {
                 tickets.push(parcel.ticket);
                 body.extend(parcel.body);
             }
-            let reply = self.call(&tickets, &body, leisure);
-            flights.push(reply.map(move |reply| (tickets, now, reply)).boxed());
+            flights.push(self.fly(now, tickets, body, leisure));
         }
     }
 
-    /// Sends one container's appends, as a datagram if that will do.
-    fn call(
-        &self,
-        tickets: &[Ticket],
-        body: &[Bytes],
-        leisure: Duration,
-    ) -> impl Future<Output = Result<Written>> + use<A> {
-        let (hosts, appends) = (self.atlas.hosts.clone(), tickets.iter().map(|ticket| ticket.append));
-        let (appends, bytes): (Vec<_>, usize) = (appends.collect(), body.iter().map(Bytes::len).sum());
-        if let Some(answer) = hosts.write_by_datagram(&appends, body) {
-            return Either::Left(answer);
-        }
-        let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;
-        let leisure_ms = if is_large { leisure.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
-        let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
-            let call = if leisure_ms > 0 { Peer::call_at_leisure } else { Peer::call_with };
-            (
-                call(
-                    &route.peer,
-                    &Write { relayed: route.direct, from_relay: false, leisure_ms, appends },
-                    body,
-                ),
-                route,
-            )
-        });
-        Either::Right(async move {
-            let (reply, route) = sent?;
-            let wait = if leisure_ms > 0 { Wait::Expected } else { Wait::Suspicious };
-            let (written, _) = hosts.attend(&route, wait, reply).await?;
-            written
-                .outcomes
-                .iter()
-                .find_map(failure)
-                .inspect(|error| hosts.note_failed_append(&route, error));
-            Ok(written)
+    /// A named writer's first appends to a container wait until it has been registered there.
+    fn fly(&self, now: Instant, tickets: Vec<Ticket>, body: Vec<Bytes>, leisure: Duration) -> Flight {
+        let (hosts, Append { container, segment, .. }) = (&self.atlas.hosts, tickets[0].append);
+        let Some(named) = self.named.as_ref().filter(|named| !named.is_registered(container)) else {
+            return call(hosts, &tickets, &body, leisure).map(move |reply| (tickets, now, reply)).boxed();
+        };
+        let (hosts, named) = (hosts.clone(), named.clone());
+        Box::pin(async move {
+            let reply = named
+                .register(container, segment)
+                .and_then(|()| call(&hosts, &tickets, &body, leisure))
+                .await;
+            (tickets, now, reply)
         })
     }
 
     fn answer(&self, tickets: Vec<Ticket>, sent: Instant, reply: Result<Written>) {
         let env = &self.atlas.hosts.env;
         let now = env.now();
-        // A secure host turns away stamps that are far ahead, so a failure must not leave the clock as it was.
+        // A failure brings no stamp, and the last may be from a clock that has since been put right.
         let clock = match &reply {
             Ok(written) if written.outcomes.iter().any(|outcome| failure(outcome).is_none()) => {
-                StoreClock::new(written.stamp, sent)
+                StoreClock::new(written.fresh_stamp(), sent)
             }
             _ => self.atlas.hosts.clock(),
         };
@@ -244,6 +221,34 @@ impl<A: Appender> Pump<A> {
         let cause = Error::Unavailable(format!("an event was not acknowledged within {limit:?}{last}"));
         state.appender.give_up(cutoff, &cause);
     }
+}
+
+/// Sends one container's appends, as a datagram if that will do.
+fn call(
+    hosts: &Arc<Hosts>,
+    tickets: &[Ticket],
+    body: &[Bytes],
+    leisure: Duration,
+) -> impl Future<Output = Result<Written>> + use<> {
+    let (hosts, appends) = (hosts.clone(), tickets.iter().map(|ticket| ticket.append));
+    let (appends, bytes): (Vec<_>, usize) = (appends.collect(), body.iter().map(Bytes::len).sum());
+    if let Some(answer) = hosts.write_by_datagram(&appends, body) {
+        return Either::Left(answer);
+    }
+    let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;
+    let leisure_ms = if is_large { leisure.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
+    let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
+        let call = if leisure_ms > 0 { Peer::call_at_leisure } else { Peer::call_with };
+        let write = Write { relayed: route.direct, from_relay: false, leisure_ms, appends };
+        (call(&route.peer, &write, body), route)
+    });
+    Either::Right(async move {
+        let (reply, route) = sent?;
+        let wait = if leisure_ms > 0 { Wait::Expected } else { Wait::Suspicious };
+        let (written, _) = hosts.attend(&route, wait, reply).await?;
+        written.outcomes.iter().find_map(failure).inspect(|error| hosts.note_failed_append(&route, error));
+        Ok(written)
+    })
 }
 
 /// Probes are not traffic, or an outage would make every terminal heavy. Transactions are always heavy.

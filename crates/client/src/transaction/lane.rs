@@ -88,7 +88,13 @@ impl Lane {
         for (index, bytes) in self.appends.iter().enumerate().take(wanted.end) {
             if index >= wanted.start {
                 let source = Source::Shadow { txn: who.txn, participant: who.participant, offset };
-                let append = Append { container: self.container, segment, bytes: bytes.len() as u32, source };
+                let append = Append {
+                    container: self.container,
+                    segment,
+                    bytes: bytes.len() as u32,
+                    source,
+                    caller: Default::default(),
+                };
                 parcels.push(Parcel { ticket: Ticket { append, pass }, body: vec![bytes.clone()], leisure });
             }
             offset += bytes.len() as u64;

@@ -289,7 +289,7 @@ impl Appender for Shadows {
     }
 
     fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome) {
-        let Append { container, segment, bytes, source: Source::Shadow { offset, .. } } = ticket.append
+        let Append { container, segment, bytes, source: Source::Shadow { offset, .. }, .. } = ticket.append
         else {
             unreachable!("only shadows' appends are sent")
         };

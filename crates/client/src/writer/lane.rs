@@ -135,7 +135,8 @@ impl Lane {
             self.pass
         });
         let Segment { id: segment, container, .. } = self.segment;
-        let append = Append { container, segment, bytes: bytes as u32, source: Source::Writer(sequenced) };
+        let source = Source::Writer(sequenced);
+        let append = Append { container, segment, bytes: bytes as u32, source, caller: Default::default() };
         Some(Parcel { ticket: Ticket { append, pass }, body, leisure: Duration::ZERO })
     }
 

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
-use anabranch_model::{Error, ErrorKind, Event, Result, Sequence, StreamMap, WriterId};
+use anabranch_model::{Error, ErrorKind, Event, Result, Sequence, StreamMap, WriterGeneration, WriterId};
 use bytes::BytesMut;
 use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::append::{Atlas, Layout, Pump};
+use crate::append::{Atlas, Layout, Named, Pump};
 use lane::Pending;
 use queue::{Failure, Fates};
 use writers::Writers;
@@ -56,7 +56,7 @@ impl Outlet {
         Self::new(atlas, buffer, None, Layout::new(atlas.map(), Vec::new()))
     }
 
-    fn new(atlas: &Arc<Atlas>, buffer: &Buffer, named: Option<WriterId>, layout: Layout) -> Self {
+    fn new(atlas: &Arc<Atlas>, buffer: &Buffer, named: Option<Arc<Named>>, layout: Layout) -> Self {
         let writers = Writers::new(layout, atlas.hosts.clock(), atlas.hosts.settings.linger);
         Self { pump: Pump::new(atlas, named, writers), buffer: buffer.clone() }
     }
@@ -162,11 +162,11 @@ pub struct WriteCounts {
 }
 
 impl NamedWriter {
-    pub(crate) async fn open(beside: &Outlet, map: Arc<StreamMap>, id: WriterId) -> Result<Self> {
-        let atlas = &beside.pump.atlas;
-        let layout = atlas.layout_of(map, id, atlas.hosts.settings.call_deadline).await?;
+    pub(crate) async fn open(beside: &Outlet, map: Arc<StreamMap>, named: Named) -> Result<Self> {
+        let (atlas, id) = (&beside.pump.atlas, named.id());
+        let layout = atlas.layout_of(map, &named, atlas.hosts.settings.call_deadline).await?;
         let highest = layout.highest_mark();
-        let outlet = Outlet::new(atlas, &beside.buffer, Some(id), layout);
+        let outlet = Outlet::new(atlas, &beside.buffer, Some(Arc::new(named)), layout);
         Ok(Self(
             Writer { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() },
             highest,
@@ -183,6 +183,12 @@ impl NamedWriter {
     pub fn counts(&self) -> WriteCounts {
         let Fates { stored, skipped, .. } = &*self.0.failure;
         WriteCounts { stored: stored.load(Relaxed), skipped: skipped.load(Relaxed) }
+    }
+
+    /// Which life of the name this is. It changes only when the name is forgotten and then opened again.
+    pub fn generation(&self) -> WriterGeneration {
+        let WriterId::Named(_, generation) = self.0.id else { unreachable!("it was opened with a name") };
+        generation
     }
 
     /// See [`Writer::write`].

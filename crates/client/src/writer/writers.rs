@@ -225,7 +225,7 @@ fn judge(
     let (leads, current) = (lane.is_led_by(append), pass == Some(lane.pass));
     match outcome {
         Outcome::Mark(mark @ Mark { sequence, sealed, .. }) => {
-            if matches!(append.writer, WriterId::Named(_)) {
+            if matches!(append.writer, WriterId::Named(..)) {
                 *skipped = lane.skipped_by(append, mark);
             }
             lane.take_through(sequence, saved);

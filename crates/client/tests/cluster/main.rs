@@ -6,6 +6,7 @@ mod datagrams;
 mod eighty_hosts;
 mod errors;
 mod events;
+mod forgetting;
 mod log;
 mod maintenance;
 mod meter;

@@ -166,7 +166,7 @@ impl State {
                     self.note_measured(container, number, lengths.by_ref().take(segments.len()));
                 }
                 Order::Merge { pieces, .. } => self.note_merged(pieces[0].shadow.txn),
-                Order::Truncate { .. } | Order::Delete { .. } | Order::Sweep(_) => {}
+                Order::Truncate { .. } | Order::Delete { .. } | Order::Sweep(_) | Order::FreeClient(_) => {}
             }
         }
     }

@@ -7,13 +7,14 @@
 mod directory;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use anabranch_model::{ClientId, Error, Principal, Resource, Result, Right, Secret, SegmentId, codec};
+use anabranch_model::{
+    CallerId, ClientId, Error, Principal, Resource, Result, Right, Secret, SegmentId, codec,
+};
 use anabranch_platform::Env;
 use anabranch_registry::{QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
-use anabranch_wire::calls::events::{ForgetWriter, GetMarks, GetRoutes, Source, Subscribe, Write};
+use anabranch_wire::calls::events::{ChangeWriter, GetMarks, GetRoutes, Source, Subscribe, Write};
 use anabranch_wire::calls::tokens::TokensCall;
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
 use async_trait::async_trait;
@@ -25,32 +26,25 @@ pub(crate) struct Access {
     env: Env,
     tokens: Tokens,
     quotas: QuotaStore,
-    max_stamp_lead: Duration,
     directory: Directory,
 }
 
 impl Access {
-    /// Lets clients with tokens into `server`, if the cluster is secure.
+    /// Lets clients with tokens into `server`, if the cluster is secure. Only then does it have `quotas`.
     pub fn guard(
         server: Server,
         env: &Env,
         registry: &Registry,
         forwarder: Arc<Forwarder>,
-        max_stamp_lead: Duration,
+        quotas: Option<QuotaStore>,
     ) -> Server {
-        if !env.is_shielded() {
+        let Some(quotas) = quotas else {
             let error = Error::Invalid("the cluster has no security, so it has no tokens or quotas".into());
             return server.serve(move |call: TokensCall| call.fail(&error));
-        }
+        };
         let tokens = Tokens::follow(env, registry.clone());
-        let quotas = QuotaStore::follow(env, registry.clone());
-        let access = Arc::new(Self {
-            env: env.clone(),
-            tokens,
-            quotas,
-            max_stamp_lead,
-            directory: Directory::new(forwarder),
-        });
+        let access =
+            Arc::new(Self { env: env.clone(), tokens, quotas, directory: Directory::new(forwarder) });
         server
             .with_gate(access.clone())
             .serve(move |call| access.env.spawn(access.clone().take_tokens_call(call)).detach())
@@ -82,16 +76,11 @@ impl Access {
         Ok(())
     }
 
-    async fn screen_write(&self, principal: &Principal, mut write: Write) -> Result<Write> {
-        let latest_stamp = self.env.wall_clock() + self.max_stamp_lead;
+    async fn screen_write(&self, caller: CallerId, principal: &Principal, mut write: Write) -> Result<Write> {
         for append in &mut write.appends {
             self.require(principal, Right::Write, &[append.segment]).await?;
+            append.caller = caller;
             match &mut append.source {
-                Source::Writer(events) if events.oldest_stamp.max(events.newest_stamp) > latest_stamp => {
-                    return Err(Error::Unavailable(
-                        "an event's stamp is far ahead of this host's clock".into(),
-                    ));
-                }
                 Source::Writer(events) => events.writer = principal.own_writer(events.writer),
                 Source::Shadow { txn, .. } => {
                     let is_own = principal.acts_for(self.directory.owner(*txn).await?.as_ref());
@@ -118,21 +107,22 @@ impl Gate for Access {
         self.tokens.revoked(token).await;
     }
 
-    async fn screen(&self, principal: &Principal, call: &mut Unparsed) -> Result<()> {
+    async fn screen(&self, caller: CallerId, principal: &Principal, call: &mut Unparsed) -> Result<()> {
         match call.method() {
-            Write::METHOD => call.amend(&self.screen_write(principal, call.peek()?).await?),
+            Write::METHOD => call.amend(&self.screen_write(caller, principal, call.peek()?).await?),
             Subscribe::METHOD => {
                 self.require(principal, Right::Read, &[call.peek::<Subscribe>()?.segment]).await?;
             }
             GetMarks::METHOD => {
                 let request: GetMarks = call.peek()?;
                 self.require(principal, Right::Write, &request.segments).await?;
-                call.amend(&GetMarks { writer: principal.own_writer(request.writer), ..request });
+                call.amend(&GetMarks { name: principal.own_writer_name(request.name), ..request });
             }
-            ForgetWriter::METHOD => {
-                let request: ForgetWriter = call.peek()?;
-                self.require(principal, Right::Write, &request.segments).await?;
-                call.amend(&ForgetWriter { writer: principal.own_writer(request.writer), ..request });
+            ChangeWriter::METHOD => {
+                let request: ChangeWriter = call.peek()?;
+                self.require(principal, Right::Write, &[request.segment]).await?;
+                let name = principal.own_writer_name(request.name);
+                call.amend(&ChangeWriter { client: caller.client, name, ..request });
             }
             GetRoutes::METHOD => {}
             // The forwarder may answer this without the controller.
@@ -141,7 +131,7 @@ impl Gate for Access {
                 principal.require_sight(&self.directory.stream(stream).await?)?;
             }
             method if method.service == ControlCall::NUMBER => {
-                let quotas = self.quotas.table().of(ClientId::of(&principal.client));
+                let quotas = self.quotas.table().of(caller.client);
                 call.set_body(codec::encode(&OnBehalfOf { principal: principal.clone(), quotas }).into());
             }
             method if method.service == TokensCall::NUMBER => principal.require_cluster_admin()?,

@@ -118,7 +118,13 @@ mod tests {
     fn pending(bytes: u32) -> Pending {
         let source =
             Source::Shadow { txn: Default::default(), participant: Default::default(), offset: Offset(0) };
-        let append = Append { container: ContainerId(0), segment: SegmentId(0), bytes, source };
+        let append = Append {
+            container: ContainerId(0),
+            segment: SegmentId(0),
+            bytes,
+            source,
+            caller: Default::default(),
+        };
         Pending { append, events: vec![0; bytes as usize].into(), slot: Slot::unheard() }
     }
 

@@ -1,32 +1,43 @@
-//! Forgets anonymous writers that have long been idle, and the idlest when there are too many.
+//! Forgets anonymous writers that have long been idle.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_ledger::Urgency;
+use anabranch_model::{CallerId, Timestamp};
 
 use super::Container;
-use crate::state::Record;
+use crate::state::{Expiry, Record};
 
 /// Going through all the marks is worth it this many times in their lifetime.
 const SCANS_PER_LIFETIME: u32 = 8;
 
 pub(super) async fn expire_marks(container: Arc<Container>) {
     let Container { env, settings, .. } = &*container;
-    let mut next_scan = env.now();
+    // Each token's count of appends, and since when that has been the same.
+    let mut activity: BTreeMap<CallerId, (u64, Instant)> = BTreeMap::new();
     loop {
-        env.sleep(settings.log.upkeep_interval).await;
+        env.sleep(settings.log.upkeep_interval.max(settings.marks_for / SCANS_PER_LIFETIME)).await;
         let Ok(mut core) = container.serving() else { continue };
-        let marks = core.state().marks();
-        let is_crowded = marks.anonymous_writers() > settings.max_writers;
-        if !is_crowded && env.now() < next_scan {
-            continue;
-        }
-        next_scan = env.now() + settings.marks_for / SCANS_PER_LIFETIME;
-        let keep = if is_crowded { settings.max_writers / 4 * 3 } else { settings.max_writers };
-        if let Some(before) = marks.expiry(env.wall_clock() - settings.marks_for, keep) {
+        let (now, cutoff) = (env.now(), env.wall_clock() - settings.marks_for);
+        for expiry in core.state().marks().anonymous.expiries(cutoff) {
             env.count("marks_expired");
-            core.propose(Record::Expire(before), Urgency::Control);
-            container.work.notify_one();
+            core.propose(Record::Expire(expiry), Urgency::Control);
         }
+        // Stamps from the future never grow old, but their token falls silent, at the latest when it is revoked.
+        let with_since = |(caller, appends)| {
+            let unchanged = activity.get(&caller).filter(|(before, _)| *before == appends);
+            (caller, unchanged.copied().unwrap_or((appends, now)))
+        };
+        activity = core.state().marks().anonymous.activity().map(with_since).collect();
+        for (&caller, _) in activity.iter().filter(|(_, (_, since))| now - *since >= settings.marks_for) {
+            env.count("silent_token_expired");
+            core.propose(Record::Expire(Expiry { caller, through: Timestamp(u64::MAX) }), Urgency::Control);
+        }
+        if core.state().marks().can_compact(cutoff) {
+            core.propose(Record::CompactMarks { before: cutoff }, Urgency::Control);
+        }
+        container.work.notify_one();
     }
 }

@@ -23,6 +23,7 @@ mod turns;
 mod unread;
 mod uploads;
 mod window;
+mod writers;
 
 #[cfg(test)]
 mod tests;
@@ -33,10 +34,9 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anabranch_ledger::{Progress, Replicated, Stopped, Urgency};
-use anabranch_model::{ContainerId, Error, OwnerEpoch, Result, SegmentId, WriterId};
+use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
 use anabranch_platform::Env;
 use anabranch_storage::LongTerm;
-use anabranch_wire::calls::events::Mark;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
@@ -51,7 +51,7 @@ pub(crate) use self::select::Selection;
 pub(crate) use self::turns::Turns;
 use crate::Settings;
 use crate::rounds::Rounds;
-use crate::state::{Record, State};
+use crate::state::State;
 use crate::write::Pending;
 
 /// How many blocks of long-term objects are fetched at once, and how many reads may be waiting for them.
@@ -68,6 +68,8 @@ pub(crate) struct Surroundings {
     pub turns: Arc<Turns>,
     pub rounds: Arc<Rounds>,
     pub voucher_key: VoucherKey,
+    /// Only a secure cluster has any.
+    pub quotas: Option<watch::Receiver<Arc<QuotaTable>>>,
 }
 
 pub(crate) struct Container {
@@ -94,13 +96,14 @@ pub(crate) struct Container {
 
 impl Container {
     pub fn new(id: ContainerId, machine: Replicated<State>, surroundings: Surroundings) -> Self {
-        let Surroundings { env, settings, storage, cache_bytes, turns, rounds, voucher_key } = surroundings;
+        let Surroundings { env, settings, storage, cache_bytes, turns, rounds, voucher_key, quotas } =
+            surroundings;
         Self {
             id,
             epoch: machine.log().epoch(),
             progress: machine.log().watch(),
             fetches: Fetches::new(machine.log().reader()),
-            core: Mutex::new(Core::new(id, machine, &env, &settings, voucher_key)),
+            core: Mutex::new(Core::new(id, machine, &env, &settings, voucher_key, quotas)),
             work: Notify::new(),
             held: Notify::new(),
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
@@ -194,27 +197,6 @@ impl Container {
     /// Waits until all that [`Container::inspect`] has shown is durable.
     pub async fn settle(&self) -> Result<()> {
         self.durably(Urgency::Data, |_| Ok(())).await
-    }
-
-    pub async fn marks(&self, writer: WriterId, segments: &[SegmentId]) -> Result<Vec<Mark>> {
-        let mark = |state: &State, id| {
-            let segment = state.segment(id)?;
-            let sequence = state.marks().mark(segment.stream, writer, id);
-            Ok(Mark { sequence, sealed: segment.is_sealed(), stored: false })
-        };
-        self.durably(Urgency::Control, |core| segments.iter().map(|id| mark(core.state(), *id)).collect())
-            .await
-    }
-
-    pub async fn forget(&self, writer: WriterId, segments: &[SegmentId]) -> Result<()> {
-        let forget = |core: &mut Core| {
-            let streams = segments.iter().map(|id| Ok(core.state().segment(*id)?.stream));
-            for stream in streams.collect::<Result<std::collections::BTreeSet<_>>>()? {
-                core.propose(Record::Forget { stream, writer }, Urgency::Control);
-            }
-            Ok(())
-        };
-        self.durably(Urgency::Control, forget).await
     }
 
     pub fn report(&self) -> ContainerReport {

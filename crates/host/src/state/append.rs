@@ -7,12 +7,15 @@
 //! | a carried piece | the transaction is open, and `from` is as far as the piece has come | how far that is |
 
 use anabranch_ledger::BodyPlace;
-use anabranch_model::{Error, EventHeader, KeyHash, KeyRange, Lsn, Offset, Result, SegmentId, ShadowId};
+use anabranch_model::{
+    CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, Lsn, Offset, Resource, Result, SegmentId,
+    ShadowId, WriterId,
+};
 use anabranch_wire::calls::events::{Append, Mark, Outcome, Sequenced, Source};
 
-use super::marks::MarkUpdate;
+use super::marks::{MarkUpdate, Marks};
 use super::run::{Extent, ObjectNumber, Run, RunId};
-use super::{Record, SegmentState, Shadow, State};
+use super::{Limits, Record, SegmentState, Shadow, State};
 
 pub(crate) struct Verdict {
     /// `None` if the append is not stored.
@@ -27,21 +30,21 @@ impl State {
         &self,
         append: &Append,
         events: &[u8],
-        max_named: usize,
+        limits: &Limits,
         saw: impl FnMut(KeyHash),
     ) -> Result<Verdict> {
         let (id, segment) = (append.segment, self.segment(append.segment)?);
         let bytes = u64::from(append.bytes);
         let verdict = match append.source {
             Source::Carried { shadow, from, to } if from < to && bytes <= to - from && shadow.origin < id => {
-                self.judge_shadow(id, segment, shadow, from..to, bytes)
+                self.judge_shadow(append, segment, shadow, from..to)
             }
             Source::Writer(sequenced) if bytes > 0 => {
-                self.judge_writer(id, segment, &sequenced, max_named)?
+                self.judge_writer(id, segment, append.caller, &sequenced, limits)?
             }
             Source::Shadow { txn, participant, offset } if bytes > 0 => {
                 let to = Offset(offset.0.saturating_add(bytes));
-                self.judge_shadow(id, segment, ShadowId { txn, origin: id, participant }, offset..to, bytes)
+                self.judge_shadow(append, segment, ShadowId { txn, origin: id, participant }, offset..to)
             }
             _ => {
                 return Err(Error::Invalid(
@@ -50,6 +53,7 @@ impl State {
             }
         };
         if verdict.record.is_some() {
+            self.require_room_for_shadow(append, limits)?;
             check_events(events, segment.range, saw)?;
         }
         Ok(verdict)
@@ -57,14 +61,13 @@ impl State {
 
     /// Refuses to begin a shadow beyond the limit. Waiting would not help transactions that each hold a part of the
     /// room. Carried pieces count but are never refused, since a commit needs them, and then frees them.
-    pub fn require_room_for_shadow(&self, append: &Append, max_shadows: usize) -> Result<()> {
-        let Source::Shadow { txn, participant, .. } = append.source else { return Ok(()) };
-        let shadow = ShadowId { txn, origin: append.segment, participant };
-        if self.shadows.len() >= max_shadows && self.shadow(shadow).is_none() {
-            let advice = "keep fewer transactions open, or write each to fewer segments";
-            return Err(Error::Invalid(format!("a container has {max_shadows} shadows already; {advice}")));
+    pub fn require_room_for_shadow(&self, append: &Append, limits: &Limits) -> Result<()> {
+        let Source::Shadow { txn, participant, offset: Offset(0) } = append.source else { return Ok(()) };
+        if self.shadow(ShadowId { txn, origin: append.segment, participant }).is_some() {
+            return Ok(());
         }
-        Ok(())
+        let client = append.caller.client;
+        self.shadows_held.require_room(client, limits.of(client, Resource::Shadows))
     }
 
     /// The keys of an append's events, unless it has none, or any that could not be stored.
@@ -76,14 +79,21 @@ impl State {
 
     /// For a shadow's append whose [`State::keys`] were sound, and which lies `at` this place in an object that has
     /// been recorded. `None` means that it must take the log, where earlier events of the shadow still are.
-    pub fn judge_bypassing(&self, append: &Append, (within, at): (ObjectNumber, u32)) -> Option<Verdict> {
+    pub fn judge_bypassing(
+        &self,
+        append: &Append,
+        (within, at): (ObjectNumber, u32),
+        limits: &Limits,
+    ) -> Option<Verdict> {
         let Source::Shadow { txn, participant, offset } = append.source else { return None };
         let (id, bytes) = (append.segment, append.bytes);
         let shadow = ShadowId { txn, origin: id, participant };
         let covers = offset..Offset(offset.0.saturating_add(bytes.into()));
-        let verdict = self.judge_shadow(id, self.segment(id).ok()?, shadow, covers, bytes.into());
+        self.require_room_for_shadow(append, limits).ok()?;
+        let verdict = self.judge_shadow(append, self.segment(id).ok()?, shadow, covers);
         let extent = Extent { start: offset.0, bytes, within, at };
-        let record = verdict.record.map(|_| Record::Bypassed { shadow, extent });
+        let record =
+            verdict.record.map(|_| Record::Bypassed { shadow, client: append.caller.client, extent });
         self.shadow(shadow).is_none_or(|run| run.logged.is_empty()).then_some(Verdict { record, ..verdict })
     }
 
@@ -91,14 +101,25 @@ impl State {
         &self,
         id: SegmentId,
         segment: &SegmentState,
+        caller: CallerId,
         append: &Sequenced,
-        max_named: usize,
+        limits: &Limits,
     ) -> Result<Verdict> {
         if append.previous.max(append.acknowledged) >= append.first || append.first > append.last {
             return Err(Error::Invalid("an append's sequence numbers must rise".into()));
         }
-        let Some(mark) = self.marks.mark_for(segment.stream, id, append) else {
-            return Ok(Verdict { record: None, outcome: Outcome::Stale });
+        let (Marks { anonymous, named }, stream) = (&self.marks, segment.stream);
+        let mark = match append.writer {
+            WriterId::Named(name, generation) => named.mark_for((stream, name), generation, id)?,
+            WriterId::Anonymous(writer) => match anonymous.mark_for(caller, (stream, writer), id, append) {
+                Some(mark) => mark,
+                None if anonymous.fresh_stamp(caller).is_none() => {
+                    return Err(Error::Invalid(
+                        "this token has sent the last stamp that there is; use another".into(),
+                    ));
+                }
+                None => return Ok(Verdict { record: None, outcome: Outcome::Stale }),
+            },
         };
         let sealed = segment.is_sealed();
         // What the writer has seen acknowledged is stored, whether or not this container has been told before.
@@ -107,25 +128,27 @@ impl State {
             let outcome = Outcome::Mark(Mark { sequence: mark, sealed, stored: false });
             return Ok(Verdict { record: None, outcome });
         }
-        if !self.marks.has_room_for(segment.stream, append.writer, max_named) {
-            let advice = "forget those that have finished, or raise max-writers";
-            return Err(Error::Invalid(format!(
-                "a container has {max_named} named writers already; {advice}"
-            )));
+        if let WriterId::Named(name, _) = append.writer {
+            named.require_room_for(
+                (stream, name),
+                id,
+                append,
+                limits.of(caller.client, Resource::NamedWriters),
+            )?;
         }
-        let record = Record::Append { segment: id, mark: append.into() };
+        let record = Record::Append { segment: id, mark: MarkUpdate::new(caller, append) };
         let outcome = Outcome::Mark(Mark { sequence: append.last, sealed, stored: true });
         Ok(Verdict { record: Some(record), outcome })
     }
 
     fn judge_shadow(
         &self,
-        id: SegmentId,
+        append: &Append,
         segment: &SegmentState,
         shadow: ShadowId,
         covers: std::ops::Range<Offset>,
-        bytes: u64,
     ) -> Verdict {
+        let (id, client, bytes) = (append.segment, append.caller.client, u64::from(append.bytes));
         if self.open_transactions.has_ended(shadow.txn) {
             return Verdict { record: None, outcome: Outcome::Ended };
         }
@@ -140,7 +163,7 @@ impl State {
             };
         }
         Verdict {
-            record: Some(Record::Shadow { segment: id, shadow, mark: covers.end }),
+            record: Some(Record::Shadow { segment: id, shadow, client, mark: covers.end }),
             outcome: Outcome::Shadow { mark: covers.end, length: length + bytes, sealed, voucher: None },
         }
     }
@@ -156,10 +179,11 @@ impl State {
         &mut self,
         id: SegmentId,
         shadow: ShadowId,
+        client: ClientId,
         mark: Offset,
         body: BodyPlace,
     ) {
-        let run = self.advance_shadow(id, shadow, mark);
+        let run = self.advance_shadow(id, shadow, client, mark);
         if body.bytes > 0 {
             let &Run { stream, length, .. } = self.runs.get(run);
             self.runs.append(run, body);
@@ -167,15 +191,24 @@ impl State {
         }
     }
 
-    pub(super) fn append_bypassed(&mut self, shadow: ShadowId, extent: Extent<ObjectNumber>, lsn: Lsn) {
-        let run = self.advance_shadow(shadow.origin, shadow, Offset(extent.end()));
+    pub(super) fn append_bypassed(
+        &mut self,
+        shadow: ShadowId,
+        client: ClientId,
+        extent: Extent<ObjectNumber>,
+        lsn: Lsn,
+    ) {
+        let run = self.advance_shadow(shadow.origin, shadow, client, Offset(extent.end()));
         self.runs.append_tiered(run, extent, lsn);
     }
 
-    fn advance_shadow(&mut self, id: SegmentId, shadow: ShadowId, mark: Offset) -> RunId {
+    fn advance_shadow(&mut self, id: SegmentId, shadow: ShadowId, client: ClientId, mark: Offset) -> RunId {
         let segment = self.segments.get_mut(&id).expect("an append was judged");
         segment.shadow_appends += u64::from(shadow.origin == id);
-        let create = || Shadow { run: self.runs.create(segment.stream, id), mark };
+        let create = || {
+            self.shadows_held.change(client, 0, 1);
+            Shadow { client, run: self.runs.create(segment.stream, id), mark }
+        };
         let shadow = self.shadows.entry((shadow, id)).or_insert_with(create);
         shadow.mark = mark;
         shadow.run

@@ -4,6 +4,7 @@
 
 mod append;
 mod archive;
+mod holdings;
 mod marks;
 mod orders;
 mod run;
@@ -19,13 +20,18 @@ use std::sync::Arc;
 
 use anabranch_ledger::{BodyPlace, Machine};
 use anabranch_model::{
-    Error, Offset, OrderNumber, Result, SegmentId, ShadowId, StreamId, Timestamp, WriterId,
+    ClientId, Error, Offset, OrderNumber, Resource, Result, SegmentId, ShadowId, StreamId, Timestamp, Usage,
+    WriterName,
 };
+use anabranch_wire::calls::events::WriterChange;
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::append::Verdict;
 pub(crate) use self::archive::{Archived, Holder, Page, PageRef, locate_in};
+use self::holdings::Holdings;
+pub(crate) use self::holdings::Limits;
+pub(crate) use self::marks::Expiry;
 use self::marks::{MarkUpdate, Marks};
 use self::run::{Extent, RunId, Runs};
 pub(crate) use self::run::{Located, ObjectNumber, Whereabouts};
@@ -40,6 +46,7 @@ pub(crate) struct State {
     newest_segment: Option<SegmentId>,
     /// Each shadow or carried piece, by the segment that it lies beside.
     shadows: BTreeMap<(ShadowId, SegmentId), Shadow>,
+    shadows_held: Holdings,
     open_transactions: Arc<OpenTransactions>,
     runs: Runs,
     shelves: BTreeMap<StreamId, Shelf>,
@@ -52,9 +59,18 @@ pub(crate) struct State {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Shadow {
+    /// Whom it counts against. A carried piece counts only towards the total.
+    client: ClientId,
     run: RunId,
     /// How much of the original shadow is accounted for. For the original, that is its length.
     mark: Offset,
+}
+
+impl Shadow {
+    fn discard(self, runs: &mut Runs, held: &mut Holdings) {
+        runs.remove(self.run);
+        held.change(self.client, 1, 0);
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,11 +84,13 @@ pub(crate) enum Record {
     Shadow {
         segment: SegmentId,
         shadow: ShadowId,
+        client: ClientId,
         mark: Offset,
     },
     /// Events for a shadow that are in an object already.
     Bypassed {
         shadow: ShadowId,
+        client: ClientId,
         extent: Extent<ObjectNumber>,
     },
     /// The next order.
@@ -80,11 +98,16 @@ pub(crate) enum Record {
     /// The controller has logged the results up to this order.
     Logged(OrderNumber),
     Tiered(Tiered),
-    /// Drops the marks of anonymous writers whose newest stamp is older than this.
-    Expire(Timestamp),
-    Forget {
+    Expire(Expiry),
+    /// Stops keeping apart the tokens that have no writers, and whose stamps were all earlier than this.
+    CompactMarks {
+        before: Timestamp,
+    },
+    ChangeWriter {
+        client: ClientId,
         stream: StreamId,
-        writer: WriterId,
+        name: WriterName,
+        change: WriterChange,
     },
 }
 
@@ -95,13 +118,20 @@ impl Machine for State {
     fn apply(&mut self, record: Record, body: BodyPlace) {
         match record {
             Record::Append { segment, mark } => self.append(segment, &mark, body),
-            Record::Shadow { segment, shadow, mark } => self.append_to_shadow(segment, shadow, mark, body),
-            Record::Bypassed { shadow, extent } => self.append_bypassed(shadow, extent, body.lsn),
+            Record::Shadow { segment, shadow, client, mark } => {
+                self.append_to_shadow(segment, shadow, client, mark, body)
+            }
+            Record::Bypassed { shadow, client, extent } => {
+                self.append_bypassed(shadow, client, extent, body.lsn)
+            }
             Record::Order(order) => self.obey(order),
             Record::Logged(logged) => self.lengths.retain(|(order, ..)| *order > logged),
             Record::Tiered(tiered) => self.note_tiered(&tiered),
-            Record::Expire(before) => self.marks.expire(before),
-            Record::Forget { stream, writer } => self.marks.forget(stream, writer),
+            Record::Expire(expiry) => self.marks.anonymous.expire(expiry),
+            Record::CompactMarks { before } => self.marks.compact(before),
+            Record::ChangeWriter { client, stream, name, change } => {
+                self.marks.named.change(client, (stream, name), change)
+            }
         }
     }
 }
@@ -124,6 +154,20 @@ impl State {
 
     pub fn marks(&self) -> &Marks {
         &self.marks
+    }
+
+    pub fn usage(&self) -> BTreeMap<ClientId, Usage> {
+        let mut usage: BTreeMap<_, Usage> = BTreeMap::new();
+        for (resource, holdings) in [
+            (Resource::NamedWriters, self.marks.named.held()),
+            (Resource::AnonymousWriters, self.marks.anonymous.held()),
+            (Resource::Shadows, &self.shadows_held),
+        ] {
+            for (client, held) in holdings.clients() {
+                usage.entry(client).or_default().0.insert(resource, held);
+            }
+        }
+        usage
     }
 
     pub fn runs(&self) -> &Runs {

@@ -45,6 +45,7 @@ impl State {
             }
             Order::Delete { stream } => self.delete(stream),
             Order::Sweep(open) => self.sweep(open),
+            Order::FreeClient(client) => self.marks.drop_client(client),
         }
     }
 
@@ -61,6 +62,7 @@ impl State {
                     id.txn
                 );
             };
+            self.shadows_held.change(shadow.client, 1, 0);
             self.runs.cut_to(shadow.run, piece.length.0);
             self.segments.get_mut(&piece.segment).expect(ORDERED).merge(shadow.run, commit, &mut self.runs);
         }
@@ -68,17 +70,17 @@ impl State {
 
     fn sweep(&mut self, open: Arc<OpenTransactions>) {
         let ended = self.shadows.extract_if(.., |(shadow, _), _| open.has_ended(shadow.txn));
-        ended.for_each(|(_, shadow)| self.runs.remove(shadow.run));
+        ended.for_each(|(_, shadow)| shadow.discard(&mut self.runs, &mut self.shadows_held));
         self.open_transactions = open;
     }
 
     fn delete(&mut self, stream: StreamId) {
         let shadows = self.shadows.extract_if(.., |(_, beside), _| self.segments[beside].stream == stream);
-        shadows.for_each(|(_, shadow)| self.runs.remove(shadow.run));
+        shadows.for_each(|(_, shadow)| shadow.discard(&mut self.runs, &mut self.shadows_held));
         let segments = self.segments.extract_if(.., |_, segment| segment.stream == stream);
         segments.for_each(|(_, segment)| segment.delete(&mut self.runs));
         self.shelves.remove(&stream);
-        self.marks.forget_stream(stream);
+        self.marks.drop_stream(stream);
     }
 }
 

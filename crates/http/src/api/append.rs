@@ -7,13 +7,13 @@ use anabranch_client::{Ack, Stream};
 use anabranch_model::{Error, ErrorKind, Event, Result, Sequence};
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
 use bytes::BytesMut;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::body::Received;
 use super::caller::Target;
+use super::writers::Generation;
 use super::{Gateway, Parameters};
 use crate::failure::Answer;
 use crate::json::{self, Given, invalid};
@@ -26,11 +26,12 @@ pub struct Options {
     key: Option<String>,
     key_base64: Option<String>,
     writer: Option<String>,
+    generation: Option<Generation>,
     sequence: Option<NonZeroU64>,
 }
 
 struct Batch {
-    writer: Option<String>,
+    writer: Option<(String, Generation)>,
     /// Of events that bring none.
     key: Vec<u8>,
     next: Option<Sequence>,
@@ -71,25 +72,14 @@ pub async fn batch(
     batch.store(&target).await
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Named {
-    writer: String,
-}
-
-pub async fn forget_writer(
-    target: Target,
-    Parameters(Named { writer }): Parameters<Named>,
-) -> Answer<StatusCode> {
-    target.open().await?.forget_writer(&writer).await?;
-    Ok(StatusCode::NO_CONTENT)
-}
-
 impl Batch {
-    fn new(Options { key, key_base64, writer, sequence }: Options) -> Result<Self> {
-        if writer.as_deref() == Some("") {
-            return Err(invalid("`writer` is empty"));
+    fn new(Options { key, key_base64, writer, generation, sequence }: Options) -> Result<Self> {
+        if writer.is_some() != generation.is_some() {
+            return Err(invalid(
+                "`writer` and `generation` go together; POST to .../writer to get the generation",
+            ));
         }
+        let writer = writer.zip(generation);
         let key = json::either("key", key, key_base64)?.unwrap_or_default();
         Ok(Self { writer, key, next: sequence.map(|first| Sequence(first.get())), events: Vec::new() })
     }
@@ -127,9 +117,9 @@ impl Batch {
 
     async fn write(&self, target: &Target, stream: &Stream) -> Answer {
         let mut acks = Vec::new();
-        let skipped = if let Some(name) = &self.writer {
+        let skipped = if let Some((name, generation)) = &self.writer {
             let (first, last) = (self.events[0].0, self.events[self.events.len() - 1].0);
-            let mut writer = target.take_writer(stream, name, first).await?;
+            let mut writer = target.take_writer(stream, name, generation.within(stream)?, first).await?;
             let skipped_before = writer.counts().skipped;
             for (sequence, event) in &self.events {
                 acks.push(writer.write_event(*sequence, event.clone()).await);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{Client, NamedWriter, Settings, Stream};
-use anabranch_model::{Sequence, StreamId, StreamName, TokenHash, WriterId};
+use anabranch_model::{Sequence, StreamId, StreamName, TokenHash, WriterGeneration, WriterId, WriterName};
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
 use lru::LruCache;
@@ -119,15 +119,23 @@ impl Target {
     }
 
     /// A writer that can go on from `first`. A replay gets a new life of it, which skips what is stored.
-    pub async fn take_writer(&self, stream: &Stream, name: &str, first: Sequence) -> Answer<NamedWriter> {
-        let idle = self.caller.writers.0.lock().pop(&(stream.id(), WriterId::named(name)));
+    pub async fn take_writer(
+        &self,
+        stream: &Stream,
+        name: &str,
+        generation: WriterGeneration,
+        first: Sequence,
+    ) -> Answer<NamedWriter> {
+        let id = WriterId::Named(WriterName::of(name), generation);
+        let idle = self.caller.writers.0.lock().pop(&(stream.id(), id));
         match idle {
             Some((writer, last)) if last < first => Ok(writer),
-            _ => stream.named_writer(name).await.map_err(Failure::harmless),
+            _ => stream.resume_writer(name, generation).await.map_err(Failure::harmless),
         }
     }
 
     pub fn keep_writer(&self, stream: &Stream, name: &str, writer: NamedWriter, last: Sequence) {
-        self.caller.writers.0.lock().put((stream.id(), WriterId::named(name)), (writer, last));
+        let id = WriterId::Named(WriterName::of(name), writer.generation());
+        self.caller.writers.0.lock().put((stream.id(), id), (writer, last));
     }
 }

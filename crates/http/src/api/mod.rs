@@ -5,6 +5,7 @@ mod body;
 mod caller;
 mod read;
 mod streams;
+mod writers;
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use axum::Router;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::header;
 use axum::http::request::Parts;
-use axum::routing::{delete, get, post, put};
+use axum::routing::{get, post, put};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
@@ -50,7 +51,7 @@ pub fn routes(env: &Env, host: Address) -> Router {
         .route("/v1/streams/{stream}/events", get(read::page).post(append::event))
         .route("/v1/streams/{stream}/batch", post(append::batch))
         .route("/v1/streams/{stream}/follow", get(read::follow))
-        .route("/v1/streams/{stream}/writer", delete(append::forget_writer))
+        .route("/v1/streams/{stream}/writer", post(writers::open).delete(writers::forget))
         .with_state(Arc::new(gateway))
 }
 

@@ -72,7 +72,6 @@ fn draw_host(log: &LogSettings, rng: &mut Rng) -> anabranch_host::Settings {
         cache_for: millis(rng, &[0, 500, 15_000]),
         collect_interval: millis(rng, &[200, 500]),
         marks_for: millis(rng, &[300, 3000, 3_600_000]),
-        max_clock_error: Duration::ZERO,
         max_writers: rng.pick(&[4, 1000]),
         ..Default::default()
     }

@@ -160,7 +160,13 @@ fn events_in_an_object_are_neither_acknowledged_nor_verified_until_the_log_has_t
         let event = Event::encode(&mut BytesMut::new(), b"key", b"", env.wall_clock()).unwrap();
         let body = [event.encoded().clone()];
         let source = Source::Shadow { txn, participant, offset: Offset(0) };
-        let appends = vec![Append { container, segment, bytes: body[0].len() as u32, source }];
+        let appends = vec![Append {
+            container,
+            segment,
+            bytes: body[0].len() as u32,
+            source,
+            caller: Default::default(),
+        }];
         let shadows = vec![(ShadowId { txn, origin: segment, participant }, Offset(body[0].len() as u64))];
         let verify = Verify { container, shadows };
 

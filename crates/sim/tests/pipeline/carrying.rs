@@ -102,7 +102,13 @@ fn a_carry_does_not_read_a_shadow_that_a_late_append_has_made_again_after_its_me
         let Segment { id: segment, container, .. } = rig.stream.map().await.unwrap().segments[0];
         let source = Source::Shadow { txn: transaction.id(), participant: Participant(0), offset: Offset(0) };
         let body = [event.encoded().clone()];
-        let appends = vec![Append { container, segment, bytes: body[0].len() as u32, source }];
+        let appends = vec![Append {
+            container,
+            segment,
+            bytes: body[0].len() as u32,
+            source,
+            caller: Default::default(),
+        }];
         let address = rig.deployment.host_addresses().swap_remove(0);
         let host = Peer::new(&env, address, PeerSettings { cluster: None, patience: AGES });
         let merge_and_append_again = async {

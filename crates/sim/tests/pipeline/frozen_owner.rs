@@ -36,7 +36,7 @@ fn append_at(rig: &Rig, host: &Peer, segment: Segment) -> impl Future<Output = O
     let event = Event::encode(&mut BytesMut::new(), &key, &payload, now).unwrap().encoded().clone();
     let (none, one) = (Sequence(0), Sequence(1));
     let source = Source::Writer(Sequenced {
-        writer: WriterId::named("loyal"),
+        writer: WriterId::Anonymous([1; 16]),
         previous: none,
         first: one,
         last: one,
@@ -44,8 +44,13 @@ fn append_at(rig: &Rig, host: &Peer, segment: Segment) -> impl Future<Output = O
         oldest_stamp: now,
         newest_stamp: now,
     });
-    let append =
-        Append { container: segment.container, segment: segment.id, bytes: event.len() as u32, source };
+    let append = Append {
+        container: segment.container,
+        segment: segment.id,
+        bytes: event.len() as u32,
+        source,
+        caller: Default::default(),
+    };
     let reply = host.call_with(
         &Write { relayed: true, from_relay: false, leisure_ms: 0, appends: vec![append] },
         &[event],

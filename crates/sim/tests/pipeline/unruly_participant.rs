@@ -50,7 +50,13 @@ impl Unruly {
     ) -> impl Future<Output = Option<Offset>> + use<> {
         let (offset, end) = (self.offset(events.start), self.offset(events.end));
         let source = Source::Shadow { txn: self.txn, participant: Participant(0), offset };
-        let append = Append { container: to.container, segment: to.id, bytes: (end - offset) as u32, source };
+        let append = Append {
+            container: to.container,
+            segment: to.id,
+            bytes: (end - offset) as u32,
+            source,
+            caller: Default::default(),
+        };
         let write = Write { relayed: true, from_relay: false, leisure_ms, appends: vec![append] };
         let reply = self.host.call_with(&write, &self.events[events]);
         async {

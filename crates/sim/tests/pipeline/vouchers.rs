@@ -24,7 +24,13 @@ async fn ask_for_voucher(rig: &Rig, host: &Peer, txn: TxnId, segment: Segment) -
     let event = Event::encode(&mut BytesMut::new(), b"", b"", rig.world.env().wall_clock()).unwrap();
     let source = Source::Shadow { txn, participant: Participant(0), offset: Offset(1) };
     let bytes = event.encoded().len() as u32;
-    let appends = vec![Append { container: segment.container, segment: segment.id, bytes, source }];
+    let appends = vec![Append {
+        container: segment.container,
+        segment: segment.id,
+        bytes,
+        source,
+        caller: Default::default(),
+    }];
     let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends };
     match host.call_with(&write, &[event.encoded().clone()]).await.unwrap().0.outcomes[0] {
         Outcome::Shadow { mark, voucher: Some(voucher), .. } => (mark, voucher),

@@ -1,8 +1,8 @@
 //! Writing and reading events. Any host takes any of these, and relays what is not its own.
 
 use anabranch_model::{
-    Address, CommitNumber, ContainerId, Error, KeyRange, Offset, Participant, Segment, SegmentId, Sequence,
-    ShadowId, Timestamp, TxnId, WriterId,
+    Address, CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, Participant, Segment,
+    SegmentId, Sequence, ShadowId, Timestamp, TxnId, WriterGeneration, WriterId, WriterName, WritersRevision,
 };
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +12,8 @@ crate::service! {
     EventsCall = 4 {
         1: Write -> Written,
         2: Subscribe -> Delivery,
-        3: GetMarks -> Vec<Mark>,
-        4: ForgetWriter -> (),
+        3: GetMarks -> (Registration, Vec<Mark>),
+        4: ChangeWriter -> Registration,
         5: GetRoutes -> Routes,
     }
 }
@@ -44,6 +44,8 @@ pub struct Append {
     pub segment: SegmentId,
     pub bytes: u32,
     pub source: Source,
+    /// Whom it counts against. The first host fills it in, whatever the client has put here.
+    pub caller: CallerId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,8 +83,18 @@ pub struct Sequenced {
 pub struct Written {
     /// One for each append.
     pub outcomes: Vec<Outcome>,
-    /// A stamp that every container in this batch would now accept.
+    /// The store's time.
     pub stamp: Timestamp,
+    /// Where an append's container would refuse that stamp from its caller: the append's index, and one that it would
+    /// accept. A relay must keep these apart, or one client's false stamps would be passed on to others.
+    pub later_stamps: Vec<(u32, Timestamp)>,
+}
+
+impl Written {
+    /// A stamp that every container in this batch would now accept.
+    pub fn fresh_stamp(&self) -> Timestamp {
+        self.later_stamps.iter().map(|(_, stamp)| *stamp).fold(self.stamp, Ord::max)
+    }
 }
 
 /// Every outcome but `Failed` tells of durable state, as it was at some time after the append arrived.
@@ -119,22 +131,48 @@ pub struct Mark {
     pub stored: bool,
 }
 
-/// A named writer's marks in some segments of one container, in the same order.
+/// What a container knows of a name in one stream, with its marks in some of that stream's segments, in the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMarks {
     pub relayed: bool,
     pub container: ContainerId,
-    pub writer: WriterId,
+    pub name: WriterName,
     pub segments: Vec<SegmentId>,
 }
 
-/// Drops a named writer's marks in some segments. Anything that it then replays would be stored again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    /// The only one whose appends the container takes.
+    pub generation: Option<WriterGeneration>,
+    pub revision: WritersRevision,
+}
+
+impl Registration {
+    /// Higher than any that this container has issued, and no higher than any that it will after the next change.
+    pub fn next_generation(&self) -> WriterGeneration {
+        WriterGeneration(self.revision.0)
+    }
+}
+
+/// Changes what a container knows of a name, in the stream that `segment` is in. The reply is how things then stand.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ForgetWriter {
+pub struct ChangeWriter {
     pub relayed: bool,
     pub container: ContainerId,
-    pub writer: WriterId,
-    pub segments: Vec<SegmentId>,
+    pub segment: SegmentId,
+    /// As [`Append::caller`].
+    pub client: ClientId,
+    pub name: WriterName,
+    pub change: WriterChange,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriterChange {
+    /// Lets `generation` append, and drops any other's marks. Nothing happens if the name may have been registered or
+    /// forgotten since the revision that the caller has `seen`, so a late copy brings no writer back.
+    Register { generation: WriterGeneration, seen: WritersRevision },
+    /// Drops the name's marks if its generation is lower than `before`, so a late copy spares the name's next use.
+    Forget { before: WriterGeneration },
 }
 
 /// A stream of [`Delivery`]s: a segment's events in `range`, from `from` on, as they become durable.

@@ -1,11 +1,12 @@
 //! What the controller asks of a host. It sends only what is durable in its own log.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use anabranch_model::{
-    Address, BootId, CommitNumber, ContainerId, Latencies, NodeName, Offset, OrderNumber, OwnerEpoch,
-    Segment, SegmentId, ShadowId, StreamId, StreamMap, TxnId,
+    Address, BootId, ClientId, CommitNumber, ContainerId, Latencies, NodeName, Offset, OrderNumber,
+    OwnerEpoch, Segment, SegmentId, ShadowId, StreamId, StreamMap, TxnId, Usage,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,7 @@ crate::service! {
         4: Verify -> Vec<TxnId>,
         5: Carry -> Result<Vec<Piece>, FalseReceipt>,
         6: CarryAhead -> (),
+        7: GetClientUsage -> BTreeMap<ClientId, Usage>,
     }
 }
 
@@ -142,6 +144,9 @@ pub enum Order {
     Delete { stream: StreamId },
     /// Drops the shadows of ended transactions, and refuses any more.
     Sweep(Arc<OpenTransactions>),
+    /// Drops the marks of all a client's writers, and refuses their late appends. Its shadows go with the sweep that
+    /// follows the end of its transactions.
+    FreeClient(ClientId),
 }
 
 /// Every transaction before `next` has ended, unless it is in `open`.
@@ -204,4 +209,10 @@ pub struct CarryAhead {
     pub container: ContainerId,
     /// The coming epoch, whose segments have been created.
     pub map: Arc<StreamMap>,
+}
+
+/// What each client holds in a container. Clients that hold nothing are left out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetClientUsage {
+    pub container: ContainerId,
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{ClientId, Principal, Result, Secret};
+use anabranch_model::{CallerId, ClientId, Principal, Result, Secret};
 use async_trait::async_trait;
 
 use super::Unparsed;
@@ -18,5 +18,5 @@ pub trait Gate: Send + Sync + 'static {
     async fn revoked(&self, token: &Secret);
 
     /// Allows a call, perhaps having amended it. The connection's later calls wait, so they stay in order.
-    async fn screen(&self, principal: &Principal, call: &mut Unparsed) -> Result<()>;
+    async fn screen(&self, caller: CallerId, principal: &Principal, call: &mut Unparsed) -> Result<()>;
 }

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{ClientId, ClusterId, Error, Principal, Secret};
+use anabranch_model::{CallerId, ClientId, ClusterId, Error, Principal, Secret};
 use anabranch_platform::{Backoff, Caller, Env, Listener, Socket};
 use futures::future::OptionFuture;
 use tokio::io::AsyncWriteExt;
@@ -46,6 +46,7 @@ struct Admitted {
 struct Guest {
     gate: Arc<dyn Gate>,
     token: Secret,
+    id: CallerId,
     principal: Arc<Principal>,
 }
 
@@ -147,7 +148,8 @@ impl Server {
             (Caller::Anyone, _) => Ok(self.seat(None)?),
             (Caller::Bearer(token), Some(gate)) => match gate.authenticate(&token).await {
                 Ok(principal) => {
-                    self.seat(Some(Guest { gate, token, principal })).ok_or(Denial::TooManyConnections)
+                    let id = CallerId { client: ClientId::of(&principal.client), token: token.hash().id() };
+                    self.seat(Some(Guest { gate, token, id, principal })).ok_or(Denial::TooManyConnections)
                 }
                 Err(Error::Denied(_)) => Err(Denial::BadToken),
                 Err(_) => return None,
@@ -169,7 +171,7 @@ impl Server {
     }
 
     fn seat(&self, guest: Option<Guest>) -> Option<Admitted> {
-        let client = guest.as_ref().map(|guest| ClientId::of(&guest.principal.client));
+        let client = guest.as_ref().map(|guest| guest.id.client);
         let quota =
             guest.as_ref().zip(client).map_or(u64::MAX, |(it, client)| it.gate.connection_quota(client));
         let seat = self.crowd.seat(client, quota);
@@ -281,7 +283,7 @@ impl Server {
             return Err(Error::Unavailable("the server has too many calls in hand".into()));
         }
         match guest {
-            Some(Guest { gate, principal, .. }) => gate.screen(principal, call).await,
+            Some(Guest { gate, id, principal, .. }) => gate.screen(*id, principal, call).await,
             None => Ok(()),
         }
     }

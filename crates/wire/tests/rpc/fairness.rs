@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use anabranch_model::{Address, ClientId, Error, ErrorKind, Principal, Result, Secret};
+use anabranch_model::{Address, CallerId, ClientId, Error, ErrorKind, Principal, Result, Secret};
 use anabranch_platform::{Caller, Shield, Socket};
 use anabranch_wire::rpc::{Gate, Inbound, PROTOCOL_VERSION, Peer, Server, ServerLimits, Unparsed};
 use anabranch_world::World;
@@ -56,7 +56,7 @@ impl Gate for OpenGate {
         std::future::pending().await
     }
 
-    async fn screen(&self, _: &Principal, _: &mut Unparsed) -> Result<()> {
+    async fn screen(&self, _: CallerId, _: &Principal, _: &mut Unparsed) -> Result<()> {
         Ok(())
     }
 }

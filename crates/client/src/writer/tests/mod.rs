@@ -5,7 +5,9 @@ mod stories;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, ErrorKind, Event, Result, Sequence, Timestamp, WriterId};
+use anabranch_model::{
+    Error, ErrorKind, Event, Result, Sequence, Timestamp, WriterGeneration, WriterId, WriterName,
+};
 use anabranch_wire::calls::events::Outcome;
 use tokio::sync::oneshot;
 
@@ -16,6 +18,7 @@ use crate::append::{Appender, StoreClock};
 use store::Store;
 
 const LINGER: Duration = Duration::from_millis(2);
+const TILL: WriterId = WriterId::Named(WriterName([1; 16]), WriterGeneration(0));
 
 fn lost() -> Outcome {
     Outcome::Failed(Error::Interrupted("lost".into()))
@@ -82,5 +85,5 @@ impl Life {
 }
 
 fn named(id: WriterId) -> Option<WriterId> {
-    matches!(id, WriterId::Named(_)).then_some(id)
+    matches!(id, WriterId::Named(..)).then_some(id)
 }

@@ -6,7 +6,7 @@ use anabranch_model::{Error, ErrorKind, Event, WriterId};
 use anabranch_wire::calls::events::Outcome;
 use fastrand::Rng;
 
-use super::{Life, Store, lost, named};
+use super::{Life, Store, TILL, lost, named};
 use crate::append::{Appender, Parcel, Ticket};
 use crate::testing::{KEYS, by_key, event, some_instant, take_any};
 
@@ -131,7 +131,7 @@ fn every_event_is_stored_once_and_in_order_whatever_the_network_and_the_scales_d
 
 #[test]
 fn a_named_writer_may_replay_its_outbox_while_its_earlier_lives_still_write() {
-    let id = WriterId::named("till");
+    let id = TILL;
     let fates = fates(id, |run| {
         if run.rng.u8(..100) == 0 {
             run.lives.push(Life::new(id, &run.store, run.origin));
@@ -142,7 +142,7 @@ fn a_named_writer_may_replay_its_outbox_while_its_earlier_lives_still_write() {
 
 #[test]
 fn a_named_writer_counts_exactly_what_it_stored_and_skipped_whatever_answers_are_lost() {
-    let (id, mut mixed) = (WriterId::named("till"), 0);
+    let (id, mut mixed) = (TILL, 0);
     for seed in 0..SEEDS {
         let mut run = Run::new(seed, id);
         (0..STEPS / 2).for_each(|_| run.step());

@@ -6,7 +6,7 @@ use anabranch_model::{Error, ErrorKind, Sequence, WriterId};
 use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome, Sequenced, Source};
 use tokio::sync::oneshot::error::TryRecvError;
 
-use super::{LINGER, Life, Pending, Store, lost};
+use super::{LINGER, Life, Pending, Store, TILL, lost};
 use crate::append::{Appender, Parcel};
 use crate::testing::{SECOND, event, padded_event, some_instant};
 
@@ -101,7 +101,7 @@ fn a_lost_acknowledgement_then_a_seal_stores_the_event_once() {
 
 #[test]
 fn a_lost_acknowledgement_then_a_restart_and_a_scale_stores_the_event_once() {
-    let mut story = Story::of(WriterId::named("till"), &[]);
+    let mut story = Story::of(TILL, &[]);
     let [first] = story.send(&[(0, 1), (7, 2)]);
     story.deliver_but_lose_the_reply(&first);
     story.store.epochs.scale(&[4]);
@@ -113,7 +113,7 @@ fn a_lost_acknowledgement_then_a_restart_and_a_scale_stores_the_event_once() {
 
 #[test]
 fn what_another_life_stores_after_this_one_was_opened_is_counted_as_skipped() {
-    let mut story = Story::of(WriterId::named("till"), &[]);
+    let mut story = Story::of(TILL, &[]);
     let mut other = Life::new(story.life.id, &story.store, story.origin);
     (1..=3).for_each(|number| other.write(story.now, event(0, number)));
     other.settle(&mut story.now, &mut story.store);
@@ -196,7 +196,7 @@ fn a_mark_that_comes_from_another_segment_does_not_clear_an_older_event() {
 
 #[test]
 fn a_named_writer_vouches_only_for_events_that_it_was_given() {
-    let mut story = Story::of(WriterId::named("till"), &[]);
+    let mut story = Story::of(TILL, &[]);
     let vouched = [7, 9].map(|number| {
         let [parcel] = story.send(&[(0, number)]);
         story.deliver(&parcel);

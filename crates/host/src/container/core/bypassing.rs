@@ -24,7 +24,8 @@ impl Core {
         // The answer is how a participant hears of a seal.
         let is_unsealed =
             self.state().segment(pending.append.segment).is_ok_and(|segment| !segment.is_sealed());
-        let may_wait = self.is_serving() && is_unsealed && has_time && has_room;
+        let is_allowed = self.state().require_room_for_shadow(&pending.append, &self.limits).is_ok();
+        let may_wait = self.is_serving() && is_unsealed && is_allowed && has_time && has_room;
         let Some(keys) = may_wait.then(|| self.state().keys(&pending.append, &pending.events)).flatten()
         else {
             return Some(pending);
@@ -59,7 +60,7 @@ impl Core {
         self.expect_oldest_body(lsn.next(), lsn);
         for Held { pending, keys, place, .. } in stored.into_iter().flatten() {
             let place = place.expect("it is in the object");
-            let verdict = self.state().judge_bypassing(&pending.append, place);
+            let verdict = self.state().judge_bypassing(&pending.append, place, &self.limits);
             let Some(Verdict { record: Some(record), outcome }) =
                 verdict.filter(|_| !self.throttle.is_limiting())
             else {

@@ -12,14 +12,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Progress, Replicated, Room, Urgency};
-use anabranch_model::{ContainerId, Error, Lsn, SegmentId, ShadowId};
+use anabranch_model::{ClientId, ContainerId, Error, Lsn, QuotaTable, Resource, Result, SegmentId, ShadowId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::{Appended, SegmentReport};
 use anabranch_wire::voucher::VoucherKey;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::admission::{Admission, Lane};
 use super::bypass::Bypass;
@@ -30,7 +30,7 @@ use super::tails::Tails;
 use super::throttle::Throttle;
 use super::window::Window;
 use crate::Settings;
-use crate::state::{Record, State, Verdict};
+use crate::state::{Limits, Record, State, Verdict};
 use crate::write::{Pending, Slot};
 
 pub(super) struct Core {
@@ -38,6 +38,7 @@ pub(super) struct Core {
     env: Env,
     settings: Arc<Settings>,
     voucher_key: VoucherKey,
+    limits: Limits,
     machine: Replicated<State>,
     standing: Standing,
     admission: Admission,
@@ -83,11 +84,13 @@ impl Core {
         env: &Env,
         settings: &Arc<Settings>,
         voucher_key: VoucherKey,
+        quotas: Option<watch::Receiver<Arc<QuotaTable>>>,
     ) -> Self {
         let room = machine.log().progress().room;
         let mut core = Self {
             id,
             voucher_key,
+            limits: Limits { max_writers: settings.max_writers, max_shadows: settings.max_shadows, quotas },
             env: env.clone(),
             settings: settings.clone(),
             standing: Standing::Serving,
@@ -111,6 +114,17 @@ impl Core {
 
     pub fn state(&self) -> &State {
         self.machine.state()
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    pub fn require_room_for_data(&self) -> Result<()> {
+        self.machine
+            .allowance()
+            .map(drop)
+            .ok_or_else(|| Error::Unavailable("a container's log is full".into()))
     }
 
     pub fn durable(&self) -> Lsn {
@@ -167,10 +181,6 @@ impl Core {
     /// Takes an append: into the log, now or when there is room, or into an object if it has the `leisure` for that.
     pub fn submit(&mut self, pending: Pending, leisure: Duration) -> Option<News> {
         let Some(party) = self.party(&pending) else { return self.take_in(pending).then_some(News::Work) };
-        if let Err(error) = self.state().require_room_for_shadow(&pending.append, self.settings.max_shadows) {
-            pending.slot.fail(error);
-            return None;
-        }
         let was_holding = self.bypass.held_bytes() > 0;
         match self.hold(party, pending, leisure) {
             Some(pending) => (self.divert(party) | self.take_in(pending)).then_some(News::Work),
@@ -214,8 +224,7 @@ impl Core {
         let state = self.machine.state();
         let mut load = load_of(&mut self.loads, state, &append);
         let saw = |key| load.iter_mut().for_each(|load| load.note_event(key));
-        let Verdict { record, outcome } = match state.judge(&append, &events, self.settings.max_writers, saw)
-        {
+        let Verdict { record, outcome } = match state.judge(&append, &events, &self.limits, saw) {
             Ok(verdict) => verdict,
             Err(error) => {
                 slot.fail(error);
@@ -223,7 +232,6 @@ impl Core {
             }
         };
         let stored_bytes = if record.is_some() { events.len() as u64 } else { 0 };
-        slot.raise_stamp(state.marks().fresh_stamp());
         let lsn = if let Some(record) = record {
             load.into_iter().for_each(|load| load.note_bytes(append.bytes));
             self.throttle.spend(events.len());
@@ -235,10 +243,24 @@ impl Core {
         self.gathering.add(matches!(append.source, Source::Carried { .. }));
         if matches!(append.source, Source::Writer(_)) {
             self.reveal(append.segment, lsn);
+            self.evict_writers(append.caller.client);
+            self.state()
+                .marks()
+                .anonymous
+                .fresh_stamp(append.caller)
+                .inspect(|stamp| slot.raise_stamp(*stamp));
         }
         let outcome = self.vouched(&append, outcome);
         self.waiters.push_back((lsn, Waiter::Append(slot, outcome)));
         stored_bytes
+    }
+
+    fn evict_writers(&mut self, client: ClientId) {
+        let limit = self.limits.of(client, Resource::AnonymousWriters);
+        for expiry in self.state().marks().anonymous.evictions(client, limit) {
+            self.env.count("marks_expired");
+            self.propose(Record::Expire(expiry), Urgency::Data);
+        }
     }
 
     fn vouched(&self, append: &Append, mut outcome: Outcome) -> Outcome {

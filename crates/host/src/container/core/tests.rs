@@ -41,7 +41,7 @@ async fn start(world: &World) -> (Arc<Cluster>, Core) {
     let log =
         Log::take_over(&client, LogId::Container(SEGMENT.container), OwnerEpoch(1), &drop).await.unwrap();
     let machine = Replicated::recover(log, &drop).await.unwrap();
-    (cluster, Core::new(SEGMENT.container, machine, &env, &Arc::default(), VoucherKey::draw(&env)))
+    (cluster, Core::new(SEGMENT.container, machine, &env, &Arc::default(), VoucherKey::draw(&env), None))
 }
 
 /// Sends what has been proposed, and compacts both before and after `lsn` is durable, as the driver would.
@@ -58,7 +58,8 @@ fn a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room() {
         let (_cluster, mut core) = start(&world).await;
         core.propose(Record::Order(Order::Create { stream: STREAM, segment: SEGMENT }), Urgency::Control);
         let shadow = ShadowId { txn: TxnId(1), origin: SEGMENT.id, participant: Participant(0) };
-        let append = Record::Shadow { segment: SEGMENT.id, shadow, mark: Offset(100) };
+        let append =
+            Record::Shadow { segment: SEGMENT.id, shadow, client: Default::default(), mark: Offset(100) };
         let body = core.machine.propose_with(append, &[0; 100], Urgency::Data);
         write_through(&mut core, body).await;
         assert_eq!(core.oldest_body, body);

@@ -2,13 +2,13 @@
 
 use std::ops::RangeInclusive;
 
-use anabranch_model::{Error, Offset, SegmentId, Sequence, Timestamp, WriterId, codec};
+use anabranch_model::{Offset, Resource, SegmentId, Sequence, Timestamp, WriterId, codec};
 use anabranch_wire::calls::events::{Mark, Outcome, Sequenced, Source};
 use anabranch_wire::calls::orders::Order;
 
-use super::{Bench, MAX_NAMED, Record, event};
+use super::{Bench, MAX_HELD, Record, event};
 
-fn sequenced(writer: u32, previous: u64, events: RangeInclusive<u64>, stamp: u64) -> Sequenced {
+pub(super) fn sequenced(writer: u32, previous: u64, events: RangeInclusive<u64>, stamp: u64) -> Sequenced {
     Sequenced {
         writer: WriterId::Anonymous(u128::from(writer).to_le_bytes()),
         previous: Sequence(previous),
@@ -24,20 +24,33 @@ pub(super) fn numbered(writer: u32, previous: u64, events: RangeInclusive<u64>, 
     Source::Writer(sequenced(writer, previous, events, stamp))
 }
 
-fn mark(sequence: u64) -> Outcome {
+pub(super) fn mark(sequence: u64) -> Outcome {
     Outcome::Mark(Mark { sequence: Sequence(sequence), sealed: false, stored: false })
 }
 
 impl Bench {
     /// Gives the outcome, and apart from it whether anything was stored, having checked that it said so.
-    fn offer(&mut self, segment: u64, source: Source) -> (Outcome, bool) {
+    pub(super) fn offer(&mut self, segment: u64, source: Source) -> (Outcome, bool) {
         let entries = self.bodies.len();
         let mut outcome = self.append(segment, source, &event(b"event")).unwrap();
         let stored = self.bodies.len() > entries;
         if let Outcome::Mark(mark) = &mut outcome {
             assert_eq!(std::mem::take(&mut mark.stored), stored);
         }
+        let client = self.caller.client;
+        let limit = self.limits().of(client, Resource::AnonymousWriters);
+        for expiry in self.state.marks().anonymous.evictions(client, limit) {
+            self.apply(&Record::Expire(expiry), &[]);
+        }
         (outcome, stored)
+    }
+
+    /// Does what a container does when it finds that this stamp has grown old.
+    pub(super) fn age(&mut self, stamp: u64) {
+        for expiry in self.state.marks().anonymous.expiries(Timestamp(stamp)) {
+            self.apply(&Record::Expire(expiry), &[]);
+        }
+        self.apply(&Record::CompactMarks { before: Timestamp(stamp) }, &[]);
     }
 }
 
@@ -78,10 +91,12 @@ fn a_writer_costs_one_mark_however_many_segments_it_has_written_to() {
             ..sequenced(1, 0, number..=number, 10)
         })
     };
+    bench.offer(1, numbered(2, 0, 1..=1, 10));
+    let bytes_before = codec::encode(bench.state.marks()).len();
     for number in 1..=100 {
         assert_eq!(bench.offer(number, send(number)), (mark(number), true));
     }
-    assert!(codec::encode(bench.state.marks()).len() < 32);
+    assert!(codec::encode(bench.state.marks()).len() - bytes_before < 32);
     assert_eq!(bench.offer(7, send(7)), (mark(99), false), "a late copy is still known for a repeat");
 }
 
@@ -89,10 +104,10 @@ fn a_writer_costs_one_mark_however_many_segments_it_has_written_to() {
 fn a_retry_too_old_to_check_is_refused_and_an_idle_writer_goes_on() {
     let mut bench = Bench::with_segments(2);
     bench.offer(1, numbered(1, 0, 1..=1, 10));
-    bench.apply(&Record::Expire(Timestamp(11)), &[]);
+    bench.age(11);
     assert_eq!(bench.offer(1, numbered(1, 0, 1..=1, 10)), (Outcome::Stale, false));
 
-    let fresh = bench.state.marks().fresh_stamp().0;
+    let fresh = bench.state.marks().anonymous.fresh_stamp(bench.caller).unwrap().0;
     assert_eq!(bench.offer(2, numbered(1, 0, 2..=2, fresh)), (mark(2), true));
     assert_eq!(
         bench.offer(1, numbered(1, 0, 1..=1, 10)),
@@ -104,25 +119,13 @@ fn a_retry_too_old_to_check_is_refused_and_an_idle_writer_goes_on() {
 #[test]
 fn the_idlest_writers_go_first_when_there_are_too_many() {
     let mut bench = Bench::with_segments(1);
-    for writer in 1..=100 {
+    let held = |bench: &Bench| bench.state.marks().anonymous.held().total();
+    for writer in 1..=MAX_HELD as u32 {
         bench.offer(1, numbered(writer, 0, 1..=1, writer.into()));
     }
-    assert_eq!(bench.state.marks().expiry(Timestamp(0), 100), None);
-    let before = bench.state.marks().expiry(Timestamp(0), 10).unwrap();
-    bench.apply(&Record::Expire(before), &[]);
-    assert_eq!(bench.state.marks().anonymous_writers(), 10);
-    assert_eq!(bench.offer(1, numbered(90, 0, 1..=1, 90)), (Outcome::Stale, false));
-    assert_eq!(bench.offer(1, numbered(91, 0, 1..=1, 91)), (mark(1), false));
-}
-
-#[test]
-fn named_writers_never_expire_so_their_number_is_limited() {
-    let mut bench = Bench::with_segments(1);
-    let named = |name: usize| {
-        Source::Writer(Sequenced { writer: WriterId::named(&name.to_string()), ..sequenced(0, 0, 1..=1, 0) })
-    };
-    (0..MAX_NAMED).for_each(|name| assert_eq!(bench.offer(1, named(name)), (mark(1), true)));
-    bench.apply(&Record::Expire(Timestamp(u64::MAX)), &[]);
-    assert_eq!(bench.offer(1, named(0)), (mark(1), false));
-    assert!(matches!(bench.append(1, named(MAX_NAMED), &event(b"one too many")), Err(Error::Invalid(_))));
+    assert_eq!(held(&bench), 100);
+    bench.offer(1, numbered(101, 0, 1..=1, 101));
+    assert_eq!(held(&bench), 75);
+    assert_eq!(bench.offer(1, numbered(26, 0, 1..=1, 26)), (Outcome::Stale, false));
+    assert_eq!(bench.offer(1, numbered(27, 0, 1..=1, 27)), (mark(1), false));
 }

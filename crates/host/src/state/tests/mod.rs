@@ -2,27 +2,32 @@
 
 mod layout;
 mod marks;
+mod named;
+mod quotas;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anabranch_ledger::{BodyPlace, Machine};
 use anabranch_model::{
-    ContainerId, Event, KeyRange, Lsn, Offset, OwnerEpoch, Result, Segment, SegmentId, StreamId, Timestamp,
-    codec,
+    CallerId, ContainerId, Event, KeyRange, Lsn, Offset, OwnerEpoch, QuotaTable, Result, Segment, SegmentId,
+    StreamId, Timestamp, codec,
 };
 use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::Order;
 use bytes::BytesMut;
 
-use super::{Located, ObjectNumber, Page, Plan, Record, State, Whereabouts, locate_in};
+use super::{Limits, Located, ObjectNumber, Page, Plan, Record, State, Whereabouts, locate_in};
 
 const STREAM: StreamId = StreamId(1);
-const MAX_NAMED: usize = 2;
+const MAX_HELD: usize = 100;
 
 #[derive(Default)]
 struct Bench {
     state: State,
+    /// Who makes the next calls.
+    caller: CallerId,
+    quotas: QuotaTable,
     /// One entry for each record.
     bodies: Vec<Vec<u8>>,
     objects: BTreeMap<ObjectNumber, Vec<u8>>,
@@ -59,14 +64,20 @@ impl Bench {
         self.state = codec::decode(&codec::encode(&self.state)).unwrap();
     }
 
+    fn limits(&self) -> Limits {
+        let quotas = Some(tokio::sync::watch::channel(self.quotas.clone().into()).1);
+        Limits { max_writers: MAX_HELD, max_shadows: MAX_HELD, quotas }
+    }
+
     fn append(&mut self, segment: u64, source: Source, events: &[u8]) -> Result<Outcome> {
         let append = Append {
             container: ContainerId(0),
             segment: SegmentId(segment),
             bytes: events.len() as u32,
             source,
+            caller: self.caller,
         };
-        let verdict = self.state.judge(&append, events, MAX_NAMED, |_| ())?;
+        let verdict = self.state.judge(&append, events, &self.limits(), |_| ())?;
         if let Some(record) = &verdict.record {
             self.apply(record, events);
         }

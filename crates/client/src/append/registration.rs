@@ -1,0 +1,207 @@
+//! Opens a named writer, registers it with containers, and forgets it.
+//!
+//! A writer's life, from its first opening until it is forgotten, has a *generation*. One container, the name's
+//! *primary*, issues that and says whether it is still current. It is told first when the writer is forgotten, so
+//! forgetting takes effect at one moment, and what it leaves in other containers belongs to a generation that is over.
+//!
+//! Any other container hears of the writer before its first append there, in three steps: get the container's
+//! revision, check with the primary, and register unless the name has been forgotten since that revision. If the check
+//! passes, any forgetting reaches the container after that revision. So it either stops the registration or removes it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_model::{
+    ClientId, ContainerId, Epoch, Error, KeyRange, Result, Segment, SegmentId, Sequence, WriterGeneration,
+    WriterId, WriterName,
+};
+use anabranch_wire::calls::control::GetSegments;
+use anabranch_wire::calls::events::{ChangeWriter, GetMarks, Mark, Registration, WriterChange};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::{Atlas, Layout};
+use crate::hosts::{Awaited, Hosts, Need, Wait, retry, retry_query};
+
+/// A writer's name in one stream.
+pub struct Name {
+    atlas: Arc<Atlas>,
+    name: WriterName,
+    /// A segment in its primary container.
+    primary: (ContainerId, SegmentId),
+}
+
+/// One generation of a name.
+pub struct Named {
+    name: Name,
+    generation: WriterGeneration,
+    /// It registers with each container once. To do so again might hide that marks have been dropped there.
+    registered: Mutex<BTreeMap<ContainerId, Arc<OnceCell<()>>>>,
+}
+
+impl Name {
+    pub async fn find(atlas: &Arc<Atlas>, name: &str) -> Result<Self> {
+        let (name, segments) = (WriterName::of(name), atlas.first_segments().await?);
+        let primary = segments[(u128::from_le_bytes(name.0) % segments.len() as u128) as usize];
+        Ok(Self { atlas: atlas.clone(), name, primary: (primary.container, primary.id) })
+    }
+
+    /// Joins the current generation, or begins one. That stores no event, so the outcome is never in doubt.
+    pub async fn open(self) -> Result<Named> {
+        let generation = self.query(|| async {
+            let mut found = self.registration(self.primary).await?;
+            if found.generation.is_none() {
+                let (generation, seen) = (found.next_generation(), found.revision);
+                found = self.change(self.primary, WriterChange::Register { generation, seen }).await?;
+            }
+            found.generation.ok_or_else(raced)
+        });
+        let generation = generation.await?;
+        Ok(self.resume(generation))
+    }
+
+    /// Joins a generation without asking. Getting its marks fails if it is over.
+    pub fn resume(self, generation: WriterGeneration) -> Named {
+        Named { name: self, generation, registered: Mutex::default() }
+    }
+
+    /// Forgets every generation so far, or none later than `through`.
+    pub async fn forget(&self, through: Option<WriterGeneration>) -> Result<()> {
+        let next = self.query(|| self.registration(self.primary)).await?.next_generation();
+        let before = through.filter(|through| *through < next).map_or(next, WriterGeneration::next);
+        let forget_at = |place| {
+            let Hosts { env, settings, .. } = &**self.hosts();
+            retry(env, settings.call_deadline, move || self.change(place, WriterChange::Forget { before }))
+        };
+        forget_at(self.primary).await?;
+        // It is asked only now, so that it has every container that the writer can have registered with.
+        let request = GetSegments { stream: self.atlas.stream, through: Epoch(u64::MAX) };
+        let elsewhere = async {
+            let mut containers = by_container(self.hosts().query(&request).await?);
+            containers.remove(&self.primary.0);
+            try_join_all(
+                containers.iter().map(|(&container, segments)| forget_at((container, segments[0].id))),
+            )
+            .await
+        };
+        elsewhere.await.map(drop).map_err(|error| {
+            Error::Interrupted(format!(
+                "the writer is forgotten, but repeat this to free all its marks ({})",
+                error.reason()
+            ))
+        })
+    }
+
+    async fn require_current(&self, generation: WriterGeneration) -> Result<()> {
+        let current = self.registration(self.primary).await?.generation;
+        (current == Some(generation)).then_some(()).ok_or(Error::WriterForgotten)
+    }
+
+    async fn registration(&self, (container, segment): (ContainerId, SegmentId)) -> Result<Registration> {
+        Ok(self.marks(container, vec![segment]).await?.0)
+    }
+
+    async fn marks(
+        &self,
+        container: ContainerId,
+        segments: Vec<SegmentId>,
+    ) -> Result<(Registration, Vec<Mark>)> {
+        let route = self.hosts().route(Need::Relay(container))?;
+        let request = GetMarks { relayed: route.direct, container, name: self.name, segments };
+        self.hosts().attend(&route, Wait::Suspicious, route.peer.call(&request)).await
+    }
+
+    async fn change(&self, place: (ContainerId, SegmentId), change: WriterChange) -> Result<Registration> {
+        let ((container, segment), client) = (place, ClientId::default());
+        let route = self.hosts().route(Need::Relay(container))?;
+        let request =
+            ChangeWriter { relayed: route.direct, container, segment, client, name: self.name, change };
+        self.hosts().attend(&route, Wait::Suspicious, route.peer.call(&request)).await
+    }
+
+    async fn query<T, F: Future<Output = Result<T>>>(&self, request: impl FnMut() -> F) -> Result<T> {
+        let Hosts { env, settings, waits, .. } = &**self.hosts();
+        waits.watch(Awaited::Writes, |_| true, retry_query(env, settings.call_deadline, request)).await
+    }
+
+    fn hosts(&self) -> &Arc<Hosts> {
+        &self.atlas.hosts
+    }
+}
+
+impl Named {
+    pub fn id(&self) -> WriterId {
+        WriterId::Named(self.name.name, self.generation)
+    }
+
+    pub fn is_registered(&self, container: ContainerId) -> bool {
+        self.registered.lock().get(&container).is_some_and(|registered| registered.initialized())
+    }
+
+    /// Tries once. The error is for an append that was waiting, so it never says that the outcome is unknown.
+    pub async fn register(&self, container: ContainerId, segment: SegmentId) -> Result<()> {
+        let (name, generation, place) = (&self.name, self.generation, (container, segment));
+        let register = async || {
+            let mut found = name.registration(place).await?;
+            if found.generation != Some(generation) {
+                name.require_current(generation).await?;
+                found =
+                    name.change(place, WriterChange::Register { generation, seen: found.revision }).await?;
+            }
+            (found.generation == Some(generation)).then_some(()).ok_or_else(raced)
+        };
+        let registered = self.registered.lock().entry(container).or_default().clone();
+        registered.get_or_try_init(register).await.copied().map_err(Error::without_effect)
+    }
+
+    /// Its marks in these segments, but for those that are 0. They are final unless the segment is `current`.
+    pub async fn marks(
+        &self,
+        segments: Vec<Segment>,
+        current: &Layout,
+        deadline: Option<Duration>,
+    ) -> Result<Vec<(KeyRange, Sequence)>> {
+        let (env, containers) = (&self.name.hosts().env, by_container(segments));
+        let asks = containers.iter().map(|(&container, segments)| {
+            retry_query(env, deadline, move || self.marks_in(container, segments, current))
+        });
+        let found = try_join_all(asks).await?;
+        if found.iter().any(Option::is_none) {
+            // It may have no marks there only because they have just been dropped.
+            retry_query(env, deadline, || self.name.require_current(self.generation)).await?;
+        }
+        Ok(found.into_iter().flatten().flatten().collect())
+    }
+
+    /// `None` if it is not registered there.
+    async fn marks_in(
+        &self,
+        container: ContainerId,
+        segments: &[Segment],
+        current: &Layout,
+    ) -> Result<Option<Vec<(KeyRange, Sequence)>>> {
+        let (found, marks) = self.name.marks(container, segments.iter().map(|it| it.id).collect()).await?;
+        let is_settled = |(&segment, mark): (_, &Mark)| mark.sealed || current.has(segment);
+        if marks.len() != segments.len() || !segments.iter().zip(&marks).all(is_settled) {
+            return Err(Error::Unavailable("a writer's marks are not final yet".into()));
+        }
+        if found.generation != Some(self.generation) {
+            return Ok(None);
+        }
+        _ = self.registered.lock().entry(container).or_default().set(());
+        let all = segments.iter().zip(marks).map(|(segment, mark)| (segment.range, mark.sequence));
+        Ok(Some(all.filter(|(_, mark)| *mark > Sequence(0)).collect()))
+    }
+}
+
+fn raced() -> Error {
+    Error::Unavailable("a writer was forgotten while this one was being registered".into())
+}
+
+fn by_container(segments: Vec<Segment>) -> BTreeMap<ContainerId, Vec<Segment>> {
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    segments.into_iter().for_each(|segment| groups.entry(segment.container).or_default().push(segment));
+    groups
+}

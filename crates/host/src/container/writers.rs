@@ -1,0 +1,50 @@
+//! A container's side of opening and forgetting named writers.
+
+use anabranch_ledger::Urgency;
+use anabranch_model::{Error, Resource, Result};
+use anabranch_wire::calls::events::{ChangeWriter, GetMarks, Mark, Registration};
+
+use super::Container;
+use super::core::Core;
+use crate::state::Record;
+
+impl Container {
+    pub async fn marks(
+        &self,
+        GetMarks { name, segments, .. }: &GetMarks,
+    ) -> Result<(Registration, Vec<Mark>)> {
+        let first =
+            segments.first().ok_or_else(|| Error::Invalid("marks are asked for in no segment".into()))?;
+        self.for_client(|core| {
+            let state = core.state();
+            let (named, key) = (&state.marks().named, (state.segment(*first)?.stream, *name));
+            let mark = |&id| {
+                Ok(Mark {
+                    sequence: named.mark(key, id),
+                    sealed: state.segment(id)?.is_sealed(),
+                    stored: false,
+                })
+            };
+            Ok((named.registration(key), segments.iter().map(mark).collect::<Result<_>>()?))
+        })
+        .await
+    }
+
+    pub async fn change_writer(&self, request: &ChangeWriter) -> Result<Registration> {
+        let &ChangeWriter { client, segment, name, change, .. } = request;
+        self.for_client(|core| {
+            let stream = core.state().segment(segment)?.stream;
+            let limit = core.limits().of(client, Resource::NamedWriters);
+            if core.state().marks().named.validate(client, (stream, name), change, limit)? {
+                core.propose(Record::ChangeWriter { client, stream, name, change }, Urgency::Data);
+            }
+            Ok(core.state().marks().named.registration((stream, name)))
+        })
+        .await
+    }
+
+    /// A client can make any number of these calls, so they keep out of the log's reserve, as its appends do.
+    async fn for_client<T>(&self, act: impl FnOnce(&mut Core) -> Result<T>) -> Result<T> {
+        self.durably(Urgency::Data, |core| core.require_room_for_data().and_then(|()| act(core))).await
+    }
+}

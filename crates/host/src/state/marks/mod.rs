@@ -1,0 +1,116 @@
+//! How far each writer's events are stored, so that none is stored twice.
+//!
+//! A writer has a mark in each segment. It also says how far *all* its events are acknowledged, and marks at or
+//! below that need not be kept one by one. So a writer costs about one mark, however many segments it writes to.
+//!
+//! Marks cannot be kept for ever. `anonymous` and `named` each say why dropping theirs lets no late copy be stored.
+
+mod anonymous;
+mod named;
+
+use anabranch_model::{CallerId, ClientId, SegmentId, Sequence, StreamId, Timestamp, WriterId};
+use anabranch_wire::calls::events::Sequenced;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use self::anonymous::AnonymousWriters;
+pub(crate) use self::anonymous::Expiry;
+use self::named::NamedWriters;
+
+/// So many marks take about as much memory as the rest of a writer's entry.
+const MARKS_PER_WEIGHT: usize = 8;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    pub anonymous: AnonymousWriters,
+    pub named: NamedWriters,
+}
+
+/// What storing an append does to its writer's marks.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct MarkUpdate {
+    caller: CallerId,
+    writer: WriterId,
+    mark: Sequence,
+    acknowledged: Sequence,
+    stamp: Timestamp,
+}
+
+impl MarkUpdate {
+    pub fn new(caller: CallerId, append: &Sequenced) -> Self {
+        let stamp = append.newest_stamp.max(append.oldest_stamp);
+        Self { caller, writer: append.writer, mark: append.last, acknowledged: append.acknowledged, stamp }
+    }
+}
+
+impl Marks {
+    pub(super) fn update(&mut self, stream: StreamId, segment: SegmentId, update: &MarkUpdate) {
+        match update.writer {
+            WriterId::Anonymous(id) => self.anonymous.update((stream, id), segment, update),
+            WriterId::Named(name, _) => self.named.update((stream, name), segment, update),
+        }
+    }
+
+    /// Replaces what is remembered of dropped writers, token by token and client by client, with one number for all.
+    pub(super) fn compact(&mut self, before: Timestamp) {
+        self.anonymous.compact(before);
+        self.named.compact();
+    }
+
+    pub fn can_compact(&self, before: Timestamp) -> bool {
+        self.anonymous.can_compact(before) || self.named.can_compact()
+    }
+
+    pub(super) fn drop_stream(&mut self, stream: StreamId) {
+        self.anonymous.drop_stream(stream);
+        self.named.drop_stream(stream);
+    }
+
+    pub(super) fn drop_client(&mut self, client: ClientId) {
+        self.anonymous.drop_client(client);
+        self.named.drop_client(client);
+    }
+}
+
+/// One writer's marks in one stream.
+#[derive(Default, Serialize, Deserialize)]
+struct WriterMarks {
+    acknowledged: Sequence,
+    /// Those above `acknowledged`. There is usually one.
+    marks: SmallVec<[(SegmentId, Sequence); 1]>,
+}
+
+impl WriterMarks {
+    fn own(&self, segment: SegmentId) -> Option<Sequence> {
+        self.marks.iter().find(|(of, _)| *of == segment).map(|(_, mark)| *mark)
+    }
+
+    fn mark(&self, segment: SegmentId) -> Sequence {
+        self.own(segment).unwrap_or(self.acknowledged)
+    }
+
+    fn update(&mut self, segment: SegmentId, update: &MarkUpdate) {
+        self.acknowledged = self.acknowledged.max(update.acknowledged);
+        self.marks.retain(|(of, mark)| *of != segment && *mark > self.acknowledged);
+        self.marks.push((segment, update.mark));
+        // Memory that its weight no longer accounts for must be given back.
+        if self.marks.capacity() > 2 * MARKS_PER_WEIGHT * self.weight() as usize {
+            self.marks.shrink_to_fit();
+        }
+    }
+
+    /// How many writers it counts as. One that never says what is acknowledged keeps a mark in every segment.
+    fn weight(&self) -> u64 {
+        weight_of(self.marks.len())
+    }
+
+    fn grows_with(&self, segment: SegmentId, append: &Sequenced) -> bool {
+        let acknowledged = self.acknowledged.max(append.acknowledged);
+        let kept = self.marks.iter().filter(|(of, mark)| *of != segment && *mark > acknowledged);
+        weight_of(kept.count() + 1) > self.weight()
+    }
+}
+
+fn weight_of(marks: usize) -> u64 {
+    marks.div_ceil(MARKS_PER_WEIGHT).max(1) as u64
+}

@@ -1,0 +1,129 @@
+//! No copy of a named writer's calls does any harm, however late it comes.
+
+use anabranch_model::{
+    ClientId, Error, Resource, Result, SegmentId, Sequence, WriterGeneration, WriterId, WriterName,
+    WritersRevision,
+};
+use anabranch_wire::calls::events::{Registration, Sequenced, Source, WriterChange};
+use anabranch_wire::calls::orders::Order;
+
+use super::marks::{mark, sequenced};
+use super::{Bench, Record, STREAM, event};
+
+const TILL: WriterName = WriterName([0; 16]);
+
+pub(super) fn nth_event(name: WriterName, generation: WriterGeneration, number: u64) -> Source {
+    Source::Writer(Sequenced {
+        writer: WriterId::Named(name, generation),
+        ..sequenced(0, 0, number..=number, 0)
+    })
+}
+
+impl Bench {
+    fn registration(&self, name: WriterName) -> Registration {
+        self.state.marks().named.registration((STREAM, name))
+    }
+
+    pub(super) fn change(
+        &mut self,
+        name: WriterName,
+        change: WriterChange,
+    ) -> Result<Option<WriterGeneration>> {
+        let client = self.caller.client;
+        let limit = self.limits().of(client, Resource::NamedWriters);
+        if self.state.marks().named.validate(client, (STREAM, name), change, limit)? {
+            self.apply(&Record::ChangeWriter { client, stream: STREAM, name, change }, &[]);
+        }
+        Ok(self.registration(name).generation)
+    }
+
+    /// What a client would now ask, to begin a generation.
+    fn opening(&self) -> WriterChange {
+        let now = self.registration(TILL);
+        WriterChange::Register { generation: now.next_generation(), seen: now.revision }
+    }
+
+    pub(super) fn forgetting(&self) -> WriterChange {
+        WriterChange::Forget { before: self.registration(TILL).next_generation() }
+    }
+
+    pub(super) fn open(&mut self, name: WriterName) -> Result<WriterGeneration> {
+        self.change(name, self.opening()).map(Option::unwrap)
+    }
+}
+
+#[test]
+fn a_late_append_is_refused_after_its_writer_is_forgotten_and_in_the_names_next_use() {
+    let mut bench = Bench::with_segments(1);
+    let monday = bench.open(TILL).unwrap();
+    let late = nth_event(TILL, monday, 2);
+    assert_eq!(bench.offer(1, late), (mark(2), true));
+    bench.change(TILL, bench.forgetting()).unwrap();
+    assert_eq!(bench.append(1, late, &event(b"late")), Err(Error::WriterForgotten));
+
+    bench.age(u64::MAX);
+    bench.restart_from_snapshot();
+    let tuesday = bench.open(TILL).unwrap();
+    assert_eq!(bench.append(1, late, &event(b"late")), Err(Error::WriterForgotten));
+    assert_eq!(bench.offer(1, nth_event(TILL, tuesday, 1)), (mark(1), true));
+}
+
+#[test]
+fn a_late_request_to_forget_spares_the_names_next_use_and_so_does_age() {
+    let mut bench = Bench::with_segments(1);
+    bench.open(TILL).unwrap();
+    let late = bench.forgetting();
+    assert_eq!(bench.change(TILL, late), Ok(None));
+    let tuesday = bench.open(TILL).unwrap();
+    bench.offer(1, nth_event(TILL, tuesday, 1));
+    bench.change(TILL, late).unwrap();
+    bench.age(u64::MAX);
+    assert_eq!(bench.offer(1, nth_event(TILL, tuesday, 1)), (mark(1), false));
+}
+
+#[test]
+fn a_late_registration_brings_no_writer_back() {
+    for (is_freed, is_compacted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut bench = Bench::with_segments(1);
+        let late = bench.opening();
+        assert!(bench.change(TILL, late).unwrap().is_some());
+        match is_freed {
+            true => bench.order(Order::FreeClient(bench.caller.client)),
+            false => _ = bench.change(TILL, bench.forgetting()),
+        }
+        if is_compacted {
+            bench.age(0);
+        }
+        assert_eq!(bench.change(TILL, late), Ok(None));
+        assert!(bench.state.usage().is_empty());
+    }
+}
+
+/// This container is not the name's primary, and was never told that the first generation had been forgotten.
+#[test]
+fn a_new_generation_replaces_an_old_one_and_a_late_registration_does_not_replace_it() {
+    let mut bench = Bench::with_segments(1);
+    let [monday, tuesday] = [7, 9].map(WriterGeneration);
+    let register = |generation, seen| WriterChange::Register { generation, seen: WritersRevision(seen) };
+    bench.change(TILL, register(monday, 0)).unwrap();
+    bench.offer(1, nth_event(TILL, monday, 5));
+    assert_eq!(bench.change(TILL, register(tuesday, 1)), Ok(Some(tuesday)));
+    assert_eq!(bench.offer(1, nth_event(TILL, tuesday, 1)), (mark(1), true));
+    for repeat in [register(monday, 0), register(tuesday, 1), register(tuesday, 2)] {
+        assert_eq!(bench.change(TILL, repeat), Ok(Some(tuesday)));
+    }
+    assert_eq!(bench.state.marks().named.mark((STREAM, TILL), SegmentId(1)), Sequence(1));
+    assert_eq!(bench.state.marks().named.held().total(), 1);
+}
+
+#[test]
+fn a_registration_is_not_held_up_by_other_names_or_other_clients_being_forgotten() {
+    let mut bench = Bench::with_segments(1);
+    let opening = bench.opening();
+    bench.change(WriterName([1; 16]), bench.forgetting()).unwrap();
+    bench.caller.client = ClientId(1);
+    bench.change(TILL, bench.forgetting()).unwrap();
+    bench.order(Order::FreeClient(ClientId(1)));
+    bench.caller.client = ClientId::default();
+    assert!(bench.change(TILL, opening).unwrap().is_some());
+}
