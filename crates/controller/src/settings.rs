@@ -3,6 +3,13 @@
 use std::time::Duration;
 
 use anabranch_ledger::LogSettings;
+use anabranch_model::Resource;
+
+/// Each limit on the state's bytes is one part in this many of a log server's budget at most. A server can keep room
+/// for snapshots of a quarter of its budget, and containers have snapshots too.
+const LOG_SHARE: u64 = 12;
+/// A server whose disk has filled early may report next to no budget, and that must not stop ordinary work.
+const MIN_STATE_BYTES: u64 = 512 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -45,6 +52,16 @@ pub struct Limits {
     pub streams: usize,
     /// In one epoch of one stream.
     pub segments: u32,
+    /// In the latest epochs of all streams. Each is reported, sampled and cut again and again.
+    pub all_segments: usize,
+    /// See [`Resource::MetadataBytes`]. A small log lowers it.
+    pub metadata_bytes: u64,
+    /// See [`Resource::TransactionBytes`]. A small log lowers it.
+    pub transaction_bytes: u64,
+    /// Of a transaction, renewals included, and of a member.
+    pub longest_timeout: Duration,
+    /// See [`Resource::WaitingCallBytes`]. It is for the calls that are no client's.
+    pub waiting_call_bytes: u64,
     /// Kept for one stream's retention. An age of more than this many intervals is enforced more coarsely.
     pub retention_cuts: usize,
     /// Of one stream.
@@ -57,10 +74,39 @@ pub struct Limits {
     pub groups: usize,
     /// In one group.
     pub members: usize,
+    pub all_members: usize,
     /// Orders and their pieces in one container's queue. Past this, whatever would add to it must try again.
     pub queue_weight: usize,
     /// Orders and their pieces, or shadows to verify, in one call. A larger order goes alone.
     pub batch_weight: usize,
+}
+
+impl Limits {
+    /// As they are while the controller's log is on a server with this budget.
+    pub(crate) fn within(self, budget_bytes: u64) -> Self {
+        let share_bytes = (budget_bytes / LOG_SHARE).max(MIN_STATE_BYTES);
+        Self {
+            metadata_bytes: self.metadata_bytes.min(share_bytes),
+            transaction_bytes: self.transaction_bytes.min(share_bytes),
+            ..self
+        }
+    }
+
+    /// For all clients together.
+    pub(crate) fn total(&self, resource: Resource) -> u64 {
+        match resource {
+            Resource::Streams => self.streams as u64,
+            Resource::Segments => self.all_segments as u64,
+            Resource::Groups => self.groups as u64,
+            Resource::Members => self.all_members as u64,
+            Resource::MetadataBytes => self.metadata_bytes,
+            Resource::OpenTransactions => self.open_transactions as u64,
+            Resource::TransactionBytes => self.transaction_bytes,
+            Resource::TransactionSeconds | Resource::MemberTimeoutSeconds => self.longest_timeout.as_secs(),
+            Resource::WaitingCallBytes => self.waiting_call_bytes,
+            _ => unreachable!("the controller does not hold {resource}"),
+        }
+    }
 }
 
 impl Default for Settings {
@@ -92,6 +138,11 @@ impl Default for Limits {
         Self {
             streams: 10_000,
             segments: 4096,
+            all_segments: 200_000,
+            metadata_bytes: 96 << 20,
+            transaction_bytes: 96 << 20,
+            longest_timeout: Duration::from_secs(30 * 24 * 3600),
+            waiting_call_bytes: 256 << 20,
             retention_cuts: 2048,
             cuts_under_way: 4096,
             open_transactions: 100_000,
@@ -99,6 +150,7 @@ impl Default for Limits {
             pieces: 400_000,
             groups: 10_000,
             members: 10_000,
+            all_members: 100_000,
             queue_weight: 1_000_000,
             batch_weight: 20_000,
         }

@@ -46,6 +46,7 @@ impl From<Error> for Failure {
             (_, ErrorKind::Unknown) => StatusCode::GATEWAY_TIMEOUT,
             (Error::Invalid(_) | Error::Malformed(_), _) => StatusCode::BAD_REQUEST,
             (Error::Denied(_) | Error::OverQuota { .. }, _) => StatusCode::FORBIDDEN,
+            (Error::ClusterFull { .. }, _) => StatusCode::INSUFFICIENT_STORAGE,
             (Error::NotFound(_) | Error::UnknownStream(_), _) => StatusCode::NOT_FOUND,
             (Error::StreamExists(_), _) => StatusCode::CONFLICT,
             (Error::Truncated { .. } | Error::WriterForgotten, _) => StatusCode::GONE,

@@ -63,6 +63,7 @@ impl Budget {
         Room {
             free_bytes: room(journal.usage_after([])),
             total_bytes: room(Usage { files: 0, free_bytes: 0 }),
+            budget_bytes: self.file_limit(journal) as u64 * journal.geometry().file_bytes,
         }
     }
 

@@ -138,6 +138,12 @@ impl Principal {
         self.require_that(self.may_everywhere(Right::Monitor), "lacks the monitor right")
     }
 
+    /// For whatever makes the cluster hold something without naming a stream.
+    pub fn require_some_events(&self) -> Result<()> {
+        let allowed = self.grants.iter().any(|grant| grant.right != Right::Monitor);
+        self.require_that(allowed, "may neither read nor write any stream")
+    }
+
     /// Whether it may use a transaction of `owner`'s.
     pub fn acts_for(&self, owner: Option<&ClientName>) -> bool {
         owner == Some(&self.client) || self.is_cluster_admin()

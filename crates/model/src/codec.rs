@@ -19,6 +19,11 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut impl std::io::Wri
     postcard::to_io(value, out).expect("every value can be encoded into memory");
 }
 
+pub fn encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every value can be encoded")
+}
+
 pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T> {
     let value = decode_next(&mut bytes)?;
     match bytes.len() {

@@ -76,6 +76,11 @@ pub enum Error {
          `anabranch client quota`"
     )]
     OverQuota { resource: Resource, limit: u64 },
+    #[error(
+        "the cluster has no more {resource} to spare of the {limit} that all its clients share; free some, or have \
+         an administrator find who holds them with `anabranch client show`"
+    )]
+    ClusterFull { resource: Resource, limit: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -94,6 +99,10 @@ pub enum AbortReason {
     StreamDeleted,
     #[error("it is in too many pieces; use fewer participants or segments")]
     TooManyPieces,
+    #[error("it needs more {0} than its client's quota or the cluster allows; see `anabranch client quota`")]
+    OverQuota(Resource),
+    #[error("an administrator freed all that its client held")]
+    ClientFreed,
 }
 
 impl Error {
@@ -120,10 +129,12 @@ impl Error {
             | Self::Replaced { .. }
             | Self::WriterForgotten
             | Self::Denied(_) => ErrorKind::Refused,
-            Self::OverQuota { resource, .. } => match resource.info().at_quota {
-                AtQuota::Retry => ErrorKind::NotApplied,
-                AtQuota::Refuse => ErrorKind::Refused,
-            },
+            Self::OverQuota { resource, .. } | Self::ClusterFull { resource, .. } => {
+                match resource.info().at_quota {
+                    AtQuota::Retry => ErrorKind::NotApplied,
+                    AtQuota::Refuse => ErrorKind::Refused,
+                }
+            }
         }
     }
 

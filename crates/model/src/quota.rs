@@ -19,7 +19,22 @@ pub enum Resource {
     Connections,
 
     Streams,
+    /// In its streams' latest epochs, or planned for their next.
+    Segments,
+    Groups,
+    /// Of its groups.
+    Members,
+    /// Its streams with every segment that they have had and their retention cuts, and its groups with their positions.
+    MetadataBytes,
     OpenTransactions,
+    /// Participants, receipts, remembered outcomes, and cuts under way.
+    TransactionBytes,
+    /// How long one transaction may stay open, renewals included.
+    TransactionSeconds,
+    /// The longest timeout that a member of a group may have.
+    MemberTimeoutSeconds,
+    /// Calls that the controller has not yet answered, and their replies.
+    WaitingCallBytes,
 
     NamedWriters,
     /// Beyond its quota a client loses the marks of its idlest ones, and nothing is refused.
@@ -58,7 +73,15 @@ impl Resource {
             Self::Connections => (Host, 100_000, Retry),
 
             Self::Streams => (Cluster, 1_000, Refuse),
+            Self::Segments => (Cluster, 50_000, Refuse),
+            Self::Groups => (Cluster, 1_000, Refuse),
+            Self::Members => (Cluster, 10_000, Retry),
+            Self::MetadataBytes => (Cluster, 64 << 20, Refuse),
             Self::OpenTransactions => (Cluster, 20_000, Retry),
+            Self::TransactionBytes => (Cluster, 64 << 20, Retry),
+            Self::TransactionSeconds => (Cluster, 24 * 3600, Refuse),
+            Self::MemberTimeoutSeconds => (Cluster, 3600, Refuse),
+            Self::WaitingCallBytes => (Cluster, 16 << 20, Retry),
 
             Self::NamedWriters => (Container, 100_000, Refuse),
             Self::AnonymousWriters => (Container, 200_000, Retry),

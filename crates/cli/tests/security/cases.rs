@@ -48,6 +48,7 @@ const READERS: &[Holder] = &[Reader, Neighbour, Keeper, Root];
 const WRITERS: &[Holder] = &[Writer, Neighbour, Keeper, Root];
 const USERS: &[Holder] = &[Reader, Writer, Neighbour, Keeper, Watcher, Root];
 const ADMINS: &[Holder] = &[Keeper, Root];
+const BEGINNERS: &[Holder] = &[Reader, Writer, Elsewhere, Neighbour, Keeper, Root];
 const OF_TXN: &[Holder] = &[Reader, Writer, Elsewhere, Root];
 const OF_GROUP: &[Holder] = &[Reader, Keeper, Root];
 
@@ -151,7 +152,7 @@ impl Scene {
         let advance = Advance { member: self.member.clone(), from: self.head.clone(), to: self.head.clone() };
         let advances = Receipt { advances: vec![advance], ..empty.clone() };
         vec![
-            (Request::of(Begin { attempt, timeout: AN_HOUR, member: None, round: None }), Holder::ALL),
+            (Request::of(Begin { attempt, timeout: AN_HOUR, member: None, round: None }), BEGINNERS),
             (
                 Request::of(Begin { attempt, timeout: AN_HOUR, member: member.clone(), round: Some(1) }),
                 OF_GROUP,

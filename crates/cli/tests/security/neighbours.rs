@@ -54,7 +54,8 @@ fn a_write_without_the_right_is_refused_and_never_left_in_doubt() -> Result<()> 
 fn a_transaction_can_be_passed_to_another_token_of_its_client_even_across_a_failover() -> Result<()> {
     Rig::secure(async |rig| {
         rig.stream("s").await?;
-        let (first, second) = (rig.client("ann", &[]).await?, rig.client("ann", &[(Write, "s")]).await?);
+        let (first, second) =
+            (rig.client("ann", &[(Read, "other")]).await?, rig.client("ann", &[(Write, "s")]).await?);
         let bob = rig.client("bob", &[(Write, "s")]).await?;
         let mut begun = first.begin(AN_HOUR).await?;
         for index in 0..3 {

@@ -1,7 +1,11 @@
 //! The rule for each call that a client makes.
 //!
 //! The host that took the call has put the client's principal in its body. A call without one is a node's own.
-//! Rules are checked in the same turn as the call is handled, so nothing can change in between.
+//! Rules are checked in the same turn as the call is handled, so nothing can change in between, and again whenever
+//! a call that had to wait is handled again.
+//!
+//! A rule has nothing to say of a name or id that means nothing yet. That is safe only because admission keeps no such
+//! name: the call is refused or does nothing, unless it creates the thing, which is then the caller's.
 
 use anabranch_model::{Error, GroupName, Principal, Result, Right, StreamId, StreamName, TxnId, codec};
 use anabranch_wire::calls::control::{
@@ -10,7 +14,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::rpc::Inbound;
 
 use super::Leader;
-use crate::state::{Owned, State};
+use crate::state::{Bounds, State};
 
 /// A call's rights, and the state to hold them against.
 pub struct Rules<'a> {
@@ -36,10 +40,10 @@ impl Leader {
             .is_none_or(|OnBehalfOf { principal, .. }| shows(Rules { principal, state: self.state() }))
     }
 
-    /// Makes it the caller's, unless it is someone's already.
-    pub(super) fn claim(&mut self, owned: Owned) {
-        let client = self.caller.as_ref().map(|caller| caller.principal.client.clone());
-        self.propose_any(client.and_then(|client| self.state().owners.admit_claim(owned, client)));
+    pub(super) fn bounds(&self) -> Bounds<'_> {
+        let limits = self.around.settings.limits.within(self.log_budget_bytes);
+        let quotas = self.quotas.as_ref().map_or_else(Default::default, |store| store.table());
+        Bounds { limits, caller: self.caller.as_ref(), quotas }
     }
 
     pub(super) fn identify(&mut self, Inbound { request, responder, .. }: Inbound<Identify>) {
@@ -59,10 +63,10 @@ impl Leader {
     }
 
     pub(super) fn get_owner(&mut self, Inbound { request, responder, .. }: Inbound<GetOwner>) {
-        let State { transactions, owners, .. } = self.state();
+        let transactions = &self.state().transactions;
         let owner = match transactions.outcome(request.txn) {
             Some(Err(error @ (Error::NotFound(_) | Error::Forgotten(_)))) => Err(error),
-            _ => Ok(owners.of(&Owned::Transaction(request.txn)).cloned()),
+            _ => Ok(transactions.owner(request.txn).cloned().flatten()),
         };
         self.journal.answer(responder, owner);
     }
@@ -72,6 +76,9 @@ impl Rules<'_> {
     fn check(&self, call: &ControlCall) -> Result<()> {
         use ControlCall as C;
         let principal = self.principal;
+        if matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_) | C::Commit(_)) {
+            principal.require_some_events()?;
+        }
         match call {
             C::CreateStream(call) => principal.require(Right::Admin, &call.request.name),
             C::ConfigureStream(call) => self.stream(Right::Admin, call.request.stream),
@@ -94,7 +101,9 @@ impl Rules<'_> {
             C::GetOutcome(call) => self.txn(call.request.txn),
 
             C::JoinGroup(call) => {
-                self.stream(Right::Read, call.request.stream).and(self.group(&call.request.group))
+                self.stream(Right::Read, call.request.stream)?;
+                let is_unowned = self.state.groups.owner(&call.request.group) == Some(&None);
+                if is_unowned { Ok(()) } else { self.group(&call.request.group) }
             }
             C::Poll(call) => self.group(&call.request.member.group),
             C::Release(call) => self.group(&call.request.member.group),
@@ -113,7 +122,6 @@ impl Rules<'_> {
         self.principal.sees(stream)
     }
 
-    /// Here and below, what does not exist needs no guarding: the call will find nothing to act on.
     fn stream(&self, right: Right, id: StreamId) -> Result<()> {
         self.state.streams.get(id).map_or(Ok(()), |stream| self.principal.require(right, &stream.name))
     }
@@ -123,18 +131,16 @@ impl Rules<'_> {
     }
 
     pub fn txn(&self, txn: TxnId) -> Result<()> {
-        let outcome = self.state.transactions.outcome(txn);
-        let allowed = matches!(outcome, Some(Err(Error::NotFound(_) | Error::Forgotten(_))))
-            || self.principal.acts_for(self.state.owners.of(&Owned::Transaction(txn)));
+        let owner = self.state.transactions.owner(txn);
+        let allowed = owner.is_none_or(|owner| self.principal.acts_for(owner.as_ref()));
         self.principal.require_that(allowed, "may not use another client's transaction")
     }
 
-    /// A group is its owner's, and its stream's administrators'. One without an owner is the next joiner's.
+    /// A group is its owner's, and its stream's administrators'. One without an owner becomes the next joiner's.
     pub fn group(&self, name: &GroupName) -> Result<()> {
         let Some(stream) = self.state.groups.stream_of(name) else { return Ok(()) };
         self.stream(Right::Read, stream)?;
-        let owner = self.state.owners.of(&Owned::Group(name.clone()));
-        let allowed = owner.is_none_or(|owner| *owner == self.principal.client)
+        let allowed = self.state.groups.owner(name).and_then(Option::as_ref) == Some(&self.principal.client)
             || self.stream(Right::Admin, stream).is_ok();
         self.principal.require_that(allowed, "may not use another client's group")
     }

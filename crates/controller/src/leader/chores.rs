@@ -76,11 +76,9 @@ impl Leader {
 
     /// The cuts are admitted together, or the first streams' orders could fill the queues in every round.
     fn enforce_retention(&mut self) {
-        let due = self.streams_where(|stream| {
-            stream.has_retention() && stream.is_published() && stream.cuts_under_way == 0
-        });
-        let admit = |&stream| self.state().admit_cut(&[stream], &self.around.settings.limits).ok();
-        let cuts: Vec<_> = due.iter().filter_map(admit).collect();
+        let (state, bounds) = (self.state(), self.bounds());
+        let cuts =
+            Vec::from_iter(state.streams.iter().filter_map(|it| state.admit_retention_cut(it, &bounds)));
         let retain =
             |stream| self.state().admit_retain(stream, self.uptime, self.around.settings.retention_patience);
         for record in self.state().streams.iter().filter_map(retain).collect::<Vec<_>>() {

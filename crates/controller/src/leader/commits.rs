@@ -138,14 +138,13 @@ impl Leader {
     }
 
     pub(super) fn take_step(&mut self, txn: TxnId) {
-        let (state, Commits { preparations, overtaken, awaiting_publication, .. }) =
-            (self.journal.state(), &mut self.commits);
+        let state = self.journal.state();
         let is_complete = state.transactions.get(txn).is_ok_and(|transaction| transaction.is_complete());
-        let Some(preparation) = preparations.get_mut(&txn).filter(|it| is_complete && it.outstanding == 0)
-        else {
-            return;
-        };
-        let step = state.next_step(txn, &preparation.carried, &self.around.settings.limits);
+        let is_ready = |preparation: &&Preparation| is_complete && preparation.outstanding == 0;
+        let Some(preparation) = self.commits.preparations.get(&txn).filter(is_ready) else { return };
+        let step = state.next_step(txn, &preparation.carried, &self.bounds());
+        let Commits { preparations, overtaken, awaiting_publication, .. } = &mut self.commits;
+        let preparation = preparations.get_mut(&txn).expect("it was just found");
         if !matches!(step, Step::Decide(_)) && !preparation.carried_in.is_empty() {
             self.around.env.count("carry_overtaken");
             overtaken.extend(preparation.carried_in.iter().map(|&stream| (stream, txn)));

@@ -11,7 +11,6 @@ use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::Leader;
 use crate::policy::Timers;
-use crate::state::Owned;
 
 /// How many patiences a new leader adds to members' timeouts, for them to find it.
 const FAILOVER_GRACE: u32 = 3;
@@ -78,11 +77,10 @@ impl Leader {
     }
 
     pub(super) fn join_group(&mut self, Inbound { request, responder, .. }: Inbound<JoinGroup>) {
-        let admitted = self.enact(self.state().admit_join_group(&request, &self.around.settings.limits));
+        let admitted = self.enact(self.state().admit_join_group(&request, &self.bounds()));
         let joined = admitted.and_then(|()| self.state().groups.joined(&request).expect("it was admitted"));
         if let Ok(member) = &joined {
             self.note_alive(member, Duration::ZERO);
-            self.claim(Owned::Group(request.group));
         }
         self.journal.answer(responder, joined);
     }
@@ -103,7 +101,7 @@ impl Leader {
     pub(super) fn release(&mut self, Inbound { request, responder, .. }: Inbound<Release>) {
         let member = request.member.clone();
         self.note_alive(&member, Duration::ZERO);
-        let released = self.enact(self.state().groups.admit_release(request));
+        let released = self.enact(self.state().admit_release(request, &self.bounds()));
         self.journal.answer_freshly(responder, released.and_then(|()| self.state().share(&member)));
     }
 

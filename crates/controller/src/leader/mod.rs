@@ -28,8 +28,8 @@ use std::time::{Duration, Instant};
 use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
 use anabranch_model::{ContainerId, Error, Machine, NodeName, Result, StreamId, TxnId};
 use anabranch_platform::Env;
-use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
+use anabranch_registry::{QuotaStore, Registry};
 use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, HostReport, Obeyed, Piece, Verify};
 use anabranch_wire::calls::standby::Standing;
@@ -89,6 +89,10 @@ struct Leader {
     /// The last turn that put the time in the log.
     clock_logged: Option<Instant>,
     has_quorum: bool,
+    /// Of the fullest server that has the log.
+    log_budget_bytes: u64,
+    /// Only a secure cluster has any.
+    quotas: Option<QuotaStore>,
     /// Not yet acted on. Each is marked if it follows from what a host did, and so holds whatever the log does.
     changes: VecDeque<(Change, bool)>,
     /// Calls that were waiting for a stream, and can now be tried again.
@@ -149,13 +153,15 @@ fn ready<T>(first: Option<T>, rest: &mut mpsc::UnboundedReceiver<T>) -> impl Ite
 
 impl Leader {
     fn new(around: &Surroundings, replicated: Replicated<State>, events: Events) -> Self {
-        let (now, state) = (around.env.now(), replicated.state());
+        let (env, now, state) = (&around.env, around.env.now(), replicated.state());
         let mut leader = Self {
             around: around.clone(),
             now,
             uptime: state.clock.uptime,
             clock_logged: None,
             has_quorum: true,
+            log_budget_bytes: replicated.log().progress().room.budget_bytes,
+            quotas: env.is_shielded().then(|| QuotaStore::follow(env, around.registry.clone())),
             changes: VecDeque::new(),
             woken: VecDeque::new(),
             caller: None,
@@ -184,13 +190,15 @@ impl Leader {
 
     fn begin_turn(&mut self, progress: &mut watch::Receiver<Progress>) -> Result<(), Stopped> {
         let has_moved = progress.has_changed().unwrap_or(true);
-        let Progress { stopped, has_quorum, .. } = progress.borrow_and_update().clone();
+        let Progress { stopped, has_quorum, room, .. } = progress.borrow_and_update().clone();
         stopped.map_or(Ok(()), Err)?;
         if has_moved {
             self.journal.compact();
         }
         self.has_quorum = has_quorum;
-        if !has_quorum {
+        if has_quorum {
+            self.log_budget_bytes = room.budget_bytes;
+        } else {
             self.drop_callers();
             self.hosts.roster.excuse_waits(self.now);
         }
@@ -310,6 +318,7 @@ impl Leader {
             ControlCall::Identify(call) => self.identify(call),
             ControlCall::GetOwner(call) => self.get_owner(call),
         }
+        self.caller = None;
         self.follow_changes();
     }
 

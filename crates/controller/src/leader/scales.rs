@@ -30,6 +30,7 @@ impl Leader {
         attempt: Option<Attempt>,
         ranges: &[KeyRange],
     ) -> Result<()> {
+        self.state().require_room_to_scale(stream, ranges, &self.bounds())?;
         let (in_use, state) = (self.containers_in_use(), self.journal.state());
         let successors =
             self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &in_use)?;

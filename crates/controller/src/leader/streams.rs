@@ -60,11 +60,12 @@ impl Leader {
         let admitted = self.state().streams.admit_create(&call.request, &self.around.settings.limits);
         let created = admitted.and_then(|ranges| {
             let Some(ranges) = ranges else { return Ok(()) };
+            self.state().require_room_to_create(&call.request, &self.bounds())?;
             let sites = self.hosts.spread.place(&ranges, &[], &self.containers_in_use())?;
             self.state()
                 .queues
                 .require_room(sites.iter().map(|site| site.1), &self.around.settings.limits)?;
-            self.propose(Record::CreateStream(call.request.clone(), sites));
+            self.propose(Record::CreateStream(call.request.clone().into(), sites, self.bounds().client()));
             Ok(())
         });
         match created {
@@ -132,7 +133,7 @@ impl Leader {
         {
             return self.waits.hold(scaling, ControlCall::TakeCut(call));
         }
-        match self.enact(state.admit_cut(streams, &self.around.settings.limits).map(Some)) {
+        match self.enact(state.admit_cut(streams, &self.bounds()).map(Some)) {
             Ok(()) => drop(self.waits.cuts.insert(self.state().cuts.last(), call.responder)),
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }

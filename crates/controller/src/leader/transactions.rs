@@ -1,6 +1,6 @@
 //! Calls about transactions.
 
-use anabranch_model::{Error, Participant, Result, TxnId};
+use anabranch_model::{Error, Result, TxnId};
 use anabranch_wire::calls::control::{
     Abort, Attempt, Begin, Commit, Enlisted, GetOutcome, HandIn, JoinTxn, ListTxns, Receipt, Renew,
 };
@@ -8,21 +8,16 @@ use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::Voucher;
 
 use super::Leader;
-use crate::state::{Owned, Record};
+use crate::state::Record;
 
 impl Leader {
     pub(super) fn begin(&mut self, Inbound { request, responder, .. }: Inbound<Begin>) {
-        let enlisted =
-            self.enlist(self.state().admit_begin(&request, &self.around.settings.limits), request.attempt);
-        if let Ok(Enlisted { txn, participant: Participant(0) }) = enlisted {
-            self.claim(Owned::Transaction(txn));
-        }
+        let enlisted = self.enlist(self.state().admit_begin(&request, &self.bounds()), request.attempt);
         self.journal.answer(responder, enlisted);
     }
 
     pub(super) fn join_transaction(&mut self, Inbound { request, responder, .. }: Inbound<JoinTxn>) {
-        let enlisted =
-            self.enlist(self.state().admit_join(&request, &self.around.settings.limits), request.attempt);
+        let enlisted = self.enlist(self.state().admit_join(&request, &self.bounds()), request.attempt);
         self.journal.answer(responder, enlisted);
     }
 
@@ -34,7 +29,7 @@ impl Leader {
     pub(super) fn renew(&mut self, Inbound { request, responder, .. }: Inbound<Renew>) {
         let Renew { txn, timeout } = request;
         let result =
-            self.enact(self.state().transactions.get(txn).map(|_| Some(Record::Renew(txn, timeout))));
+            self.enact(self.state().admit_renew(txn, timeout, self.uptime, &self.bounds()).map(Some));
         self.journal.answer(responder, result);
     }
 
@@ -57,7 +52,7 @@ impl Leader {
 
     fn take_receipt(&mut self, txn: TxnId, receipt: Receipt, voucher: Option<Voucher>) -> Result<()> {
         let participant = receipt.participant;
-        let record = self.state().admit_receipt(txn, receipt, &self.around.settings.limits)?;
+        let record = self.state().admit_receipt(txn, receipt, &self.bounds())?;
         match record {
             Some(Record::Abort(_, reason)) => {
                 self.around.env.count("receipt_refused");

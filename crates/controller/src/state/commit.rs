@@ -5,15 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::{AbortReason, ContainerId, Error, Offset, Result, Segment, ShadowId, StreamId, TxnId};
 use anabranch_wire::calls::control::Receipt;
 use anabranch_wire::calls::orders::{Carry, Order, Piece};
 use anabranch_wire::voucher::{Voucher, VoucherKey};
 
+use super::accounts::{Purpose, bytes_of};
 use super::groups::Conflict;
 use super::transactions::Transaction;
-use super::{Record, State};
-use crate::Limits;
+use super::{Bounds, Record, State};
+
+/// What a shadow takes in a merge order beyond what it took in a receipt. Places are charged it for their memory.
+const PIECE_BYTES: u64 = 12;
 
 /// What a complete transaction needs next, once the shadows of its unsealed segments are verified.
 #[derive(Debug)]
@@ -30,7 +34,7 @@ pub type Carried = (Carry, Vec<Piece>);
 
 impl State {
     /// Gives no record for a repeat, and an abort for a receipt that cannot be true.
-    pub fn admit_receipt(&self, txn: TxnId, mut receipt: Receipt, limits: &Limits) -> Result<Option<Record>> {
+    pub fn admit_receipt(&self, txn: TxnId, mut receipt: Receipt, bounds: &Bounds) -> Result<Option<Record>> {
         let transaction = match self.transactions.get(txn) {
             Err(Error::Closed(_)) => return Ok(None),
             found => found?,
@@ -40,6 +44,7 @@ impl State {
             return Err(Error::Invalid(format!("transaction {txn} has no participant {participant}")));
         }
         receipt.shadows.retain(|&(_, length)| length > Offset(0));
+        receipt.shadows.shrink_to_fit();
         receipt.shadows.sort_unstable();
         match transaction.receipts.get(&participant) {
             Some(first) if *first == receipt => return Ok(None),
@@ -50,26 +55,38 @@ impl State {
             }
             None => {}
         }
-        if let Err(reason) = self.check_receipt(transaction, &receipt, limits) {
+        if let Err(reason) = self.check_receipt(transaction, &receipt, bounds) {
             return Ok(Some(Record::Abort(txn, reason)));
         }
+        let (bill, bytes) = (self.transactions.bill(txn), receipt_bytes(&receipt));
+        if bill.get(TransactionBytes) + bytes > bounds.most(&bill.owner, TransactionBytes) {
+            return Ok(Some(Record::Abort(txn, AbortReason::OverQuota(TransactionBytes))));
+        }
+        self.accounts.require(&bill.owner, (TransactionBytes, bytes), Purpose::Continue, bounds)?;
         let lives = receipt.shadows.iter().filter_map(|&(segment, _)| self.streams.segment(segment));
-        self.queues.require_room(lives.map(|life| life.segment.container), limits)?;
+        self.queues.require_room(lives.map(|life| life.segment.container), &bounds.limits)?;
         Ok(Some(Record::HandIn(txn, receipt)))
     }
 
+    /// Rights were checked against what exists now, so a receipt that is kept must name nothing else. A segment's id
+    /// and a member's generation are never used again, so neither can come to mean something that is another's.
     fn check_receipt(
         &self,
         transaction: &Transaction,
         receipt: &Receipt,
-        limits: &Limits,
+        bounds: &Bounds,
     ) -> Result<(), AbortReason> {
-        if !receipt.shadows.is_sorted_by(|a, b| a.0 < b.0)
-            || !receipt.shadows.iter().all(|&(segment, _)| self.streams.was_enrolled(segment))
-        {
+        if !receipt.shadows.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(AbortReason::FalseReceipt);
         }
-        if transaction.pieces + pieces_in(receipt) > limits.pieces {
+        if let Some(&(missing, _)) = receipt.shadows.iter().find(|it| self.streams.segment(it.0).is_none()) {
+            let was_deleted = self.streams.was_deleted(missing);
+            return Err(if was_deleted { AbortReason::StreamDeleted } else { AbortReason::FalseReceipt });
+        }
+        if receipt.advances.iter().any(|advance| self.groups.member(&advance.member).is_err()) {
+            return Err(AbortReason::MemberReplaced);
+        }
+        if transaction.pieces + pieces_in(receipt) > bounds.limits.pieces {
             return Err(AbortReason::TooManyPieces);
         }
         Ok(())
@@ -110,11 +127,11 @@ impl State {
     }
 
     /// `carried` may include carries that a scale has since made useless.
-    pub fn next_step(&self, txn: TxnId, carried: &[Carried], limits: &Limits) -> Step {
-        self.decide(txn, carried, limits).map_or_else(|step| step, Step::Decide)
+    pub fn next_step(&self, txn: TxnId, carried: &[Carried], bounds: &Bounds) -> Step {
+        self.decide(txn, carried, bounds).map_or_else(|step| step, Step::Decide)
     }
 
-    fn decide(&self, txn: TxnId, carried: &[Carried], limits: &Limits) -> Result<Record, Step> {
+    fn decide(&self, txn: TxnId, carried: &[Carried], bounds: &Bounds) -> Result<Record, Step> {
         let abort = |reason| Step::Decide(Record::Abort(txn, reason));
         let transaction = self.transactions.get(txn).expect("only an undecided transaction takes steps");
         assert!(transaction.is_complete(), "a transaction is decided only when every receipt is in");
@@ -124,6 +141,9 @@ impl State {
             Conflict::Certain(reason) => abort(reason),
             Conflict::UntilPublished(stream) => Step::AwaitPublication(stream),
         })?;
+        // Like any refusal of a commit, it must be logged, or a late copy of the request could still succeed.
+        self.require_room_to_advance(transaction.receipts.values().flat_map(|it| &it.advances), bounds)
+            .map_err(|_| abort(AbortReason::OverQuota(MetadataBytes)))?;
 
         let (mut pieces, mut undone) = (Vec::new(), Vec::new());
         for carry in carries {
@@ -136,7 +156,7 @@ impl State {
         if !undone.is_empty() {
             return Err(Step::Carry(undone));
         }
-        if transaction.pieces + pieces.len() > limits.pieces {
+        if transaction.pieces + pieces.len() > bounds.limits.pieces {
             return Err(abort(AbortReason::TooManyPieces));
         }
         Ok(Record::Commit { txn, carried: pieces })
@@ -170,6 +190,7 @@ impl State {
     }
 
     pub(super) fn hand_in(&mut self, txn: TxnId, receipt: Receipt) {
+        self.charge_transaction(txn, receipt_bytes(&receipt));
         let transaction = self.transactions.open_mut(txn);
         transaction.pieces += pieces_in(&receipt);
         transaction.receipts.insert(receipt.participant, receipt);
@@ -179,12 +200,13 @@ impl State {
     pub(super) fn commit(&mut self, txn: TxnId, carried: Vec<Piece>) {
         let commit = self.transactions.last_commit.next();
         self.transactions.last_commit = commit;
+        self.charge_transaction(txn, bytes_of(&carried));
         let mut merges = BTreeMap::<_, Vec<_>>::new();
         for receipt in std::mem::take(&mut self.transactions.open_mut(txn).receipts).values() {
             for (container, shadow, length) in self.unsealed_shadows(txn, receipt) {
                 merges.entry(container).or_default().push(Piece { segment: shadow.origin, shadow, length });
             }
-            receipt.advances.iter().for_each(|advance| self.groups.advance(advance));
+            receipt.advances.iter().for_each(|advance| self.advance(advance));
         }
         for piece in carried {
             let target = self.streams.segment(piece.segment).filter(|life| life.seal.is_none());
@@ -201,6 +223,10 @@ impl State {
 fn shadows_in(txn: TxnId, receipt: &Receipt) -> impl Iterator<Item = (ShadowId, Offset)> {
     let participant = receipt.participant;
     receipt.shadows.iter().map(move |&(origin, length)| (ShadowId { txn, origin, participant }, length))
+}
+
+fn receipt_bytes(receipt: &Receipt) -> u64 {
+    bytes_of(receipt) + PIECE_BYTES * pieces_in(receipt) as u64
 }
 
 fn pieces_in(receipt: &Receipt) -> usize {

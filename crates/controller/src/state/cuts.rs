@@ -5,13 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::{ContainerId, Cut, Error, Offset, OrderNumber, Place, Position, Result, StreamId};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
+use super::accounts::{Bill, Purpose, bytes_of};
 use super::retention::Milestone;
-use super::{Change, Record, State, Stream};
+use super::{Bounds, Change, Owner, Record, State, Stream};
 use crate::Limits;
+
+/// What a cut takes while it is under way: for each stream, and for each segment, with the order to measure it.
+const POSITION_BYTES: u64 = 64;
+const PLACE_BYTES: u64 = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CutId(u64);
@@ -30,6 +36,7 @@ struct PendingCut {
     /// Which place of which position each container is measuring.
     unmeasured: BTreeMap<ContainerId, Vec<(usize, usize)>>,
     retention_cuts: usize,
+    bill: Bill,
 }
 
 impl Cuts {
@@ -41,7 +48,41 @@ impl Cuts {
 
 impl State {
     /// The streams must be published.
-    pub fn admit_cut(&self, streams: &[StreamId], limits: &Limits) -> Result<Record> {
+    pub fn admit_cut(&self, streams: &[StreamId], bounds: &Bounds) -> Result<Record> {
+        self.require_cuttable(streams, &bounds.limits)?;
+        let owner = bounds.client();
+        let bytes = self.cut_bytes(streams, &owner);
+        self.accounts.require(&owner, (TransactionBytes, bytes), Purpose::Start, bounds)?;
+        Ok(self.cut_record(streams, owner, bounds))
+    }
+
+    /// Retention frees room, so no quota holds it up. A stream has only one such cut under way.
+    pub fn admit_retention_cut(&self, stream: &Stream, bounds: &Bounds) -> Option<Record> {
+        let is_due = stream.has_retention() && stream.is_published() && stream.cuts_under_way == 0;
+        (is_due && self.require_cuttable(&[stream.id()], &bounds.limits).is_ok())
+            .then(|| self.cut_record(&[stream.id()], stream.owner().clone(), bounds))
+    }
+
+    /// A stream whose owner is out of room keeps no more milestones than it has, and its retention grows coarser.
+    fn cut_record(&self, streams: &[StreamId], owner: Owner, bounds: &Bounds) -> Record {
+        let has_room = |stream: &Stream| {
+            let more = (MetadataBytes, bytes_of(&Offset(u64::MAX)) * stream.latest.segments.len() as u64);
+            !stream.has_retention()
+                || self.accounts.require(stream.owner(), more, Purpose::Start, bounds).is_ok()
+        };
+        let may_grow = streams.iter().all(|&id| self.streams.get(id).is_ok_and(has_room));
+        let retention_cuts = if may_grow { bounds.limits.retention_cuts } else { 0 };
+        Record::Cut { streams: streams.to_vec(), retention_cuts, owner }
+    }
+
+    fn cut_bytes(&self, streams: &[StreamId], owner: &Owner) -> u64 {
+        let streams = streams.iter().filter_map(|&id| self.streams.get(id).ok());
+        let positions =
+            streams.map(|stream| POSITION_BYTES + PLACE_BYTES * stream.latest.segments.len() as u64);
+        bytes_of(owner) + positions.sum::<u64>()
+    }
+
+    fn require_cuttable(&self, streams: &[StreamId], limits: &Limits) -> Result<()> {
         if streams.is_empty() || streams.iter().collect::<BTreeSet<_>>().len() < streams.len() {
             return Err(Error::Invalid("a cut is of one or more streams, each named once".into()));
         }
@@ -52,11 +93,13 @@ impl State {
             }
             self.queues.require_room(latest.segments.iter().map(|segment| segment.container), limits)?;
         }
-        Ok(Record::Cut { streams: streams.to_vec(), retention_cuts: limits.retention_cuts })
+        Ok(())
     }
 
-    pub(super) fn begin_cut(&mut self, streams: &[StreamId], retention_cuts: usize) {
-        let mut cut = PendingCut { positions: Vec::new(), unmeasured: BTreeMap::new(), retention_cuts };
+    pub(super) fn begin_cut(&mut self, streams: &[StreamId], retention_cuts: usize, owner: Owner) {
+        let (bytes, mut bill) = (self.cut_bytes(streams, &owner), Bill::new(owner));
+        self.accounts.set(&mut bill, TransactionBytes, bytes);
+        let mut cut = PendingCut { positions: Vec::new(), unmeasured: BTreeMap::new(), retention_cuts, bill };
         for (index, &id) in streams.iter().enumerate() {
             let stream = self.streams.stream_mut(id);
             assert!(stream.is_published(), "a predecessor could still grow behind this cut");
@@ -94,11 +137,13 @@ impl State {
             self.cuts.pending.insert(id, cut);
             return;
         }
+        self.accounts.clear(&mut cut.bill);
         let mut positions = Vec::new();
         for (position, opening) in cut.positions {
             if let Some(stream) = self.streams.find_mut(position.stream) {
                 stream.cuts_under_way -= 1;
                 stream.note_milestone(opening.advanced_to(&position, self.clock.uptime), cut.retention_cuts);
+                self.charge_stream(position.stream);
             }
             positions.push(position);
         }

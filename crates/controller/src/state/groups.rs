@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use anabranch_model::Resource::{self, MemberTimeoutSeconds, MetadataBytes};
 use anabranch_model::{
     AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Offset, Result, Segment, SegmentId,
     StreamId, TxnId,
@@ -17,14 +18,22 @@ use anabranch_wire::calls::control::{
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use super::accounts::{Bill, Purpose, bytes_of};
 use super::position::{Spot, Spots, key_range, moves_forward, span, spots_of, spots_within};
 use super::shares::Dues;
-use super::{Change, Owned, Record, State};
-use crate::Limits;
+use super::{Bounds, Change, Owner, Record, State};
 
 /// How many of a name's earlier joins are recognised if they arrive again late.
 const REMEMBERED_JOINS: usize = 8;
 const MAX_RELEASED_RANGES: usize = 65_536;
+/// What a group and a member take, beside their names.
+const GROUP_BYTES: u64 = 96;
+const MEMBER_BYTES: u64 = 160;
+/// For each place in a position and each range that is held. It is several times what one takes in a snapshot, since
+/// each also costs time whenever the group is described or its stream's retention is enforced.
+const FRAGMENT_BYTES: u64 = 96;
+/// A hand-over is never held up for want of room while members hold no more ranges than this, on average.
+const USUAL_RANGES: usize = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Groups {
@@ -43,6 +52,10 @@ struct Group {
     dues: Dues,
     /// Held by no one.
     free: RangeSet<u64>,
+    /// Sums over the members.
+    held_ranges: usize,
+    members_bytes: u64,
+    bill: Bill,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -84,11 +97,13 @@ impl Member {
 impl Group {
     fn take_back(&mut self, name: &MemberName, ranges: &[KeyRange]) {
         let member = self.members.get_mut(name).expect("an admitted record names a member");
+        self.held_ranges -= member.held.len();
         for &range in ranges {
             let held = member.held.overlapping(span(range));
             self.free.extend(held.filter_map(|held| key_range(held).intersection(range)).map(span));
             member.held.remove(span(range));
         }
+        self.held_ranges += member.held.len();
     }
 
     /// Gives free keys to whoever is due them, and a new version to those members and to `changed`.
@@ -96,7 +111,10 @@ impl Group {
         for free in self.free.iter().map(key_range).collect::<Vec<_>>() {
             for (keys, name) in self.dues.within(free) {
                 self.free.remove(span(keys));
-                self.members.get_mut(name).expect("only members are due keys").held.insert(span(keys));
+                let held = &mut self.members.get_mut(name).expect("only members are due keys").held;
+                self.held_ranges -= held.len();
+                held.insert(span(keys));
+                self.held_ranges += held.len();
                 changed.insert(name.clone());
             }
         }
@@ -120,6 +138,10 @@ impl Groups {
         self.groups.get(group).map(|group| group.stream)
     }
 
+    pub fn owner(&self, group: &GroupName) -> Option<&Owner> {
+        self.groups.get(group).map(|group| &group.bill.owner)
+    }
+
     pub fn memberships(&self) -> impl Iterator<Item = Membership> {
         let groups = self.groups.iter();
         groups.flat_map(|(group, it)| it.members.iter().map(|(name, member)| member.membership(group, name)))
@@ -133,14 +155,6 @@ impl Groups {
             0 => Ok(member.membership(group, name)),
             _ => Err(Error::Replaced { group: group.clone(), member: name.clone() }),
         })
-    }
-
-    pub fn admit_release(&self, request: Release) -> Result<Option<Record>> {
-        if request.ranges.len() > MAX_RELEASED_RANGES {
-            return Err(Error::Invalid(format!("release {MAX_RELEASED_RANGES} ranges at a time at most")));
-        }
-        let current = self.member(&request.member)?.version == request.version;
-        Ok(current.then_some(Record::Release(request.member, request.ranges)))
     }
 
     pub fn admit_leave(&self, member: Membership) -> Option<Record> {
@@ -186,11 +200,6 @@ impl Groups {
         }
     }
 
-    pub(super) fn advance(&mut self, advance: &Advance) {
-        let committed = &mut self.group_mut(&advance.member.group).committed;
-        committed.extend(spots_of(&advance.to).map(|(range, spot)| (span(range), spot)));
-    }
-
     fn group_mut(&mut self, name: &GroupName) -> &mut Group {
         self.groups.get_mut(name).expect("an admitted record names a group that exists")
     }
@@ -202,16 +211,17 @@ impl Groups {
 
 impl State {
     /// Gives no record for a repeat.
-    pub fn admit_join_group(&self, request: &JoinGroup, limits: &Limits) -> Result<Option<Record>> {
+    pub fn admit_join_group(&self, request: &JoinGroup, bounds: &Bounds) -> Result<Option<Record>> {
         if self.groups.joined(request).is_some() {
             return Ok(None);
         }
         let invalid = |rule: String| Err(Error::Invalid(format!("group {} {rule}", request.group)));
-        self.streams.get(request.stream)?;
+        let (limits, stream) = (&bounds.limits, self.streams.get(request.stream)?);
         if request.timeout.is_zero() {
             return invalid("needs each member to have a timeout".into());
         }
-        match (self.groups.groups.get(&request.group), &request.start) {
+        let existing = self.groups.groups.get(&request.group);
+        match (existing, &request.start) {
             (Some(group), _) if group.stream != request.stream => {
                 return invalid(format!("reads {}", self.streams.get(group.stream)?.name));
             }
@@ -220,20 +230,104 @@ impl State {
             {
                 return invalid(format!("has {} members already", limits.members));
             }
-            (None, _) if self.groups.groups.len() >= limits.groups => {
-                return invalid(format!("would be over the limit of {} groups; delete one", limits.groups));
-            }
             (None, Some(start)) => {
                 self.streams.require_position(request.stream, start)?;
                 let keys: u64 = start.places.iter().map(|place| place.range.width()).sum();
                 if keys != KeyRange::ALL.width() || start.places.len() > limits.pieces / 4 {
                     return invalid("must start at a position that covers every key".into());
                 }
-                return Ok(Some(Record::JoinGroup(request.clone())));
             }
             _ => {}
         }
-        Ok(Some(Record::JoinGroup(JoinGroup { start: None, ..request.clone() })))
+        let start = request.start.as_ref().filter(|_| existing.is_none());
+        let owner = existing.and_then(|group| group.bill.owner.clone()).or_else(|| bounds.client());
+        bounds.require_duration(&owner, MemberTimeoutSeconds, request.timeout)?;
+        let is_new_member = existing.is_none_or(|group| !group.members.contains_key(&request.member));
+        let [mut groups, mut members, mut bytes] = [0; 3];
+        if is_new_member {
+            (members, bytes) = (1, member_bytes(&request.member));
+        }
+        match existing {
+            None => {
+                let places = start.map_or(stream.head_places(), |start| start.places.len());
+                groups = 1;
+                bytes += group_bytes(&request.group, &owner, places);
+            }
+            Some(Group { bill, .. }) if bill.owner != owner => {
+                groups = 1;
+                members += bill.get(Resource::Members);
+                bytes += bill.get(MetadataBytes);
+            }
+            Some(_) => {}
+        }
+        // A worker that restarts under a new name must get back in, so a member may use the headroom.
+        let purpose = if groups > 0 { Purpose::Start } else { Purpose::Continue };
+        for more in [(Resource::Groups, groups), (Resource::Members, members), (MetadataBytes, bytes)] {
+            self.accounts.require(&owner, more, purpose, bounds)?;
+        }
+        Ok(Some(Record::JoinGroup(JoinGroup { start: start.cloned(), ..request.clone() }, owner)))
+    }
+
+    pub fn admit_release(&self, request: Release, bounds: &Bounds) -> Result<Option<Record>> {
+        if request.ranges.len() > MAX_RELEASED_RANGES {
+            return Err(Error::Invalid(format!("release {MAX_RELEASED_RANGES} ranges at a time at most")));
+        }
+        if self.groups.member(&request.member)?.version != request.version {
+            return Ok(None);
+        }
+        // Each range can cut one that is held in two, and is then held by another.
+        let (group, added) = (&self.groups.groups[&request.member.group], 2 * request.ranges.len());
+        if group.held_ranges + added > USUAL_RANGES * group.members.len() {
+            let more = (MetadataBytes, FRAGMENT_BYTES * added as u64);
+            self.accounts.require(&group.bill.owner, more, Purpose::Continue, bounds)?;
+        }
+        Ok(Some(Record::Release(request.member, request.ranges)))
+    }
+
+    /// For advances that have been checked, and so do not overlap. They need room only to add places.
+    pub(super) fn require_room_to_advance<'a>(
+        &self,
+        advances: impl Iterator<Item = &'a Advance>,
+        bounds: &Bounds,
+    ) -> Result<()> {
+        let mut moved = BTreeMap::<_, Spots>::new();
+        for Advance { member, to, .. } in advances {
+            moved.entry(&member.group).or_default().extend(spots_of(to).map(|it| (span(it.0), it.1)));
+        }
+        let mut added = BTreeMap::<_, u64>::new();
+        for (group, spots) in moved.iter().filter_map(|(name, it)| Some((self.groups.groups.get(*name)?, it)))
+        {
+            let (mut before, mut after) = (0, spots.len());
+            for keys in spots.iter().map(|(keys, _)| keys.clone()).collect::<RangeSet<_>>() {
+                for (old, _) in group.committed.overlapping(&keys) {
+                    before += 1;
+                    after += usize::from(old.start < keys.start) + usize::from(old.end > keys.end);
+                }
+            }
+            *added.entry(&group.bill.owner).or_default() += after.saturating_sub(before) as u64;
+        }
+        added.into_iter().try_for_each(|(owner, places)| {
+            self.accounts.require(owner, (MetadataBytes, FRAGMENT_BYTES * places), Purpose::Continue, bounds)
+        })
+    }
+
+    pub(super) fn advance(&mut self, advance: &Advance) {
+        let committed = &mut self.groups.group_mut(&advance.member.group).committed;
+        committed.extend(spots_of(&advance.to).map(|(range, spot)| (span(range), spot)));
+        self.charge_group(&advance.member.group);
+    }
+
+    /// Brings a group's bill up to date.
+    fn charge_group(&mut self, name: &GroupName) {
+        let group = self.groups.group_mut(name);
+        let fragments = group.committed.len() + group.held_ranges + group.free.len();
+        let bytes = group_bytes(name, &group.bill.owner, fragments) + group.members_bytes;
+        let members = group.members.len() as u64;
+        for (resource, amount) in
+            [(Resource::Groups, 1), (Resource::Members, members), (MetadataBytes, bytes)]
+        {
+            self.accounts.set(&mut group.bill, resource, amount);
+        }
     }
 
     pub fn share(&self, membership: &Membership) -> Result<Share> {
@@ -319,18 +413,26 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn join_group(&mut self, request: JoinGroup) {
+    pub(super) fn join_group(&mut self, request: JoinGroup, owner: Owner) {
         let JoinGroup { attempt, group: name, stream, member, start, timeout } = request;
         let group = self.groups.groups.entry(name.clone()).or_insert_with(|| {
             let start = start
                 .unwrap_or_else(|| self.streams.head(self.streams.get(stream).expect("it was admitted")));
             let committed = spots_of(&start).map(|(range, spot)| (span(range), spot)).collect();
             let free = [span(KeyRange::ALL)].into();
-            Group { stream, committed, members: BTreeMap::new(), dues: Dues::default(), free }
+            let (members, dues, bill) = (BTreeMap::new(), Dues::default(), Bill::new(None));
+            Group { stream, committed, members, dues, free, held_ranges: 0, members_bytes: 0, bill }
         });
+        if group.bill.owner.is_none() {
+            self.accounts.clear(&mut group.bill);
+            group.bill.owner = owner;
+        }
         match group.members.get(&member).map(|replaced| replaced.membership(&name, &member)) {
             Some(replaced) => self.dismiss(replaced, AbortReason::MemberReplaced),
-            None => drop(self.groups.unshared.insert(name.clone())),
+            None => {
+                group.members_bytes += member_bytes(&member);
+                self.groups.unshared.insert(name.clone());
+            }
         }
         let generation = self.groups.last_generation.next();
         self.groups.last_generation = generation;
@@ -360,12 +462,14 @@ impl State {
             }
         }
         group.grant(name, changed, &mut self.changes);
+        self.charge_group(name);
     }
 
     pub(super) fn release(&mut self, member: &Membership, ranges: &[KeyRange]) {
         let group = self.groups.group_mut(&member.group);
         group.take_back(&member.member, ranges);
         group.grant(&member.group, [member.member.clone()].into(), &mut self.changes);
+        self.charge_group(&member.group);
     }
 
     pub(super) fn leave_group(&mut self, member: &Membership) {
@@ -375,17 +479,37 @@ impl State {
         group.take_back(&member.member, &[KeyRange::ALL]);
         let gone = group.members.remove(&member.member).expect("an admitted record names a member");
         gone.due.into_iter().for_each(|due| group.dues.vacate(due));
+        group.members_bytes -= member_bytes(&member.member);
         group.grant(&member.group, BTreeSet::new(), &mut self.changes);
+        self.charge_group(&member.group);
     }
 
     pub(super) fn delete_group(&mut self, name: &GroupName) {
+        self.remove_members(name, AbortReason::StreamDeleted);
+        self.accounts.clear(&mut self.groups.group_mut(name).bill);
+        self.groups.groups.remove(name);
+    }
+
+    pub(super) fn free_groups_of(&mut self, owner: &Owner, deletes: bool) {
+        let own = self.groups.groups.iter().filter(|(_, group)| group.bill.owner == *owner);
+        for name in own.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+            self.remove_members(&name, AbortReason::MemberReplaced);
+            if deletes {
+                self.delete_group(&name);
+            }
+        }
+    }
+
+    fn remove_members(&mut self, name: &GroupName, reason: AbortReason) {
         let members = self.groups.group_mut(name).members.iter();
         for member in members.map(|(member, it)| it.membership(name, member)).collect::<Vec<_>>() {
-            self.dismiss(member, AbortReason::StreamDeleted);
+            self.dismiss(member, reason);
         }
-        self.groups.groups.remove(name);
-        self.owners.forget(&Owned::Group(name.clone()));
         self.groups.unshared.remove(name);
+        let group = self.groups.group_mut(name);
+        (group.members, group.held_ranges, group.members_bytes) = (BTreeMap::new(), 0, 0);
+        (group.dues, group.free) = (Dues::default(), [span(KeyRange::ALL)].into());
+        self.charge_group(name);
     }
 
     /// Aborts all that a member has joined.
@@ -394,4 +518,12 @@ impl State {
         joined.into_iter().for_each(|txn| self.abort(txn, reason));
         self.changes.push(Change::Member(member));
     }
+}
+
+fn group_bytes(name: &GroupName, owner: &Owner, fragments: usize) -> u64 {
+    GROUP_BYTES + 2 * bytes_of(name) + bytes_of(owner) + FRAGMENT_BYTES * fragments as u64
+}
+
+fn member_bytes(name: &MemberName) -> u64 {
+    MEMBER_BYTES + 2 * bytes_of(name)
 }

@@ -3,11 +3,11 @@
 //! A request is first *admitted*, which checks it against the state and gives a [`Record`] or an error. The record
 //! is then applied, which cannot fail. Every check therefore belongs to admission, and a replay repeats none.
 
+mod accounts;
 mod clock;
 mod commit;
 mod cuts;
 mod groups;
-mod owners;
 mod placement;
 mod position;
 mod queues;
@@ -19,19 +19,20 @@ mod streams;
 pub mod tests;
 mod transactions;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, ClientName, ContainerId, Cut, GroupName, KeyRange, StreamId, StreamSettings, TxnId,
+    AbortReason, ClientName, ContainerId, Cut, GroupName, KeyRange, StreamId, StreamSettings, TxnId, Usage,
 };
 use anabranch_wire::calls::control::{Attempt, Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt};
 use anabranch_wire::calls::orders::{Order, Piece};
 use serde::{Deserialize, Serialize};
 
+pub use accounts::{Bounds, Owner};
 pub use clock::{Clock, Uptime};
 pub use commit::{Carried, Step};
 pub use cuts::CutId;
-pub use owners::Owned;
 pub use placement::{Placement, PlacementChange, Seat};
 pub use queues::{Progress, Queue};
 pub use scale::merge_cheapest;
@@ -47,7 +48,7 @@ pub enum Record {
     Placement(PlacementChange),
     Progress(Progress),
 
-    CreateStream(CreateStream, Vec<Site>),
+    CreateStream(Box<CreateStream>, Vec<Site>, Owner),
     ConfigureStream(StreamId, StreamSettings),
     DeleteStream(StreamId),
     /// Has the successors created. A scale that no client asked for has no attempt.
@@ -61,10 +62,11 @@ pub enum Record {
     Cut {
         streams: Vec<StreamId>,
         retention_cuts: usize,
+        owner: Owner,
     },
     Retain(StreamId),
 
-    Begin(Begin),
+    Begin(Begin, Owner),
     JoinTxn(JoinTxn),
     Renew(TxnId, Duration),
     HandIn(TxnId, Receipt),
@@ -79,13 +81,19 @@ pub enum Record {
         forget_before: Uptime,
     },
 
-    JoinGroup(JoinGroup),
+    /// The group becomes the owner's, unless it is someone's already.
+    JoinGroup(JoinGroup, Owner),
     ShareOut(GroupName),
     Release(Membership, Vec<KeyRange>),
     LeaveGroup(Membership),
     DeleteGroup(GroupName),
 
-    Claim(Owned, ClientName),
+    /// Aborts the client's undecided transactions, and removes its groups' members. Its streams stay, and so do its
+    /// groups' positions unless it says otherwise. What it is still charged for outcomes goes as those are forgotten.
+    FreeClient {
+        client: ClientName,
+        deletes_groups: bool,
+    },
 }
 
 /// What a record did that someone may be waiting for.
@@ -111,7 +119,7 @@ pub struct State {
     pub cuts: cuts::Cuts,
     pub transactions: transactions::Transactions,
     pub groups: groups::Groups,
-    pub owners: owners::Owners,
+    pub accounts: accounts::Accounts,
     /// Made by the latest record.
     #[serde(skip)]
     pub changes: Vec<Change>,
@@ -125,17 +133,17 @@ impl State {
             Record::Placement(change) => self.placement.apply(change, self.clock.uptime),
             Record::Progress(progress) => self.note_progress(progress),
 
-            Record::CreateStream(request, sites) => self.create_stream(request, &sites),
+            Record::CreateStream(request, sites, owner) => self.create_stream(*request, &sites, owner),
             Record::ConfigureStream(stream, settings) => self.streams.stream_mut(stream).settings = settings,
             Record::DeleteStream(stream) => self.delete_stream(stream),
             Record::PlanScale { stream, attempt, successors } => {
                 self.plan_scale(stream, attempt, &successors)
             }
             Record::Scale(stream) => self.scale(stream),
-            Record::Cut { streams, retention_cuts } => self.begin_cut(&streams, retention_cuts),
+            Record::Cut { streams, retention_cuts, owner } => self.begin_cut(&streams, retention_cuts, owner),
             Record::Retain(stream) => self.retain(stream),
 
-            Record::Begin(request) => self.begin(request),
+            Record::Begin(request, owner) => self.begin(request, owner),
             Record::JoinTxn(JoinTxn { attempt, txn, member }) => self.enlist(txn, attempt, member),
             Record::Renew(txn, timeout) => self.transactions.renew(txn, self.clock.uptime + timeout),
             Record::HandIn(txn, receipt) => self.hand_in(txn, receipt),
@@ -144,14 +152,24 @@ impl State {
             Record::Abort(txn, reason) => self.abort(txn, reason),
             Record::Sweep { forget_before } => self.sweep(forget_before),
 
-            Record::JoinGroup(request) => self.join_group(request),
+            Record::JoinGroup(request, owner) => self.join_group(request, owner),
             Record::ShareOut(group) => self.share_out(&group),
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
             Record::DeleteGroup(group) => self.delete_group(&group),
 
-            Record::Claim(owned, client) => self.owners.claim(owned, client),
+            Record::FreeClient { client, deletes_groups } => {
+                let owner = Some(client);
+                self.abort_all_of(&owner);
+                self.free_groups_of(&owner, deletes_groups);
+            }
         }
+    }
+
+    /// What each client holds here, if it holds anything.
+    #[cfg_attr(not(test), allow(dead_code))]
+    pub fn usage(&self) -> BTreeMap<ClientName, Usage> {
+        self.accounts.clients().map(|(client, usage)| (client.clone(), usage.clone())).collect()
     }
 
     fn note_progress(&mut self, Progress { container, through, lengths }: Progress) {

@@ -11,7 +11,11 @@ use anabranch_model::{Epoch, Offset, Place, Position, Retention, Segment, Stream
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
+use super::accounts::bytes_of;
 use super::{Record, State, Stream, Streams, Uptime};
+
+/// A stream of very many segments keeps fewer milestones, so that they have no more offsets than this.
+const MAX_MILESTONE_OFFSETS: usize = 512 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct Retained {
@@ -20,6 +24,8 @@ pub struct Retained {
     truncated: bool,
     /// Past the head, oldest first.
     milestones: VecDeque<Milestone>,
+    /// Of the head and the milestones.
+    pub(super) encoded_bytes: u64,
 }
 
 /// A cut that the head may move to.
@@ -37,7 +43,7 @@ pub struct Milestone {
 impl Retained {
     pub(super) fn from_the_start(segments: usize) -> Self {
         let head = Milestone { offsets: vec![Offset(0); segments], ..Milestone::default() };
-        Self { head, truncated: true, milestones: VecDeque::new() }
+        Self { encoded_bytes: bytes_of(&head), head, truncated: true, milestones: VecDeque::new() }
     }
 
     fn newest(&self) -> &Milestone {
@@ -71,18 +77,24 @@ impl Stream {
         self.settings.retention != Retention::default()
     }
 
+    pub(super) fn head_places(&self) -> usize {
+        self.retained.head.offsets.len()
+    }
+
     /// Past `limit`, drops the milestone that leaves the shortest gap, which keeps them evenly spaced.
     pub(super) fn note_milestone(&mut self, milestone: Milestone, limit: usize) {
         if !self.has_retention() || milestone.bytes <= self.retained.newest().bytes {
             return;
         }
-        let milestones = &mut self.retained.milestones;
+        let limit = limit.min(MAX_MILESTONE_OFFSETS / milestone.offsets.len());
+        let Retained { milestones, encoded_bytes, .. } = &mut self.retained;
+        *encoded_bytes += bytes_of(&milestone);
         milestones.push_back(milestone);
         let gap = |&at: &usize| milestones[at + 1].at.since(milestones[at - 1].at);
         if milestones.len() > limit
             && let Some(crowded) = (1..milestones.len() - 1).min_by_key(gap)
         {
-            milestones.remove(crowded);
+            *encoded_bytes -= milestones.remove(crowded).map_or(0, |dropped| bytes_of(&dropped));
         }
     }
 }
@@ -139,8 +151,9 @@ impl State {
         let Stream { settings, retained, .. } = self.streams.stream_mut(id);
         let expired = retained.expired(settings.retention, self.clock.uptime);
         retained.truncated = expired == 0;
-        if let Some(head) = retained.milestones.drain(..expired).next_back() {
-            retained.head = head;
+        for head in retained.milestones.drain(..expired) {
+            retained.encoded_bytes -= bytes_of(&std::mem::replace(&mut retained.head, head));
         }
+        self.charge_stream(id);
     }
 }

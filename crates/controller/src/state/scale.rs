@@ -13,6 +13,7 @@ use anabranch_wire::calls::control::{Attempt, ScalePlan};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
+use super::accounts::bytes_of;
 use super::streams::{Seal, require_segment_count};
 use super::{Change, Site, State, Stream};
 use crate::Limits;
@@ -90,6 +91,7 @@ impl State {
         let stream = self.streams.stream_mut(id);
         assert!(stream.may_scale(), "a stream has one scale under way at most");
         stream.plan = Some(plan);
+        self.charge_stream(id);
     }
 
     pub(super) fn scale(&mut self, id: StreamId) {
@@ -106,10 +108,12 @@ impl State {
 
         for segment in replaced {
             let successors = new.overlapping(segment.range).to_vec();
+            self.streams.stream_mut(id).successors_bytes += bytes_of(&successors);
             let life = self.streams.segment_mut(segment.id).expect("a stream's segments exist");
             life.seal = Some(Seal { epoch: new.epoch, successors: successors.clone(), length: None });
             self.queues.push(segment.container, Order::Seal { segment: segment.id, successors });
         }
+        self.charge_stream(id);
         self.groups.note_scaled(id);
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use anabranch_model::Resource::{self, MetadataBytes};
 use anabranch_model::{
     Autoscale, Epoch, Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId, StreamMap, StreamName,
     StreamSettings, Timestamp,
@@ -11,10 +12,19 @@ use anabranch_wire::calls::control::{Attempt, CreateStream};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
+use super::accounts::{Bill, Purpose, bytes_of};
 use super::retention::Retained;
 use super::scale::Plan;
-use super::{Change, Record, Site, State};
+use super::{Bounds, Change, Owner, Record, Site, State};
 use crate::Limits;
+
+/// What a stream takes beside its names and all that follows.
+const STREAM_BYTES: u64 = 128;
+/// These are kept until the stream is deleted, and so is each sealed segment's list of successors.
+const EPOCH_BYTES: u64 = 24;
+const SEGMENT_BYTES: u64 = 40;
+/// What a segment takes beyond that while it is in the latest epoch: in maps, and in the orders that concern it.
+const LIVE_SEGMENT_BYTES: u64 = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Streams {
@@ -43,6 +53,9 @@ pub struct Stream {
     pub cuts_under_way: usize,
     pub(super) sealed_bytes: u64,
     pub(super) retained: Retained,
+    /// What its sealed segments' lists of successors take.
+    pub(super) successors_bytes: u64,
+    pub(super) bill: Bill,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +86,10 @@ impl SegmentLife {
 impl Stream {
     pub fn id(&self) -> StreamId {
         self.latest.stream
+    }
+
+    pub fn owner(&self) -> &Owner {
+        &self.bill.owner
     }
 
     pub fn is_published(&self) -> bool {
@@ -114,11 +131,10 @@ impl Streams {
         self.last_segment
     }
 
-    /// Whether it is in some epoch, or its stream is gone. One that is only planned cannot be verified or guarded yet.
-    pub(super) fn was_enrolled(&self, id: SegmentId) -> bool {
+    /// For a segment that is in no epoch. It may also be one that is only planned, or that there has never been.
+    pub(super) fn was_deleted(&self, id: SegmentId) -> bool {
         let mut planned = self.streams.values().flat_map(|it| &it.plan).flat_map(|plan| &plan.successors);
-        self.segments.contains_key(&id)
-            || ((1..=self.last_segment.0).contains(&id.0) && planned.all(|segment| segment.id != id))
+        (1..=self.last_segment.0).contains(&id.0) && planned.all(|segment| segment.id != id)
     }
 
     /// Gives the ranges of the new stream's segments, or `None` for a repeat.
@@ -126,9 +142,6 @@ impl Streams {
         if let Ok(existing) = self.named(&request.name) {
             let repeat = existing.epochs[0].1 == Some(request.attempt);
             return if repeat { Ok(None) } else { Err(Error::StreamExists(request.name.clone())) };
-        }
-        if self.streams.len() >= limits.streams {
-            return Err(Error::Invalid(format!("there are {} streams already; delete one", limits.streams)));
         }
         require_segment_count(request.segments as usize, limits)?;
         require_valid(&request.settings, limits)?;
@@ -169,7 +182,42 @@ impl Streams {
 }
 
 impl State {
-    pub(super) fn create_stream(&mut self, request: CreateStream, sites: &[Site]) {
+    pub fn require_room_to_create(&self, request: &CreateStream, bounds: &Bounds) -> Result<()> {
+        let (owner, segments) = (bounds.client(), u64::from(request.segments));
+        let bytes = stream_bytes(&request.name, &owner) + epoch_bytes(segments);
+        let wanted = [(Resource::Streams, 1), (Resource::Segments, segments), (MetadataBytes, bytes)];
+        wanted.into_iter().try_for_each(|more| self.accounts.require(&owner, more, Purpose::Start, bounds))
+    }
+
+    /// A scale is charged to the stream's owner, whoever asks for it. `ranges` are in key order.
+    pub fn require_room_to_scale(&self, id: StreamId, ranges: &[KeyRange], bounds: &Bounds) -> Result<()> {
+        let stream = self.streams.get(id)?;
+        let sealed = ranges.iter().flat_map(|&range| stream.latest.overlapping(range)).map(|it| it.id);
+        let added = ranges.len().saturating_sub(sealed.collect::<BTreeSet<_>>().len()) as u64;
+        let wanted = [(Resource::Segments, added), (MetadataBytes, epoch_bytes(ranges.len() as u64))];
+        wanted
+            .into_iter()
+            .try_for_each(|more| self.accounts.require(stream.owner(), more, Purpose::Start, bounds))
+    }
+
+    /// Brings a stream's bill up to date.
+    pub(super) fn charge_stream(&mut self, id: StreamId) {
+        let stream = self.streams.stream_mut(id);
+        let planned = stream.plan.as_ref().map_or(0, |plan| plan.successors.len() as u64);
+        let live = stream.latest.segments.len() as u64 + planned;
+        let bytes = stream_bytes(&stream.name, stream.owner())
+            + EPOCH_BYTES * stream.epochs.len() as u64
+            + SEGMENT_BYTES * (stream.segments.len() as u64 + planned)
+            + LIVE_SEGMENT_BYTES * live
+            + stream.successors_bytes
+            + stream.retained.encoded_bytes;
+        for (resource, amount) in [(Resource::Streams, 1), (Resource::Segments, live), (MetadataBytes, bytes)]
+        {
+            self.accounts.set(&mut stream.bill, resource, amount);
+        }
+    }
+
+    pub(super) fn create_stream(&mut self, request: CreateStream, sites: &[Site], owner: Owner) {
         let id = self.streams.last_stream.next();
         self.streams.last_stream = id;
         let segments = self.create_segments(id, sites);
@@ -185,10 +233,13 @@ impl State {
             cuts_under_way: 0,
             sealed_bytes: 0,
             retained: Retained::from_the_start(segments.len()),
+            successors_bytes: 0,
+            bill: Bill::new(owner),
             latest: Arc::new(StreamMap { stream: id, epoch: Epoch(0), segments }),
         };
         self.streams.names.insert(request.name, id);
         self.streams.streams.insert(id, stream);
+        self.charge_stream(id);
     }
 
     pub(super) fn create_segments(&mut self, stream: StreamId, sites: &[Site]) -> Vec<Segment> {
@@ -202,7 +253,8 @@ impl State {
     }
 
     pub(super) fn delete_stream(&mut self, id: StreamId) {
-        let stream = self.streams.streams.remove(&id).expect("only a stream that exists is deleted");
+        let mut stream = self.streams.streams.remove(&id).expect("only a stream that exists is deleted");
+        self.accounts.clear(&mut stream.bill);
         self.streams.names.remove(&stream.name);
         let lives = stream.segments.iter().filter_map(|segment| self.streams.segments.remove(segment));
         let planned = stream.plan.into_iter().flat_map(|plan| plan.successors);
@@ -213,6 +265,14 @@ impl State {
         self.groups.reading(id).iter().for_each(|group| self.delete_group(group));
         self.changes.push(Change::Stream(id));
     }
+}
+
+fn stream_bytes(name: &StreamName, owner: &Owner) -> u64 {
+    STREAM_BYTES + 2 * bytes_of(name) + bytes_of(owner)
+}
+
+fn epoch_bytes(new_segments: u64) -> u64 {
+    EPOCH_BYTES + (SEGMENT_BYTES + LIVE_SEGMENT_BYTES) * new_segments
 }
 
 pub(super) fn require_segment_count(count: usize, limits: &Limits) -> Result<()> {

@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
+use anabranch_model::Resource::{OpenTransactions as Unfinished, TransactionBytes, TransactionSeconds};
 use anabranch_model::{AbortReason, CommitNumber, Error, GroupName, Participant, Result, Timestamp, TxnId};
 use anabranch_wire::calls::control::{
     Attempt, Begin, Enlisted, JoinTxn, Membership, Receipt, TxnStatus, TxnSummary,
@@ -13,10 +15,17 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::calls::orders::OpenTransactions;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Owned, Record, State, Uptime};
-use crate::Limits;
+use super::accounts::{Bill, Purpose, bytes_of};
+use super::{Bounds, Change, Owner, Record, State, Uptime};
 
-type Round = (GroupName, u64);
+/// What is kept of a transaction until it is forgotten, and of each of its participants, beside any names.
+const OUTCOME_BYTES: u64 = 40;
+const PARTICIPANT_BYTES: u64 = 28;
+/// What an unfinished one takes beyond that.
+const UNFINISHED_BYTES: u64 = 64;
+
+/// A round is shared only within one client, since no other may use its transaction.
+type Round = (Owner, GroupName, u64);
 type Outcome = Result<CommitNumber, AbortReason>;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -34,11 +43,14 @@ pub struct Transactions {
     attempts: BTreeMap<Attempt, Enlisted>,
     /// What to forget, oldest first.
     ended: VecDeque<(Uptime, TxnId, Vec<Attempt>)>,
+    /// Of every transaction that has not been forgotten.
+    bills: BTreeMap<TxnId, Bill>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Transaction {
     began: Timestamp,
+    opened: Uptime,
     deadline: Uptime,
     round: Option<Round>,
     closed: bool,
@@ -87,6 +99,19 @@ impl Transactions {
 
     pub fn is_merging(&self, txn: TxnId) -> bool {
         self.merging.contains_key(&txn)
+    }
+
+    /// `None` if it is yet to begin, or has been forgotten.
+    pub fn owner(&self, txn: TxnId) -> Option<&Owner> {
+        self.bills.get(&txn).map(|bill| &bill.owner)
+    }
+
+    pub(super) fn bill(&self, txn: TxnId) -> &Bill {
+        &self.bills[&txn]
+    }
+
+    fn bill_mut(&mut self, txn: TxnId) -> &mut Bill {
+        self.bills.get_mut(&txn).expect("a transaction has a bill until it is forgotten")
     }
 
     pub fn enlisted(&self, attempt: Attempt) -> Option<Enlisted> {
@@ -168,41 +193,54 @@ impl Transactions {
 
 impl State {
     /// Gives no record for a repeat.
-    pub fn admit_begin(&self, request: &Begin, limits: &Limits) -> Result<Option<Record>> {
+    pub fn admit_begin(&self, request: &Begin, bounds: &Bounds) -> Result<Option<Record>> {
         let Begin { attempt, member, .. } = request.clone();
-        if self.transactions.enlisted(attempt).is_some() {
-            return Ok(None);
+        let owner = bounds.client();
+        if let Some(first) = self.transactions.enlisted(attempt) {
+            return repeat_if(self.transactions.owner(first.txn) == Some(&owner));
         }
         if request.timeout.is_zero() || (request.round.is_some() && member.is_none()) {
             return Err(Error::Invalid("a transaction needs a timeout, and a round needs a member".into()));
         }
-        if let Some(&txn) = round_of(request).and_then(|round| self.transactions.rounds.get(&round)) {
-            return self.admit_join(&JoinTxn { attempt, txn, member }, limits);
+        let round = round_of(request, &owner);
+        if let Some(&txn) = round.as_ref().and_then(|round| self.transactions.rounds.get(round)) {
+            return self.admit_join(&JoinTxn { attempt, txn, member }, bounds);
         }
-        member.map(|member| self.groups.member(&member)).transpose()?;
-        if self.transactions.unfinished() >= limits.open_transactions {
-            return Err(Error::Unavailable(format!("{} transactions are open", limits.open_transactions)));
+        member.as_ref().map(|member| self.groups.member(member)).transpose()?;
+        bounds.require_duration(&owner, TransactionSeconds, request.timeout)?;
+        let bytes = transaction_bytes(&owner, &round) + participant_bytes(&member);
+        for more in [(Unfinished, 1), (TransactionBytes, bytes)] {
+            self.accounts.require(&owner, more, Purpose::Start, bounds)?;
         }
-        Ok(Some(Record::Begin(request.clone())))
+        Ok(Some(Record::Begin(request.clone(), owner)))
     }
 
     /// Gives no record for a repeat.
-    pub fn admit_join(&self, request: &JoinTxn, limits: &Limits) -> Result<Option<Record>> {
-        if self.transactions.enlisted(request.attempt).is_some() {
-            return Ok(None);
+    pub fn admit_join(&self, request: &JoinTxn, bounds: &Bounds) -> Result<Option<Record>> {
+        if let Some(first) = self.transactions.enlisted(request.attempt) {
+            return repeat_if(first.txn == request.txn);
         }
         request.member.as_ref().map(|member| self.groups.member(member)).transpose()?;
         let transaction = self.transactions.get(request.txn)?;
         if transaction.closed {
             return Err(Error::Closed(request.txn));
         }
+        let limits = &bounds.limits;
         if transaction.attempts.len() >= limits.participants {
             return Err(Error::Invalid(format!(
                 "a transaction has {} participants at most",
                 limits.participants
             )));
         }
+        let more = (TransactionBytes, participant_bytes(&request.member));
+        self.accounts.require(&self.transactions.bill(request.txn).owner, more, Purpose::Continue, bounds)?;
         Ok(Some(Record::JoinTxn(request.clone())))
+    }
+
+    pub fn admit_renew(&self, txn: TxnId, timeout: Duration, now: Uptime, bounds: &Bounds) -> Result<Record> {
+        let life = now.since(self.transactions.get(txn)?.opened).saturating_add(timeout);
+        bounds.require_duration(&self.transactions.bill(txn).owner, TransactionSeconds, life)?;
+        Ok(Record::Renew(txn, timeout))
     }
 
     /// Gives no record if there is nothing to sweep or to forget.
@@ -212,18 +250,23 @@ impl State {
             .then_some(Record::Sweep { forget_before })
     }
 
-    pub(super) fn begin(&mut self, request: Begin) {
+    pub(super) fn begin(&mut self, request: Begin, owner: Owner) {
         let (txn, deadline) = (self.transactions.last.next(), self.clock.uptime + request.timeout);
         let transaction = Transaction {
             began: self.clock.wall,
+            opened: self.clock.uptime,
             deadline,
-            round: round_of(&request),
+            round: round_of(&request, &owner),
             closed: false,
             attempts: Vec::new(),
             members: Vec::new(),
             receipts: BTreeMap::new(),
             pieces: 0,
         };
+        let (bytes, mut bill) = (transaction_bytes(&owner, &transaction.round), Bill::new(owner));
+        self.accounts.set(&mut bill, Unfinished, 1);
+        self.accounts.set(&mut bill, TransactionBytes, bytes);
+        self.transactions.bills.insert(txn, bill);
         self.transactions.last = txn;
         self.transactions.deadlines.insert((deadline, txn));
         self.transactions.rounds.extend(transaction.round.clone().map(|round| (round, txn)));
@@ -232,6 +275,7 @@ impl State {
     }
 
     pub(super) fn enlist(&mut self, txn: TxnId, attempt: Attempt, member: Option<Membership>) {
+        self.charge_transaction(txn, participant_bytes(&member));
         let transaction = self.transactions.open_mut(txn);
         let participant = Participant(transaction.attempts.len() as u32);
         transaction.attempts.push(attempt);
@@ -240,6 +284,11 @@ impl State {
             transaction.members.push(member);
         }
         self.transactions.attempts.insert(attempt, Enlisted { txn, participant });
+    }
+
+    /// The charge stays until the transaction has ended, since its receipts become the orders that merge it.
+    pub(super) fn charge_transaction(&mut self, txn: TxnId, bytes: u64) {
+        self.accounts.add(self.transactions.bill_mut(txn), TransactionBytes, bytes);
     }
 
     pub(super) fn close(&mut self, txn: TxnId) {
@@ -262,6 +311,13 @@ impl State {
     pub(super) fn abort(&mut self, txn: TxnId, reason: AbortReason) {
         let attempts = self.take_decided(txn).attempts;
         self.end(txn, Err(reason), attempts);
+    }
+
+    pub(super) fn abort_all_of(&mut self, owner: &Owner) {
+        let own = self.transactions.open.keys().filter(|txn| self.transactions.owner(**txn) == Some(owner));
+        for txn in own.copied().collect::<Vec<_>>() {
+            self.abort(txn, AbortReason::ClientFreed);
+        }
     }
 
     pub(super) fn await_merges(&mut self, txn: TxnId, commit: CommitNumber, containers_left: usize) {
@@ -295,7 +351,7 @@ impl State {
         let forgotten = transactions.ended.partition_point(|&(at, ..)| at < forget_before);
         for (_, txn, attempts) in transactions.ended.drain(..forgotten) {
             transactions.outcomes.remove(&txn);
-            self.owners.forget(&Owned::Transaction(txn));
+            self.accounts.clear(&mut transactions.bills.remove(&txn).expect("it is forgotten once"));
             for attempt in attempts {
                 transactions.attempts.remove(&attempt);
             }
@@ -313,12 +369,31 @@ impl State {
     }
 
     fn end(&mut self, txn: TxnId, outcome: Outcome, attempts: Vec<Attempt>) {
+        let bill = self.transactions.bill_mut(txn);
+        let bytes = OUTCOME_BYTES + bytes_of(&bill.owner) + PARTICIPANT_BYTES * attempts.len() as u64;
+        self.accounts.set(bill, TransactionBytes, bytes);
+        self.accounts.set(bill, Unfinished, 0);
         self.transactions.outcomes.insert(txn, outcome);
         self.transactions.ended.push_back((self.clock.uptime, txn, attempts));
         self.changes.push(Change::Ended(txn));
     }
 }
 
-fn round_of(request: &Begin) -> Option<Round> {
-    Some((request.member.as_ref()?.group.clone(), request.round?))
+/// An attempt that was used for something else must not lead into a transaction that no rule was checked against.
+fn repeat_if(is_same_request: bool) -> Result<Option<Record>> {
+    is_same_request
+        .then_some(None)
+        .ok_or_else(|| Error::Invalid("that attempt is in use; draw another".into()))
+}
+
+fn round_of(request: &Begin, owner: &Owner) -> Option<Round> {
+    Some((owner.clone(), request.member.as_ref()?.group.clone(), request.round?))
+}
+
+fn transaction_bytes(owner: &Owner, round: &Option<Round>) -> u64 {
+    OUTCOME_BYTES + UNFINISHED_BYTES + bytes_of(owner) + 2 * bytes_of(round)
+}
+
+fn participant_bytes(member: &Option<Membership>) -> u64 {
+    PARTICIPANT_BYTES + member.as_ref().map_or(0, |member| bytes_of(member) + size_of::<TxnId>() as u64)
 }

@@ -55,7 +55,7 @@ fn a_block_that_is_flipped_short_or_misplaced_is_damage() {
 fn throttled(drain_bytes_per_ms: u64) -> (u64, u64) {
     #[expect(clippy::disallowed_methods, reason = "only differences from it are used")]
     let start = Instant::now();
-    let mut room = Room { free_bytes: 1_000_000_000, total_bytes: 1_000_000_000 };
+    let mut room = Room { free_bytes: 1_000_000_000, total_bytes: 1_000_000_000, ..Room::default() };
     let (mut throttle, mut last_second_bytes, mut least_bytes) = (Throttle::new(start), 0, u64::MAX);
     for ms in 0..60_000 {
         throttle.update(start + Duration::from_millis(ms), room, 0.0);

@@ -3,7 +3,7 @@ use anabranch_wire::calls::log_server::Identity;
 
 use super::*;
 
-const ROOMY: Room = Room { free_bytes: 1 << 30, total_bytes: 1 << 30 };
+const ROOMY: Room = Room { free_bytes: 1 << 30, total_bytes: 1 << 30, budget_bytes: 1 << 31 };
 const FULL: Room = Room { free_bytes: 0, ..ROOMY };
 const OLD: LedgerNumber = LedgerNumber(1);
 const NEW: LedgerNumber = LedgerNumber(2);
@@ -90,7 +90,7 @@ fn a_new_owner_of_a_full_log_has_no_room_for_data_that_would_sink_into_the_reser
 
 #[test]
 fn all_the_data_that_is_allowed_could_be_stored_twice() {
-    let room = Room { free_bytes: 100_000, total_bytes: 150_000 };
+    let room = Room { free_bytes: 100_000, total_bytes: 150_000, ..ROOMY };
     for unsent_bytes in (0..room.free_bytes).step_by(1000) {
         let mut window = Window::new(&ledger(OLD, Lsn(0), "abc"), vec![room; 3], 0);
         window.append(Bytes::new(), vec![0; 5000].into(), Urgency::Data);

@@ -96,6 +96,8 @@ pub enum Urgency {
 pub struct Room {
     pub free_bytes: u64,
     pub total_bytes: u64,
+    /// With the reserve. Unlike the total, it does not change with the logs' snapshots.
+    pub budget_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,12 +13,12 @@ fn at(stream: StreamId, places: &[(Segment, u64)]) -> Position {
     Position { stream, places: places.iter().map(place).collect() }
 }
 
-fn further(position: &Position, bytes: u64) -> Position {
+pub fn further(position: &Position, bytes: u64) -> Position {
     let places = position.places.iter().map(|place| Place { offset: place.offset + bytes, ..*place });
     Position { places: places.collect(), ..*position }
 }
 
-fn reading(story: &Story, member: &Membership, bytes: u64) -> Advance {
+pub fn reading(story: &Story, member: &Membership, bytes: u64) -> Advance {
     let from = story.share(member).position;
     Advance { member: member.clone(), to: further(&from, bytes), from }
 }
@@ -52,7 +52,7 @@ fn release_that_arrives_late_is_ignored() {
     let late =
         Release { member: ann.clone(), version: story.share(&ann).version, ranges: vec![KeyRange::ALL] };
     story.member(stream, "bob");
-    assert!(story.state.groups.admit_release(late).unwrap().is_none());
+    assert!(story.state.admit_release(late, &story.bounds()).unwrap().is_none());
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Stories of the state, told without a log or a network.
 //!
 //! Every story is also a test of takeover: a second copy of the state is rebuilt from a snapshot before each record,
-//! replays that record from its bytes, and must come out the same.
+//! replays that record from its bytes, and must come out the same. Its snapshot must be no larger than what is charged.
 
+mod accounts;
 mod groups;
 mod queues;
 mod retention;
@@ -17,16 +18,20 @@ use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::orders::{Carry, Obeyed, Order, Piece};
 
-use super::{Carried, Change, Clock, Record, State, Step, Stream};
+use super::{Bounds, Carried, Change, Clock, Record, State, Step, Stream};
 use crate::Limits;
 
 const CONTAINERS: [ContainerId; 2] = [ContainerId(0), ContainerId(1)];
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// What an empty state takes, with its queues and accounts.
+const UNCHARGED_BYTES: u64 = 100;
 
 #[derive(Default)]
 pub struct Story {
     pub state: State,
     pub limits: Limits,
+    /// Who makes the calls.
+    caller: Option<OnBehalfOf>,
     /// For a story whose state is too large to snapshot at every step.
     skips_takeovers: bool,
     attempts: u64,
@@ -45,8 +50,20 @@ impl Story {
         self.state.apply(record);
         if let Some(successor) = successor {
             assert_eq!(codec::encode(&successor), codec::encode(&self.state));
+            self.assert_all_is_charged();
         }
         self.changes.extend(self.state.changes.clone());
+    }
+
+    fn assert_all_is_charged(&self) {
+        let charged =
+            [Resource::MetadataBytes, Resource::TransactionBytes].map(|it| self.state.accounts.total(it));
+        let bytes = codec::encoded_bytes(&self.state) as u64;
+        assert!(bytes <= charged.iter().sum::<u64>() + UNCHARGED_BYTES, "{charged:?} for {bytes} bytes");
+    }
+
+    fn bounds(&self) -> Bounds<'_> {
+        Bounds { limits: self.limits, caller: self.caller.as_ref(), quotas: Default::default() }
     }
 
     fn enact(&mut self, admitted: Result<Option<Record>>) -> Result<()> {
@@ -112,8 +129,9 @@ impl Story {
             CreateStream { attempt, name: name.clone(), segments, settings: StreamSettings::default() };
         let ranges = self.state.streams.admit_create(&request, &self.limits).unwrap().unwrap();
         self.apply(Record::CreateStream(
-            request,
+            request.into(),
             ranges.into_iter().zip(CONTAINERS.into_iter().cycle()).collect(),
+            self.bounds().client(),
         ));
         self.obey_all();
         self.state.streams.named(&name).unwrap().id()
@@ -137,6 +155,7 @@ impl Story {
 
     fn plan_scale(&mut self, stream: StreamId, plan: &ScalePlan) -> Result<()> {
         let ranges = self.stream(stream).successors(plan, &self.limits)?;
+        self.state.require_room_to_scale(stream, &ranges, &self.bounds())?;
         let (attempt, successors) =
             (Some(self.attempt()), ranges.into_iter().zip(CONTAINERS.into_iter().cycle()));
         self.apply(Record::PlanScale { stream, attempt, successors: successors.collect() });
@@ -150,7 +169,7 @@ impl Story {
     }
 
     fn begin_cut(&mut self, streams: &[StreamId]) {
-        self.apply(self.state.admit_cut(streams, &self.limits).unwrap());
+        self.apply(self.state.admit_cut(streams, &self.bounds()).unwrap());
     }
 
     /// The offsets of each cut that has been completed.
@@ -169,20 +188,20 @@ impl Story {
 
     fn begin_as(&mut self, member: Option<&Membership>, round: Option<u64>) -> Result<Enlisted> {
         let request = Begin { attempt: self.attempt(), timeout: TIMEOUT, member: member.cloned(), round };
-        self.enact(self.state.admit_begin(&request, &self.limits))?;
+        self.enact(self.state.admit_begin(&request, &self.bounds()))?;
         Ok(self.state.transactions.enlisted(request.attempt).unwrap())
     }
 
     fn join(&mut self, txn: TxnId) -> Result<Enlisted> {
         let request = JoinTxn { attempt: self.attempt(), txn, member: None };
-        self.enact(self.state.admit_join(&request, &self.limits))?;
+        self.enact(self.state.admit_join(&request, &self.bounds()))?;
         Ok(self.state.transactions.enlisted(request.attempt).unwrap())
     }
 
     fn hand_in(&mut self, who: Enlisted, shadows: &[(Segment, u64)], advances: &[Advance]) -> Result<()> {
         let shadows = shadows.iter().map(|&(segment, length)| (segment.id, Offset(length))).collect();
         let receipt = Receipt { participant: who.participant, shadows, advances: advances.to_vec() };
-        self.enact(self.state.admit_receipt(who.txn, receipt, &self.limits))
+        self.enact(self.state.admit_receipt(who.txn, receipt, &self.bounds()))
     }
 
     fn close(&mut self, txn: TxnId) {
@@ -190,7 +209,7 @@ impl Story {
     }
 
     fn step(&self, txn: TxnId, carried: &[Carried]) -> Step {
-        self.state.next_step(txn, carried, &self.limits)
+        self.state.next_step(txn, carried, &self.bounds())
     }
 
     /// Carries what must be, and decides.
@@ -229,7 +248,7 @@ impl Story {
     }
 
     fn send_join(&mut self, request: &JoinGroup) -> Result<Membership> {
-        self.enact(self.state.admit_join_group(request, &self.limits))?;
+        self.enact(self.state.admit_join_group(request, &self.bounds()))?;
         self.state.groups.joined(request).unwrap()
     }
 
@@ -257,7 +276,7 @@ impl Story {
     fn release_wanted(&mut self, member: &Membership) -> bool {
         let Share { version, wanted, .. } = self.share(member);
         let release = Release { member: member.clone(), version, ranges: wanted.clone() };
-        !wanted.is_empty() && self.enact(self.state.groups.admit_release(release)).is_ok()
+        !wanted.is_empty() && self.enact(self.state.admit_release(release, &self.bounds())).is_ok()
     }
 }
 

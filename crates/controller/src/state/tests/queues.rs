@@ -90,7 +90,7 @@ fn dead_container_holds_up_only_its_own_commits_and_its_queue_is_bounded() {
 
     let refused = story.begin();
     assert_eq!(story.hand_in(refused, &[(dead, 10)], &[]).unwrap_err().kind(), ErrorKind::NotApplied);
-    assert_eq!(story.state.admit_cut(&[stream], &story.limits).unwrap_err().kind(), ErrorKind::NotApplied);
+    assert_eq!(story.state.admit_cut(&[stream], &story.bounds()).unwrap_err().kind(), ErrorKind::NotApplied);
     story.obey(dead.container);
     assert_eq!(story.commit(refused, &[(dead, 10)], &[]), Ok(CommitNumber(4)));
 }
@@ -121,9 +121,9 @@ fn cuts_do_not_pile_up_behind_a_dead_container() {
     let stream = story.create("payments", 2);
     story.begin_cut(&[stream]);
     story.obey(CONTAINERS[0]);
-    assert_eq!(story.state.admit_cut(&[stream], &story.limits).unwrap_err().kind(), ErrorKind::NotApplied);
+    assert_eq!(story.state.admit_cut(&[stream], &story.bounds()).unwrap_err().kind(), ErrorKind::NotApplied);
     story.obey(CONTAINERS[1]);
-    assert!(story.state.admit_cut(&[stream], &story.limits).is_ok());
+    assert!(story.state.admit_cut(&[stream], &story.bounds()).is_ok());
 }
 
 #[test]

@@ -143,7 +143,7 @@ fn members_share_a_round_until_it_closes_and_a_delayed_begin_joins_nothing() {
 
     story.enact(story.state.transactions.admit_abort(first.txn)).unwrap();
     assert_ne!(story.begin_as(Some(&bob), Some(7)).unwrap().txn, first.txn);
-    assert!(story.state.admit_begin(&delayed, &story.limits).unwrap().is_none());
+    assert!(story.state.admit_begin(&delayed, &story.bounds()).unwrap().is_none());
     assert_eq!(story.state.transactions.enlisted(delayed.attempt), Some(first));
 }
 

@@ -1,0 +1,256 @@
+use anabranch_model::Resource::*;
+
+use super::groups::{further, reading};
+use super::*;
+
+impl Story {
+    fn call_as(&mut self, client: &str, quotas: &[(Resource, u64)]) {
+        let principal = Principal { client: client.parse().unwrap(), grants: Vec::new() };
+        self.caller = Some(OnBehalfOf { principal, quotas: Quotas(quotas.iter().copied().collect()) });
+    }
+
+    fn usage(&self, client: &str) -> Usage {
+        self.state.usage().remove(&client.parse().unwrap()).unwrap_or_default()
+    }
+
+    fn forget_outcomes(&mut self) {
+        self.pass(Duration::from_secs(1));
+        self.apply(self.state.admit_sweep(self.state.clock.uptime).unwrap());
+        self.obey_all();
+    }
+
+    /// Begins transactions until that fails, and gives how many it began.
+    fn fill(&mut self) -> (usize, Error) {
+        (0..).find_map(|count| Some((count, self.begin_as(None, None).err()?))).unwrap()
+    }
+}
+
+fn over_quota<T>(resource: Resource, limit: u64) -> Result<T> {
+    Err(Error::OverQuota { resource, limit })
+}
+
+fn in_pieces(position: &Position, count: u32) -> Position {
+    let place = |(range, offset)| Place { range, offset: Offset(offset), ..position.places[0] };
+    Position { places: KeyRange::ALL.divide(count).zip(1..).map(place).collect(), ..*position }
+}
+
+#[test]
+fn all_that_a_client_holds_is_charged_to_it_and_nothing_once_it_has_gone() {
+    let (mut story, long) = (Story::default(), "x".repeat(200));
+    story.call_as(&long, &[]);
+    let stream = story.create(&long, 40);
+    let retention = Retention { age: Some(TIMEOUT), bytes: None };
+    story.apply(Record::ConfigureStream(stream, StreamSettings { retention, autoscale: None }));
+    let member = story.member(stream, &long);
+    for count in [1, 30, 7] {
+        let shadows = Vec::from_iter(story.segments(stream).into_iter().map(|it| (it, 210 << 40)));
+        let writer = story.begin_as(Some(&member), Some(1)).unwrap();
+        story.scale(stream, count);
+        story.commit(writer, &shadows[..1], &[]).unwrap();
+        story.begin_cut(&[stream]);
+        story.obey_all();
+    }
+    let (writer, advance) = (story.begin(), reading(&story, &member, 0));
+    story.hand_in(writer, &[], &vec![advance; 20]).unwrap();
+    story.begin_cut(&[stream]);
+    let counts = [Streams, Segments, Groups, Members, OpenTransactions].map(|it| story.usage(&long).get(it));
+    assert_eq!((counts, story.state.usage().len()), ([1, 7, 1, 1, 1], 1));
+
+    story.enact(story.state.streams.admit_delete(stream)).unwrap();
+    story.pass(TIMEOUT);
+    story.forget_outcomes();
+    assert_eq!(story.state.usage(), [].into());
+}
+
+#[test]
+fn a_client_at_its_quota_waits_for_its_own_transactions_and_holds_up_no_other() {
+    let mut story = Story::default();
+    story.call_as("ann", &[(OpenTransactions, 3)]);
+    assert_eq!(story.fill(), (3, Error::OverQuota { resource: OpenTransactions, limit: 3 }));
+    story.apply(Record::Abort(TxnId(1), AbortReason::Requested));
+    assert_eq!(story.fill().0, 1);
+    story.call_as("bob", &[(OpenTransactions, 3)]);
+    assert_eq!(story.fill().0, 3);
+}
+
+#[test]
+fn each_client_leaves_a_quarter_of_what_it_finds_whatever_its_quota() {
+    let mut story = Story::default();
+    story.limits.open_transactions = 64;
+    let taken = ["ann", "bob", "cat"].map(|client| {
+        story.call_as(client, &[]);
+        let (count, error) = story.fill();
+        assert_eq!(error, Error::ClusterFull { resource: OpenTransactions, limit: 64 });
+        count
+    });
+    assert_eq!(taken, [48, 12, 3]);
+}
+
+#[test]
+fn remembered_outcomes_count_and_leave_room_for_the_receipts_of_what_is_open() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 20);
+    story.call_as("ann", &[(TransactionBytes, 4000)]);
+    let writer = story.begin();
+    while let Ok(Enlisted { txn, .. }) = story.begin_as(None, None) {
+        assert!(txn < TxnId(100));
+        story.apply(Record::Abort(txn, AbortReason::Requested));
+    }
+    assert_eq!(story.begin_as(None, None), over_quota(TransactionBytes, 4000));
+    let shadows = Vec::from_iter(story.segments(stream).into_iter().map(|it| (it, 10)));
+    story.commit(writer, &shadows, &[]).unwrap();
+    story.forget_outcomes();
+    story.begin();
+}
+
+#[test]
+fn participants_and_cuts_under_way_count_too() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 20);
+    story.call_as("ann", &[(TransactionBytes, 4000)]);
+    story.begin_cut(&[stream]);
+    story.begin_cut(&[stream]);
+    assert_eq!(
+        story.state.admit_cut(&[stream], &story.bounds()).map(drop),
+        over_quota(TransactionBytes, 4000)
+    );
+    story.obey_all();
+    let txn = story.begin().txn;
+    assert_eq!((0..200).try_for_each(|_| story.join(txn).map(drop)), over_quota(TransactionBytes, 4000));
+}
+
+#[test]
+fn a_receipt_that_could_never_fit_aborts_and_one_that_may_fit_later_waits() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    story.call_as("ann", &[(TransactionBytes, 4000)]);
+    let member = story.member(stream, &"x".repeat(200));
+    let advances = vec![reading(&story, &member, 0); 20];
+    let [first, second, third] = [story.begin(), story.begin(), story.begin()];
+    story.hand_in(first, &[], &advances[..8]).unwrap();
+    assert_eq!(story.hand_in(second, &[], &advances[..8]).unwrap_err().kind(), ErrorKind::NotApplied);
+    assert_eq!(story.commit(third, &[], &advances), aborted(third, AbortReason::OverQuota(TransactionBytes)));
+}
+
+#[test]
+fn renewals_do_not_keep_a_transaction_open_past_its_longest_life() {
+    let mut story = Story::default();
+    story.call_as("ann", &[(TransactionSeconds, 59)]);
+    assert_eq!(story.begin_as(None, None), over_quota(TransactionSeconds, 59));
+    story.call_as("ann", &[(TransactionSeconds, 150)]);
+    let txn = story.begin().txn;
+    let renew = |story: &mut Story| {
+        story.pass(TIMEOUT / 2);
+        story
+            .enact(story.state.admit_renew(txn, TIMEOUT, story.state.clock.uptime, &story.bounds()).map(Some))
+    };
+    (0..3).for_each(|_| renew(&mut story).unwrap());
+    assert_eq!(renew(&mut story), over_quota(TransactionSeconds, 150));
+
+    story.caller = None;
+    let for_ever = Begin { attempt: story.attempt(), timeout: Duration::MAX, member: None, round: None };
+    assert!(matches!(story.state.admit_begin(&for_ever, &story.bounds()), Err(Error::Invalid(_))));
+}
+
+#[test]
+fn scales_stop_when_their_history_fills_the_quota_and_a_stream_at_its_quota_can_shrink() {
+    let mut story = Story::default();
+    story.call_as("ann", &[(Segments, 8), (MetadataBytes, 20_000)]);
+    let stream = story.create("payments", 8);
+    assert_eq!(story.plan_scale(stream, &ScalePlan::To(9)), over_quota(Segments, 8));
+    let refusal = [2, 8].into_iter().cycle().take(100).try_for_each(|count| {
+        story.begin_scale(stream, &ScalePlan::To(count)).map(|()| drop(story.obey_all()))
+    });
+    assert_eq!(refusal, over_quota(MetadataBytes, 20_000));
+    assert!(story.stream(stream).epochs.len() > 20);
+}
+
+#[test]
+fn retention_goes_on_without_room_but_keeps_no_more_cuts() {
+    let mut story = Story::default();
+    story.call_as("ann", &[(MetadataBytes, 4000), (TransactionBytes, 0)]);
+    let stream = story.create("payments", 10);
+    let retention = Retention { age: None, bytes: Some(u64::MAX) };
+    story.apply(Record::ConfigureStream(stream, StreamSettings { retention, autoscale: None }));
+    for _ in 0..200 {
+        story.segments(stream).iter().for_each(|segment| story.append(segment.id, 1 << 30));
+        story.apply(story.state.admit_retention_cut(story.stream(stream), &story.bounds()).unwrap());
+        story.obey_all();
+    }
+    assert!((2000..4000).contains(&story.usage("ann").get(MetadataBytes)));
+}
+
+#[test]
+fn groups_members_and_their_timeouts_are_bounded() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    story.call_as("ann", &[(Groups, 1), (Members, 2), (MemberTimeoutSeconds, 60)]);
+    story.enter(stream, "first");
+    let patient = JoinGroup { timeout: 2 * TIMEOUT, ..story.join_request(stream, "second") };
+    assert_eq!(story.send_join(&patient), over_quota(MemberTimeoutSeconds, 60));
+    let elsewhere = JoinGroup { group: "other".parse().unwrap(), ..story.join_request(stream, "second") };
+    assert_eq!(story.send_join(&elsewhere), over_quota(Groups, 1));
+    story.enter(stream, "second");
+    let third = story.join_request(stream, "third");
+    assert_eq!(story.send_join(&third), over_quota(Members, 2));
+    story.enter(stream, "second");
+}
+
+#[test]
+fn a_group_cannot_be_cut_into_more_fragments_than_there_is_room_for_but_moves_on_without_any() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    story.call_as("ann", &[(MetadataBytes, 10_000)]);
+    let member = story.member(stream, "ann");
+    let commit = |story: &mut Story, to: &dyn Fn(&Position) -> Position| {
+        let (writer, from) = (story.begin(), story.share(&member).position);
+        story.commit(writer, &[], &[Advance { member: member.clone(), to: to(&from), from }]).map(drop)
+    };
+    let reason = AbortReason::OverQuota(MetadataBytes);
+    assert_eq!(
+        commit(&mut story, &|from| in_pieces(from, 200)),
+        Err(Error::Aborted { txn: TxnId(1), reason })
+    );
+    commit(&mut story, &|from| in_pieces(from, 50)).unwrap();
+
+    story.member(stream, "bob");
+    story.call_as("ann", &[(MetadataBytes, 0)]);
+    commit(&mut story, &|from| further(from, 10)).unwrap();
+    let ranges = KeyRange::ALL.divide(200).step_by(2).collect();
+    let release = Release { member: member.clone(), version: story.share(&member).version, ranges };
+    assert_eq!(story.state.admit_release(release, &story.bounds()).map(drop), over_quota(MetadataBytes, 0));
+    assert!(story.release_wanted(&member));
+}
+
+#[test]
+fn freeing_a_client_ends_its_transactions_and_members_and_keeps_its_data_and_everyone_elses() {
+    let mut story = Story::default();
+    story.call_as("bob", &[]);
+    let bobs = story.begin();
+    story.call_as("ann", &[]);
+    let stream = story.create("payments", 1);
+    let (member, segment) = (story.member(stream, "ann"), story.segments(stream)[0]);
+    let (decided, open, advance) = (story.begin(), story.begin(), reading(&story, &member, 10));
+    story.hand_in(decided, &[(segment, 10)], std::slice::from_ref(&advance)).unwrap();
+    story.close(decided.txn);
+    story.decide(decided.txn);
+
+    story.apply(Record::FreeClient { client: "ann".parse().unwrap(), deletes_groups: false });
+    story.obey_all();
+    assert_eq!(
+        [decided, open, bobs].map(|it| story.status(it)),
+        [
+            TxnStatus::Committed(CommitNumber(1)),
+            TxnStatus::Aborted(AbortReason::ClientFreed),
+            TxnStatus::Open
+        ]
+    );
+    let counts =
+        |story: &Story| [Streams, Groups, Members, OpenTransactions].map(|it| story.usage("ann").get(it));
+    assert_eq!(counts(&story), [1, 1, 0, 0]);
+    let member = story.member(stream, "ann");
+    assert_eq!(story.share(&member).position, advance.to);
+
+    story.apply(Record::FreeClient { client: "ann".parse().unwrap(), deletes_groups: true });
+    assert_eq!(counts(&story), [1, 0, 0, 0]);
+}

@@ -1,0 +1,54 @@
+//! Calls to the leader as a host of a secure cluster would pass them on.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anabranch_model::{Grant, Principal, Quotas, Resource, Result, Right, StreamId, codec};
+use anabranch_wire::calls::control::{Attempt, Begin, Enlisted, JoinGroup, Membership, OnBehalfOf};
+use anabranch_wire::rpc::{Call, Peer};
+
+use crate::cluster::{Cluster, SECOND};
+
+pub const MINUTE: Duration = Duration::from_secs(60);
+
+pub struct Caller {
+    peer: Peer,
+    identity: OnBehalfOf,
+    attempts: Cell<u64>,
+}
+
+impl Caller {
+    pub async fn new(cluster: &Cluster, client: &str, grants: &[(Right, &str)]) -> Self {
+        let grants = grants.iter().map(|&(right, prefix)| Grant { right, prefix: prefix.into() }).collect();
+        let principal = Principal { client: client.parse().unwrap(), grants };
+        Self {
+            peer: cluster.peer(&cluster.leader().await),
+            identity: OnBehalfOf { principal, quotas: Quotas::default() },
+            attempts: Cell::new(cluster.world.env().random() / 2),
+        }
+    }
+
+    pub fn with_quota(mut self, resource: Resource, limit: u64) -> Self {
+        self.identity.quotas.0.insert(resource, limit);
+        self
+    }
+
+    /// Sends the call at once.
+    pub fn call<C: Call>(&self, request: &C) -> impl Future<Output = Result<C::Reply>> + use<C> {
+        let reply = self.peer.call_with(request, &[codec::encode(&self.identity).into()]);
+        async { Ok(reply.await?.0) }
+    }
+
+    pub fn attempt(&self) -> Attempt {
+        Attempt(self.attempts.replace(self.attempts.get() + 1))
+    }
+
+    pub async fn begin(&self) -> Result<Enlisted> {
+        self.call(&Begin { attempt: self.attempt(), timeout: 10 * MINUTE, member: None, round: None }).await
+    }
+
+    pub async fn join(&self, stream: StreamId, group: &str, member: &str) -> Result<Membership> {
+        let (attempt, group, member) = (self.attempt(), group.parse()?, member.parse()?);
+        self.call(&JoinGroup { attempt, group, stream, member, start: None, timeout: 600 * SECOND }).await
+    }
+}

@@ -1,0 +1,92 @@
+//! A call must gain nothing by naming what does not exist yet, or what another client has named.
+
+use anabranch_model::Right::{Admin, Monitor, Read, Write};
+use anabranch_model::{AbortReason, Error, Generation, Offset, Place, Position};
+use anabranch_wire::calls::control::{
+    Advance, Begin, Commit, HandIn, JoinTxn, LeaveGroup, Membership, Poll, Receipt, Renew,
+};
+
+use crate::callers::{Caller, MINUTE};
+use crate::cluster::*;
+
+#[test]
+fn a_receipt_for_a_member_that_is_yet_to_join_moves_no_position() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
+        let (mallory, from) = (Caller::new(cluster, "mallory", &[(Write, "own")]).await, stream.head().await);
+        let from = from.unwrap();
+        let to = Position { places: vec![Place { offset: Offset(2340), ..from.places[0] }], ..from };
+        let (group, member) = ("scoring".parse().unwrap(), "scorer-0".parse().unwrap());
+        let member = Membership { group, member, generation: Generation(1) };
+        let planted = mallory.begin().await.unwrap();
+        let advances = vec![Advance { member: member.clone(), from: from.clone(), to }];
+        let receipt = Receipt { participant: planted.participant, shadows: Vec::new(), advances };
+        mallory.call(&HandIn { txn: planted.txn, receipt, voucher: None }).await.ok();
+
+        let victim = Caller::new(cluster, "scoring", &[(Read, "payments")]).await;
+        assert_eq!(victim.join(stream.id(), "scoring", "scorer-0").await, Ok(member.clone()));
+        let poll = Poll { member, seen: None };
+        cluster.until(async || victim.call(&poll).await.unwrap().position == from).await;
+        assert_eq!(
+            mallory.call(&Commit { txn: planted.txn, receipt: None, voucher: None }).await,
+            Err(Error::Aborted { txn: planted.txn, reason: AbortReason::MemberReplaced })
+        );
+        assert_eq!(victim.call(&poll).await.unwrap().position, from);
+    });
+}
+
+#[test]
+fn a_token_that_may_touch_no_event_can_hold_nothing() {
+    run(1, 1, async |cluster| {
+        let txn = Caller::new(cluster, "ann", &[(Write, "")]).await.begin().await.unwrap().txn;
+        for grants in [&[][..], &[(Monitor, "")]] {
+            let caller = Caller::new(cluster, "ann", grants).await;
+            let is_denied = |answer| matches!(answer, Err(Error::Denied(_)));
+            assert!(is_denied(caller.begin().await.map(drop)));
+            let join = JoinTxn { attempt: caller.attempt(), txn, member: None };
+            assert!(is_denied(caller.call(&join).await.map(drop)));
+            assert!(is_denied(caller.call(&Renew { txn, timeout: MINUTE }).await));
+        }
+    });
+}
+
+#[test]
+fn naming_another_clients_attempt_or_round_does_not_lead_into_its_transaction() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap().id();
+        let ann = Caller::new(cluster, "ann", &[(Read, "payments")]).await;
+        let keeper = Caller::new(cluster, "keeper", &[(Admin, "payments")]).await;
+        let (attempt, member) = (ann.attempt(), None);
+        let begin = Begin { attempt, timeout: MINUTE, member: member.clone(), round: None };
+        ann.call(&begin).await.unwrap();
+        assert!(matches!(keeper.call(&begin).await, Err(Error::Invalid(_))));
+        let join = JoinTxn { attempt, txn: keeper.begin().await.unwrap().txn, member };
+        assert!(matches!(keeper.call(&join).await, Err(Error::Invalid(_))));
+
+        let member = Some(ann.join(stream, "scoring", "scorer-0").await.unwrap());
+        let round = |attempt| Begin { attempt, timeout: MINUTE, member: member.clone(), round: Some(7) };
+        let planted = keeper.call(&round(keeper.attempt())).await.unwrap().txn;
+        let own = ann.call(&round(ann.attempt())).await.unwrap().txn;
+        assert_ne!(own, planted);
+        assert_eq!(ann.call(&round(ann.attempt())).await.unwrap().txn, own);
+    });
+}
+
+#[test]
+fn a_group_without_an_owner_is_closed_to_a_reader_until_it_joins() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
+        let _worker = stream.worker("scoring", Default::default()).await.unwrap();
+        let group = client.group("scoring").await.unwrap();
+        let (member, generation) = (group.members[0].name.clone(), group.members[0].generation);
+        let leave = LeaveGroup { member: Membership { group: group.name, member, generation } };
+        let [ann, bob] = [
+            Caller::new(cluster, "ann", &[(Read, "")]).await,
+            Caller::new(cluster, "bob", &[(Read, "")]).await,
+        ];
+        assert!(matches!(ann.call(&leave).await, Err(Error::Denied(_))));
+        ann.join(stream.id(), "scoring", "ann").await.unwrap();
+        assert!(matches!(bob.join(stream.id(), "scoring", "bob").await, Err(Error::Denied(_))));
+        assert_eq!(ann.call(&leave).await, Ok(()));
+    });
+}
