@@ -4,17 +4,18 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anabranch_model::{
-    Address, CommitNumber, Cut, Error, Principal, Result, Secret, StreamId, StreamMap, StreamName,
+    Address, CommitNumber, Cut, Error, GroupName, Principal, Result, Secret, StreamId, StreamMap, StreamName,
     StreamSettings, TokenId, TxnId,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
     Abort, Begin, Commit, CreateStream, DeleteGroup, GetOutcome, GetStatus, GroupDescription, JoinTxn,
-    ListGroups, ListStreams, ListTxns, OpenStream, Renew, Status, StreamSummary, TakeCut, TxnStatus,
-    TxnSummary,
+    ListGroups, ListStreams, ListTxns, NewRequestId, OpenStream, Renew, RequestId, Status, StreamSummary,
+    TakeCut, TxnStatus, TxnSummary,
 };
 use anabranch_wire::calls::events::Routes;
 use anabranch_wire::calls::tokens::{CreateToken, ListTokens, RevokeToken, TokenDescription};
+use anabranch_wire::rpc::Call;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -54,9 +55,10 @@ impl Client {
     }
 
     pub async fn create_stream(&self, name: &str, segments: u32, settings: StreamSettings) -> Result<Stream> {
-        let request = CreateStream { attempt: self.hosts.attempt(), name: name.parse()?, segments, settings };
-        let map = self.hosts.ask(&request).await?;
-        Ok(self.share(request.name, map))
+        let name: StreamName = name.parse()?;
+        let request = |request_id| CreateStream { request_id, name: name.clone(), segments, settings };
+        let map = self.hosts.change(request).await?;
+        Ok(self.share(name, map))
     }
 
     pub async fn stream(&self, name: &str) -> Result<Stream> {
@@ -99,7 +101,7 @@ impl Client {
 
     /// Makes a transaction time out `timeout` from now.
     pub async fn renew(&self, txn: TxnId, timeout: Duration) -> Result<()> {
-        self.hosts.ask(&Renew { txn, timeout }).await
+        self.hosts.ask(&Renew { request_id: self.request_id().await?, txn, timeout }).await
     }
 
     /// Commits a transaction once all its participants have handed in their parts.
@@ -128,7 +130,8 @@ impl Client {
 
     /// Refused while the group has members.
     pub async fn delete_group(&self, name: &str) -> Result<()> {
-        self.hosts.ask(&DeleteGroup { group: name.parse()? }).await
+        let group: GroupName = name.parse()?;
+        self.hosts.change(|request_id| DeleteGroup { request_id, group: group.clone() }).await
     }
 
     pub async fn status(&self) -> Result<Status> {
@@ -147,6 +150,23 @@ impl Client {
 
     pub async fn revoke_token(&self, id: TokenId) -> Result<()> {
         self.hosts.ask(&RevokeToken { id }).await
+    }
+
+    /// For a gateway, whose callers retry through other gateways and so must keep the id themselves.
+    pub async fn request_id(&self) -> Result<RequestId> {
+        self.hosts.query(&NewRequestId).await
+    }
+
+    /// For a gateway: makes an administrative call under its caller's request id, or else under one of its own.
+    pub async fn change<C: Call + Sync>(
+        &self,
+        id: Option<RequestId>,
+        request: impl Fn(RequestId) -> C,
+    ) -> Result<C::Reply> {
+        match id {
+            Some(id) => self.hosts.change_as_given(&request(id)).await,
+            None => self.hosts.change(request).await,
+        }
     }
 
     /// Which host has which containers, as one host now sees it.

@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{Error, NodeName, Result};
 use anabranch_wire::calls::control::{ChangeNode, GetPending, NodeChange, NodeRole, Pending};
-use anabranch_wire::rpc::Call;
 
 use crate::Client;
 use crate::doubt::Doubt;
@@ -22,12 +21,12 @@ impl Client {
         name: &str,
         progress: impl FnMut(&[String]),
     ) -> Result<()> {
-        self.follow(&ChangeNode { role, name: name.parse()?, change: NodeChange::Drain }, progress).await
+        self.change_node(role, name, NodeChange::Drain, progress).await
     }
 
     /// Lets a node have work again. [`Client::wait_until_whole`] tells when it has.
     pub async fn undrain_node(&self, role: NodeRole, name: &str) -> Result<()> {
-        self.follow(&ChangeNode { role, name: name.parse()?, change: NodeChange::Undrain }, |_| {}).await
+        self.change_node(role, name, NodeChange::Undrain, |_| {}).await
     }
 
     /// Drains a node, running or dead, and takes it out of the cluster. If it is started again, it joins again.
@@ -38,24 +37,36 @@ impl Client {
         mut progress: impl FnMut(&[String]),
     ) -> Result<()> {
         self.drain_node(role, name, &mut progress).await?;
-        let remove = ChangeNode { role, name: name.parse()?, change: NodeChange::Remove };
-        self.follow(&remove, progress).await.map_err(Error::in_doubt)
+        self.change_node(role, name, NodeChange::Remove, progress).await.map_err(Error::in_doubt)
     }
 
     /// Waits until so many controllers run, every node that is not drained does its share, and every log has all
     /// its copies. Then it is safe to restart any one node.
     pub async fn wait_until_whole(&self, controllers: u32, progress: impl FnMut(&[String])) -> Result<()> {
-        self.follow(&GetPending { controllers }, progress).await.map_err(Error::without_effect)
+        let request = GetPending { controllers };
+        self.follow(|| self.hosts.query(&request), progress).await.map_err(Error::without_effect)
     }
 
-    async fn follow<C: Call<Reply = Pending> + Sync>(
+    async fn change_node(
         &self,
-        request: &C,
+        role: NodeRole,
+        name: &str,
+        change: NodeChange,
+        progress: impl FnMut(&[String]),
+    ) -> Result<()> {
+        let name: NodeName = name.parse()?;
+        let request = |request_id| ChangeNode { request_id, role, name: name.clone(), change };
+        self.follow(|| self.hosts.change(request), progress).await
+    }
+
+    async fn follow<F: Future<Output = Result<Pending>>>(
+        &self,
+        ask: impl Fn() -> F,
         mut progress: impl FnMut(&[String]),
     ) -> Result<()> {
         let (mut told, doubt) = (Pending::new(), Doubt::default());
         loop {
-            let pending = doubt.track(self.hosts.ask(request)).await?;
+            let pending = doubt.track(ask()).await?;
             if pending.is_empty() {
                 return Ok(());
             }

@@ -101,18 +101,18 @@ impl Stream {
     }
 
     pub async fn configure(&self, settings: StreamSettings) -> Result<()> {
-        self.hosts().ask(&ConfigureStream { stream: self.id(), settings }).await
+        self.hosts().change(|request_id| ConfigureStream { request_id, stream: self.id(), settings }).await
     }
 
     /// Splits or merges segments. Writers, readers and open transactions follow by themselves.
     pub async fn scale(&self, plan: ScalePlan) -> Result<Arc<StreamMap>> {
-        let request = Scale { attempt: self.hosts().attempt(), stream: self.id(), plan };
-        Ok(self.0.atlas.learn(self.hosts().ask(&request).await?))
+        let request = |request_id| Scale { request_id, stream: self.id(), plan: plan.clone() };
+        Ok(self.0.atlas.learn(self.hosts().change(request).await?))
     }
 
-    /// Deletes the stream, its events and its groups.
+    /// Deletes the stream, its events and its groups. No write that begins after this returns is acknowledged.
     pub async fn delete(&self) -> Result<()> {
-        self.hosts().ask(&DeleteStream { stream: self.id() }).await
+        self.hosts().change(|request_id| DeleteStream { request_id, stream: self.id() }).await
     }
 
     pub(crate) fn hosts(&self) -> &Arc<Hosts> {

@@ -58,6 +58,8 @@ pub struct Limits {
     pub metadata_bytes: u64,
     /// See [`Resource::TransactionBytes`]. A small log lowers it.
     pub transaction_bytes: u64,
+    /// For the outcomes of administrative requests, of which the oldest are forgotten beyond it. A small log lowers it.
+    pub request_bytes: u64,
     /// Of a transaction, renewals included, and of a member.
     pub longest_timeout: Duration,
     /// See [`Resource::WaitingCallBytes`]. It is for the calls that are no client's.
@@ -88,6 +90,7 @@ impl Limits {
         Self {
             metadata_bytes: self.metadata_bytes.min(share_bytes),
             transaction_bytes: self.transaction_bytes.min(share_bytes),
+            request_bytes: self.request_bytes.min(share_bytes / 4),
             ..self
         }
     }
@@ -141,6 +144,7 @@ impl Default for Limits {
             all_segments: 200_000,
             metadata_bytes: 96 << 20,
             transaction_bytes: 96 << 20,
+            request_bytes: 2 << 20,
             longest_timeout: Duration::from_secs(30 * 24 * 3600),
             waiting_call_bytes: 256 << 20,
             retention_cuts: 2048,

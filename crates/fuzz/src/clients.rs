@@ -34,6 +34,7 @@ struct Scene<'a> {
     /// One for each of the receipt's shadows.
     vouchers: BTreeMap<SegmentId, Voucher>,
     calls: u64,
+    request_id: RequestId,
 }
 
 pub fn calls(dice: Dice) {
@@ -87,6 +88,7 @@ impl<'a> Scene<'a> {
             receipt: Receipt { participant: Participant(0), shadows: Vec::new(), advances: Vec::new() },
             vouchers: BTreeMap::new(),
             calls: 0,
+            request_id: RequestId::default(),
         }
     }
 
@@ -175,7 +177,14 @@ impl<'a> Scene<'a> {
         }
     }
 
+    /// A new one, or the last again if the controller is slow.
+    async fn request_id(&mut self) -> RequestId {
+        self.request_id = self.caller.call(NewRequestId).await.unwrap_or(self.request_id);
+        self.request_id
+    }
+
     async fn transact(&mut self) -> Option<()> {
+        let request_id = self.request_id;
         let Self { caller, receipt, .. } = self;
         let (attempt, txn, timeout) = (Attempt(self.calls), self.txn, 10 * SECOND);
         let (member, round) = caller.dice.pick(&[(false, None), (true, None), (true, Some(1))]);
@@ -191,7 +200,7 @@ impl<'a> Scene<'a> {
         receipt.advances = Vec::from_iter(advancing.map(|member| Advance { member, from, to }));
         let voucher = self.calls.is_multiple_of(2).then(|| self.vouchers.values().copied().sum());
         let enlisted = match caller.dice.below(12) {
-            0 => return caller.call(Renew { txn, timeout }).await,
+            0 => return caller.call(Renew { request_id, txn, timeout }).await,
             1 => return caller.call(HandIn { txn, receipt: receipt.clone(), voucher }).await,
             2 => return caller.call(Abort { txn }).await,
             3 => return caller.call(GetOutcome { txn }).await.map(drop),
@@ -208,11 +217,12 @@ impl<'a> Scene<'a> {
     }
 
     async fn share(&mut self) -> Option<()> {
+        let request_id = self.request_id().await;
         let Self { caller, share, .. } = self;
         let (member, group, version) = (self.member.clone(), name("group"), share.version);
         match caller.dice.below(9) {
             0 => caller.call(LeaveGroup { member }).await?,
-            1 => caller.call(DeleteGroup { group }).await?,
+            1 => caller.call(DeleteGroup { request_id, group }).await?,
             2 => drop(caller.call(ListGroups { only: Some(group) }).await),
             3 => *share = caller.subscribe(Poll { member, seen: Some(version) }).await?,
             4 => {
@@ -220,11 +230,11 @@ impl<'a> Scene<'a> {
                 *share = caller.call(Release { member, version, ranges }).await?;
             }
             _ => {
-                let (attempt, stream, timeout) = (Attempt(self.calls), self.map.stream, 10 * SECOND);
+                let (stream, timeout) = (self.map.stream, 10 * SECOND);
                 let start = (!caller.dice.one_in(2)).then(|| caller.dice.pick(&self.positions));
                 let member = name(caller.dice.pick(&["a", "a", "b"]));
                 self.member =
-                    caller.call(JoinGroup { attempt, group, stream, member, start, timeout }).await?;
+                    caller.call(JoinGroup { request_id, group, stream, member, start, timeout }).await?;
                 *share = caller.subscribe(Poll { member: self.member.clone(), seen: None }).await?;
             }
         }
@@ -232,12 +242,13 @@ impl<'a> Scene<'a> {
     }
 
     async fn administer(&mut self) -> Option<()> {
+        let request_id = self.request_id().await;
         let Self { caller, map, positions, .. } = self;
-        let (attempt, stream, epoch) = (Attempt(self.calls), map.stream, map.epoch);
+        let (stream, epoch) = (map.stream, map.epoch);
         let (settings, first) = (draw_settings(&mut caller.dice), map.segments[0]);
         let name = name(caller.dice.pick(&["events", "other"]));
         match caller.dice.below(20) {
-            0 => drop(caller.call(CreateStream { attempt, name, segments: 2, settings }).await),
+            0 => drop(caller.call(CreateStream { request_id, name, segments: 2, settings }).await),
             1 => drop(caller.call(OpenStream { name }).await),
             2 => drop(caller.call(GetMap { stream, after: epoch }).await),
             3 => drop(caller.call(ListStreams).await),
@@ -250,11 +261,11 @@ impl<'a> Scene<'a> {
                     caller.dice.pick(&[(NodeRole::Host, "host-0"), (NodeRole::LogServer, "log-0")]);
                 // A removed node is to be stopped, and nothing here would start another.
                 let change = caller.dice.pick(&[NodeChange::Drain, NodeChange::Undrain]);
-                caller.call(ChangeNode { role, name: name.parse().ok()?, change }).await;
+                caller.call(ChangeNode { request_id, role, name: name.parse().ok()?, change }).await;
             }
             7 => positions.push(caller.call(GetHead { stream }).await?),
-            8 if caller.dice.one_in(4) => caller.call(DeleteStream { stream }).await?,
-            8..11 => caller.call(ConfigureStream { stream, settings }).await?,
+            8 if caller.dice.one_in(4) => caller.call(DeleteStream { request_id, stream }).await?,
+            8..11 => caller.call(ConfigureStream { request_id, stream, settings }).await?,
             11..14 => {
                 let streams = vec![stream; caller.dice.pick(&[1, 1, 0, 2])];
                 positions.extend(caller.call(TakeCut { streams }).await?.positions);
@@ -263,7 +274,7 @@ impl<'a> Scene<'a> {
                 let split =
                     ScalePlan::Replace { seal: vec![first.id], ranges: first.range.divide(2).collect() };
                 let plan = caller.dice.pick(&[ScalePlan::To(1), ScalePlan::To(3), split]);
-                *map = caller.call(Scale { attempt, stream, plan }).await?;
+                *map = caller.call(Scale { request_id, stream, plan }).await?;
                 self.segments.extend(map.segments.iter().take(3));
             }
         }

@@ -113,6 +113,10 @@ impl Principal {
         self.grants.iter().any(|grant| grant.includes(right) && stream.as_str().starts_with(&grant.prefix))
     }
 
+    pub fn may_read_some_stream(&self) -> bool {
+        self.grants.iter().any(|grant| grant.includes(Right::Read))
+    }
+
     pub fn is_cluster_admin(&self) -> bool {
         self.may_everywhere(Right::Admin)
     }

@@ -69,6 +69,12 @@ pub enum Error {
     WriterForgotten,
     #[error("{0} is too old to check, and may have taken effect; read the stream to find out")]
     Forgotten(String),
+    #[error(
+        "a later request has changed the same thing, so this one never will; make it again if it is still wanted"
+    )]
+    Superseded,
+    #[error("{0} took effect, but the stream has since been deleted")]
+    Undone(String),
     #[error("access denied: {0}")]
     Denied(String),
     #[error(
@@ -113,7 +119,9 @@ impl Error {
             | Self::NotLeader
             | Self::NotOwner(_)
             | Self::NoRoom { .. } => ErrorKind::NotApplied,
-            Self::ConnectionLost { .. } | Self::Interrupted(_) | Self::Forgotten(_) => ErrorKind::Unknown,
+            Self::ConnectionLost { .. } | Self::Interrupted(_) | Self::Forgotten(_) | Self::Undone(_) => {
+                ErrorKind::Unknown
+            }
             Self::Invalid(_)
             | Self::Malformed(_)
             | Self::Damaged(_)
@@ -128,6 +136,7 @@ impl Error {
             | Self::Closed(_)
             | Self::Replaced { .. }
             | Self::WriterForgotten
+            | Self::Superseded
             | Self::Denied(_) => ErrorKind::Refused,
             Self::OverQuota { resource, .. } | Self::ClusterFull { resource, .. } => {
                 match resource.info().at_quota {
@@ -140,7 +149,7 @@ impl Error {
 
     /// Whether trying again is pointless.
     pub fn is_refusal(&self) -> bool {
-        self.kind() == ErrorKind::Refused || matches!(self, Self::Forgotten(_))
+        self.kind() == ErrorKind::Refused || matches!(self, Self::Forgotten(_) | Self::Undone(_))
     }
 
     /// This error as it is true of a request of which another copy, or another part, may have taken effect or may yet.
@@ -150,7 +159,11 @@ impl Error {
     #[must_use]
     pub fn in_doubt(self) -> Self {
         match self {
-            Self::Aborted { .. } | Self::Closed(_) | Self::Replaced { .. } | Self::StreamExists(_) => self,
+            Self::Aborted { .. }
+            | Self::Closed(_)
+            | Self::Replaced { .. }
+            | Self::StreamExists(_)
+            | Self::Superseded => self,
             _ if self.kind() == ErrorKind::Unknown => self,
             _ => Self::Interrupted(self.reason()),
         }

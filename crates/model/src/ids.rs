@@ -167,6 +167,10 @@ counter!(
     /// Raised each time that a container registers or forgets a named writer.
     WritersRevision(u64)
 );
+counter!(
+    /// Administrative requests are numbered in the order in which they begin. The first is 1.
+    RequestNumber(u64)
+);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LogId {

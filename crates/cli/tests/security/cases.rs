@@ -61,6 +61,7 @@ pub struct Scene {
     pub txn: TxnId,
     pub member: Membership,
     head: Position,
+    request_id: RequestId,
     _in_use: (anabranch_client::Transaction, anabranch_client::Worker, Client),
 }
 
@@ -79,6 +80,7 @@ impl Scene {
             txn: transaction.id(),
             member,
             head,
+            request_id: owner.request_id().await?,
             _in_use: (transaction, worker, owner),
         })
     }
@@ -159,7 +161,7 @@ impl Scene {
             ),
             (Request::of(JoinTxn { attempt, txn, member: None }), OF_TXN),
             (Request::of(JoinTxn { attempt, txn, member }), &[Reader, Root]),
-            (Request::of(Renew { txn, timeout: AN_HOUR }), OF_TXN),
+            (Request::of(Renew { request_id: self.request_id, txn, timeout: AN_HOUR }), OF_TXN),
             (Request::of(GetOutcome { txn }), OF_TXN),
             (Request::of(HandIn { txn, receipt: empty, voucher: None }), OF_TXN),
             (Request::of(HandIn { txn, receipt: writes.clone(), voucher: None }), &[Writer, Root]),
@@ -176,7 +178,7 @@ impl Scene {
         let (member, stream) = (|| self.member.clone(), self.stream.id());
         let join = |group| {
             Request::of(JoinGroup {
-                attempt: Attempt(2),
+                request_id: self.request_id,
                 group,
                 stream,
                 member: member().member,
@@ -189,7 +191,7 @@ impl Scene {
             (Request::of(Release { member: member(), version: 0, ranges: Vec::new() }), OF_GROUP),
             (Request::of(LeaveGroup { member: member() }), OF_GROUP),
             (join(member().group), OF_GROUP),
-            (Request::of(DeleteGroup { group: member().group }), OF_GROUP),
+            (Request::of(DeleteGroup { request_id: self.request_id, group: member().group }), OF_GROUP),
             (Request::of(ListGroups { only: None }), Holder::ALL),
         ]
     }
@@ -200,7 +202,15 @@ impl Scene {
         vec![
             (Request::of(GetStatus), &[Watcher, Root]),
             (Request::of(GetPending { controllers: 1 }), &[Root]),
-            (Request::of(ChangeNode { role: NodeRole::Host, name, change: NodeChange::Remove }), &[Root]),
+            (
+                Request::of(ChangeNode {
+                    request_id: self.request_id,
+                    role: NodeRole::Host,
+                    name,
+                    change: NodeChange::Remove,
+                }),
+                &[Root],
+            ),
             (Request::of(CreateToken { hash, principal: Principal { client, grants: Vec::new() } }), &[Root]),
             (Request::of(ListTokens), &[Root]),
             (Request::of(GetQuotas), &[Root]),
@@ -212,10 +222,10 @@ impl Scene {
     }
 
     fn streams(&self) -> Vec<Case> {
-        let (name, stream, attempt) = (|| "payments".parse().unwrap(), self.stream.id(), Attempt(3));
+        let (name, stream, request_id) = (|| "payments".parse().unwrap(), self.stream.id(), self.request_id);
         let settings = StreamSettings::default();
         vec![
-            (Request::of(CreateStream { attempt, name: name(), segments: 1, settings }), ADMINS),
+            (Request::of(CreateStream { request_id, name: name(), segments: 1, settings }), ADMINS),
             (Request::of(OpenStream { name: name() }), USERS),
             (Request::of(DescribeStream { name: name() }), USERS),
             (Request::of(GetMap { stream, after: Epoch(0) }), USERS),
@@ -223,9 +233,10 @@ impl Scene {
             (Request::of(GetHead { stream }), READERS),
             (Request::of(TakeCut { streams: vec![stream] }), READERS),
             (Request::of(ListStreams), Holder::ALL),
-            (Request::of(ConfigureStream { stream, settings }), ADMINS),
-            (Request::of(Scale { attempt, stream, plan: ScalePlan::To(3) }), ADMINS),
-            (Request::of(DeleteStream { stream }), ADMINS),
+            (Request::of(NewRequestId), Holder::ALL),
+            (Request::of(ConfigureStream { request_id, stream, settings }), ADMINS),
+            (Request::of(Scale { request_id, stream, plan: ScalePlan::To(3) }), ADMINS),
+            (Request::of(DeleteStream { request_id, stream }), ADMINS),
         ]
     }
 }

@@ -7,6 +7,7 @@
 
 mod adviser;
 mod attend;
+mod changes;
 mod datagrams;
 mod lookout;
 mod post;
@@ -146,15 +147,15 @@ impl Hosts {
 
     /// Asks the controller for a change, until the deadline for calls.
     pub async fn ask<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
-        self.change_until(request, self.settings.call_deadline).await
+        self.ask_until(request, self.settings.call_deadline).await
     }
 
     /// Asks the controller for a change, until the deadline for writes.
     pub async fn insist<C: Call + Sync>(self: &Arc<Self>, request: &C) -> Result<C::Reply> {
-        self.change_until(request, self.settings.write_deadline).await
+        self.ask_until(request, self.settings.write_deadline).await
     }
 
-    async fn change_until<C: Call + Sync>(
+    async fn ask_until<C: Call + Sync>(
         self: &Arc<Self>,
         request: &C,
         deadline: Option<Duration>,

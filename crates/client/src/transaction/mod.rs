@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anabranch_model::{AbortReason, CommitNumber, Error, Event, Offset, Result, SegmentId, StreamId, TxnId};
 use anabranch_wire::calls::control::{
-    Abort, Advance, Commit, Enlisted, GetOutcome, HandIn, Receipt, Renew, TxnStatus,
+    Abort, Advance, Commit, Enlisted, GetOutcome, HandIn, NewRequestId, Receipt, Renew, TxnStatus,
 };
 use anabranch_wire::voucher::Voucher;
 use bytes::BytesMut;
@@ -142,7 +142,9 @@ impl Transaction {
 
     /// Makes the transaction time out `timeout` from now.
     pub async fn renew(&self, timeout: Duration) -> Result<()> {
-        self.hosts.insist(&Renew { txn: self.id(), timeout }).await
+        let deadline = self.hosts.settings.write_deadline;
+        let request_id = self.hosts.query_until(&NewRequestId, deadline, Wait::Suspicious).await?;
+        self.hosts.insist(&Renew { request_id, txn: self.id(), timeout }).await
     }
 
     /// Flushes and finishes this part, and leaves the commit to another participant.

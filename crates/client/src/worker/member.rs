@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use anabranch_model::{Error, KeyRange, Result};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::{JoinGroup, LeaveGroup, Membership, Poll, Release, Share};
+use anabranch_wire::calls::control::{
+    Attempt, JoinGroup, LeaveGroup, Membership, Poll, Release, RequestId, Share,
+};
 use tokio::sync::watch;
 
 use crate::hosts::{Hosts, Wait};
@@ -13,16 +15,24 @@ pub struct Member {
     hosts: Arc<Hosts>,
     pub membership: Membership,
     shares: watch::Receiver<Result<Share>>,
+    last_attempt: Attempt,
     _polling: Task,
 }
 
 impl Member {
-    pub async fn join(hosts: &Arc<Hosts>, request: &JoinGroup) -> Result<(Self, Share)> {
-        let membership = hosts.insist(request).await?;
+    pub async fn join(hosts: &Arc<Hosts>, request: impl Fn(RequestId) -> JoinGroup) -> Result<(Self, Share)> {
+        let membership = hosts.change_until(hosts.settings.write_deadline, request).await?;
         let share = share_now(hosts, &membership).await.map_err(Error::in_doubt)?;
         let (sender, shares) = watch::channel(Ok(share.clone()));
         let polling = hosts.env.spawn(poll(hosts.clone(), membership.clone(), share.version, sender));
-        Ok((Self { hosts: hosts.clone(), membership, shares, _polling: polling }, share))
+        let last_attempt = Attempt(hosts.attempt().0 / 2);
+        Ok((Self { hosts: hosts.clone(), membership, shares, last_attempt, _polling: polling }, share))
+    }
+
+    /// Once the controller has seen it, late copies of the earlier ones begin nothing.
+    pub fn next_attempt(&mut self) -> Attempt {
+        self.last_attempt.0 += 1;
+        self.last_attempt
     }
 
     /// A share later than `version`, if one has come. Its position may be behind this member's own commits.

@@ -13,9 +13,9 @@ mod trial;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{
-    CommitNumber, Error, ErrorKind, Event, GroupName, KeyRange, Position, Result, Timestamp,
+    CommitNumber, Error, ErrorKind, Event, GroupName, KeyRange, MemberName, Position, Result, Timestamp,
 };
-use anabranch_wire::calls::control::{Advance, Attempt, Begin, JoinGroup, Share};
+use anabranch_wire::calls::control::{Advance, Attempt, Begin, Enlisted, JoinGroup, Share};
 use bytes::BytesMut;
 
 use crate::reader::BatchLimit;
@@ -107,11 +107,17 @@ impl Worker {
                 position::require_valid(&position, source.id()).map(|()| Some(position))?
             }
         };
-        let member =
+        let member: MemberName =
             options.name.take().unwrap_or_else(|| format!("worker-{:016x}", hosts.env.random())).parse()?;
-        let (attempt, timeout) = (hosts.attempt(), options.member_timeout);
-        let request = JoinGroup { attempt, group, stream: source.id(), member, start, timeout };
-        let (member, Share { version, position, wanted }) = Member::join(hosts, &request).await?;
+        let request = |request_id| JoinGroup {
+            request_id,
+            group: group.clone(),
+            stream: source.id(),
+            member: member.clone(),
+            start: start.clone(),
+            timeout: options.member_timeout,
+        };
+        let (member, Share { version, position, wanted }) = Member::join(hosts, request).await?;
         let reading = ReadOptions {
             from: Start::At(position.clone()),
             linger: options.read_linger(),
@@ -397,7 +403,13 @@ impl Worker {
         self.work.get_or_insert_with(|| {
             let (round, wait) = self.options.clock().next_tick(hosts.env.wall_clock());
             let tick = Tick { due: hosts.env.now() + wait, events: 0 };
-            Work { round, tick, attempt: hosts.attempt(), transaction: None, renewed_at: hosts.env.now() }
+            Work {
+                round,
+                tick,
+                attempt: self.member.next_attempt(),
+                transaction: None,
+                renewed_at: hosts.env.now(),
+            }
         })
     }
 
@@ -407,9 +419,10 @@ impl Worker {
             // A worker that is only moving its position must not end the round for the others.
             let shared = self.options.mode == CommitMode::Stage && tick.events > 0;
             let (timeout, member) = (self.options.transaction_timeout, Some(self.member.membership.clone()));
-            let request = Begin { attempt, timeout, member, round: shared.then_some(round) };
+            let enlisted =
+                self.begin(Begin { attempt, timeout, member, round: shared.then_some(round) }).await?;
             let hosts = self.source.hosts();
-            let mut transaction = Transaction::new(hosts, hosts.insist(&request).await?);
+            let mut transaction = Transaction::new(hosts, enlisted);
             transaction.expect_flush_in(tick.due.saturating_duration_since(hosts.env.now()));
             if self.options.mode != CommitMode::Worker {
                 transaction.expect_crowd();
@@ -418,6 +431,18 @@ impl Worker {
             (work.transaction, work.renewed_at) = (Some(transaction), now);
         }
         Ok(self.work().transaction.as_mut().expect("it has just been begun"))
+    }
+
+    async fn begin(&mut self, request: Begin) -> Result<Enlisted> {
+        match self.source.hosts().insist(&request).await {
+            // An earlier try began a transaction, so long ago that it has ended and been forgotten.
+            Err(Error::Superseded) => {
+                let attempt = self.member.next_attempt();
+                self.work().attempt = attempt;
+                self.source.hosts().insist(&Begin { attempt, ..request }).await
+            }
+            answer => answer,
+        }
     }
 
     async fn prepare(&mut self) -> Result<&mut Transaction> {

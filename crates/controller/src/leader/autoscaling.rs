@@ -66,7 +66,8 @@ impl Leader {
         let Some(stream) = self.state().streams.get(id).ok().filter(|it| it.may_scale()) else { return };
         tracing::info!(stream = %stream.name, segments = ranges.len(), "scaling with the load");
         let successors = stream.lacking(ranges);
-        if !successors.is_empty() && self.begin_scale(id, None, &successors).is_ok() {
+        if let Ok(Some(plan)) = self.admit_scale(id, None, &successors) {
+            self.propose(plan);
             self.around.env.count("stream_autoscaled");
             self.autoscaling.autoscalers.entry(id).and_modify(Autoscaler::note_scale);
         }

@@ -103,7 +103,7 @@ impl Leader {
             if !successors.is_empty() {
                 tracing::info!(stream = %stream.name, segments = successors.len(), "moving segments");
                 self.around.env.count("segments_moved");
-                self.propose(Record::PlanScale { stream: id, attempt: None, successors });
+                self.propose(Record::PlanScale { stream: id, request_id: None, successors });
             }
         }
         if busy.is_empty() {

@@ -11,6 +11,7 @@ use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::Leader;
 use crate::policy::Timers;
+use crate::state::Subject;
 
 /// How many patiences a new leader adds to members' timeouts, for them to find it.
 const FAILOVER_GRACE: u32 = 3;
@@ -77,8 +78,14 @@ impl Leader {
     }
 
     pub(super) fn join_group(&mut self, Inbound { request, responder, .. }: Inbound<JoinGroup>) {
-        let admitted = self.enact(self.state().admit_join_group(&request, &self.bounds()));
-        let joined = admitted.and_then(|()| self.state().groups.joined(&request).expect("it was admitted"));
+        let subject = Subject::Group(request.group.clone(), Some(request.member.clone()));
+        let admitted = match self.state().streams.get(request.stream) {
+            Ok(_) => self.once(request.request_id, subject, |leader| {
+                leader.state().admit_join_group(&request, &leader.bounds())
+            }),
+            Err(gone) => self.refuse_for_good(request.request_id, gone),
+        };
+        let joined = admitted.and_then(|()| self.state().groups.joined(&request));
         if let Ok(member) = &joined {
             self.note_alive(member, Duration::ZERO);
         }
@@ -118,7 +125,13 @@ impl Leader {
     }
 
     pub(super) fn delete_group(&mut self, Inbound { request, responder, .. }: Inbound<DeleteGroup>) {
-        let result = self.enact(self.state().groups.admit_delete(request.group));
+        // Such a caller is let through only if there is no such group, and must not supersede others' joins.
+        if self.caller.as_ref().is_some_and(|caller| !caller.principal.may_read_some_stream()) {
+            return self.journal.answer_freshly(responder, Ok(()));
+        }
+        let DeleteGroup { request_id, group } = request;
+        let subject = Subject::Group(group.clone(), None);
+        let result = self.once(request_id, subject, |leader| leader.state().groups.admit_delete(group));
         self.journal.answer_freshly(responder, result);
     }
 }

@@ -14,6 +14,7 @@ mod hosts;
 mod journal;
 mod monitor;
 mod nodes;
+mod requests;
 mod route;
 mod scales;
 mod sorties;
@@ -75,6 +76,7 @@ enum Event {
     Verified(Arc<Verify>, Sortie, Vec<TxnId>),
     Carried(TxnId, Arc<Carry>, Result<Result<Vec<Piece>, FalseReceipt>>),
     CarriedAhead(StreamId, ContainerId),
+    NodeChangeChecked(nodes::Checked),
 }
 
 type Events = mpsc::UnboundedSender<Event>;
@@ -254,6 +256,7 @@ impl Leader {
                 self.note_carried(txn, Arc::unwrap_or_clone(request), answer)
             }
             Event::CarriedAhead(stream, container) => self.note_carried_ahead(stream, container),
+            Event::NodeChangeChecked(checked) => self.admit_node_change(checked),
         }
         self.follow_changes();
     }
@@ -295,6 +298,7 @@ impl Leader {
             ControlCall::GetHead(call) => self.get_head(call),
             ControlCall::TakeCut(call) => self.take_cut(call),
             ControlCall::GetSegments(call) => self.get_segments(call),
+            ControlCall::NewRequestId(call) => self.new_request_id(call),
 
             ControlCall::Begin(call) => self.begin(call),
             ControlCall::JoinTxn(call) => self.join_transaction(call),

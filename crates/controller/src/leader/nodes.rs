@@ -3,21 +3,47 @@
 //! A drain is one flag in the node's record, which owners and the roster follow as they do any change there. It is
 //! only a preference: a draining node is still used when nothing else would do. So what makes a stop safe is not the
 //! flag, but finding that nothing is pending.
+//!
+//! The record is not in the controller's log, so a change takes three steps: read the record, have the request
+//! admitted in the log, and write the record unless it has been written since. A request is finished only by such a
+//! write, even if that changes nothing. So a leader that pauses between two steps cannot undo a later request.
 
 use std::collections::BTreeSet;
 
 use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
-use anabranch_registry::{Registry, Swap, Versioned};
-use anabranch_wire::calls::control::{ChangeNode, GetPending, NodeChange, NodeRole, Pending};
+use anabranch_registry::{Registry, Revision, Swap, Versioned};
+use anabranch_wire::calls::control::{ChangeNode, GetPending, NodeChange, NodeRole, Pending, RequestId};
 use anabranch_wire::rpc::Inbound;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::oneshot;
 
-use super::{Leader, Surroundings, survey_log_servers};
+use super::{Event, Events, Leader, Surroundings, survey_log_servers};
+use crate::state::Subject;
+
+/// A request that has been checked against its node's record, and waits to be admitted.
+pub struct Checked {
+    id: RequestId,
+    subject: Subject,
+    /// Whether it would change the record.
+    verdict: Result<bool>,
+    /// Whether it may go on, which a repeat may not.
+    reply: oneshot::Sender<Result<bool>>,
+}
+
+/// What a request has to do next.
+enum Step<R> {
+    /// Write the record with its flag changed.
+    Mark(Versioned<R>),
+    Wait(Pending),
+    /// Write the record as it is.
+    Confirm(Versioned<R>),
+    Delete(Revision),
+}
 
 impl Leader {
     pub(super) fn change_node(&mut self, Inbound { request, responder, .. }: Inbound<ChangeNode>) {
-        let (around, roster) = (self.around.clone(), &self.hosts.roster);
+        let (around, events, roster) = (self.around.clone(), self.events.clone(), &self.hosts.roster);
         let up = Vec::from_iter(roster.statuses().into_iter().filter(|it| it.up).map(|it| it.name));
         let host_pending = roster.pending_drain(&request.name, &self.state().placement);
         let change = async move {
@@ -28,15 +54,31 @@ impl Leader {
             match request.role {
                 NodeRole::Host => {
                     let spare = require_another_host(registry, name, &up);
-                    apply::<HostRecord>(registry, &request, spare, async { Ok(host_pending) }).await
+                    let step = next_step::<HostRecord>(registry, &request, spare, async { Ok(host_pending) });
+                    take(registry, &events, &request, step.await).await
                 }
                 NodeRole::LogServer => {
                     let (spare, pending) = (require_quorum(&around, name), around.logs.census(Some(name)));
-                    apply::<LogServerRecord>(registry, &request, spare, pending).await
+                    let step = next_step::<LogServerRecord>(registry, &request, spare, pending);
+                    take(registry, &events, &request, step.await).await
                 }
             }
         };
         self.around.env.spawn(change.map(|pending| responder.finish(pending))).detach();
+    }
+
+    pub(super) fn admit_node_change(&mut self, Checked { id, subject, verdict, reply }: Checked) {
+        let mut is_first = false;
+        let admitted = self.require_log().and_then(|()| {
+            self.once(id, subject.clone(), |leader| {
+                is_first = true;
+                if verdict? {
+                    leader.state().requests.require_latest(id, &subject)?;
+                }
+                Ok(None)
+            })
+        });
+        self.journal.when_confirmed(move || drop(reply.send(admitted.map(|()| is_first))));
     }
 
     pub(super) fn get_pending(&mut self, Inbound { request, responder, .. }: Inbound<GetPending>) {
@@ -61,35 +103,66 @@ impl Leader {
 }
 
 /// `can_spare` is awaited before a drain begins and before a removal, and `pending` once the drain has begun.
-async fn apply<R: Drainable>(
+async fn next_step<R: Drainable>(
     registry: &Registry,
-    ChangeNode { role, name, change }: &ChangeNode,
+    ChangeNode { role, name, change, .. }: &ChangeNode,
     can_spare: impl Future<Output = Result<()>>,
     pending: impl Future<Output = Result<Pending>>,
-) -> Result<Pending> {
-    let Some(Versioned { value: mut record, revision }) = registry.get::<R>(name).await? else {
-        let is_done = *change == NodeChange::Remove;
-        return is_done.then(Pending::new).ok_or_else(|| Error::NotFound(format!("{role} {name}")));
+) -> Result<Step<R>> {
+    let Some(mut record) = registry.get::<R>(name).await? else {
+        let done = (*change == NodeChange::Remove).then(|| Step::Wait(Pending::new()));
+        return done.ok_or_else(|| Error::NotFound(format!("{role} {name}")));
     };
     let draining = *change != NodeChange::Undrain;
-    let is_news = std::mem::replace(record.draining(), draining) != draining;
+    let is_news = std::mem::replace(record.value.draining(), draining) != draining;
     if (draining && is_news) || *change == NodeChange::Remove {
         can_spare.await?;
     }
-    let restarted = || Error::Unavailable(format!("{role} {name} has just restarted"));
     if is_news {
-        let Swap::Written(_) = registry.swap(name, Some(revision), &record).await? else {
-            return Err(restarted());
-        };
-        tracing::info!(%role, %name, draining, "a node has been marked");
-        return Ok(Vec::from_iter(draining.then(|| "the drain to begin".into())));
+        return Ok(Step::Mark(record));
     }
     let pending = if draining { pending.await? } else { Pending::new() };
-    if pending.is_empty() && *change == NodeChange::Remove {
-        registry.delete::<R>(name, revision).await?.then_some(()).ok_or_else(restarted)?;
-        tracing::info!(%role, %name, "a node has been removed");
+    Ok(match change {
+        _ if !pending.is_empty() => Step::Wait(pending),
+        NodeChange::Remove => Step::Delete(record.revision),
+        NodeChange::Drain | NodeChange::Undrain => Step::Confirm(record),
+    })
+}
+
+async fn take<R: Drainable>(
+    registry: &Registry,
+    events: &Events,
+    &ChangeNode { request_id: id, role, ref name, change }: &ChangeNode,
+    step: Result<Step<R>>,
+) -> Result<Pending> {
+    let verdict = step.as_ref().map(|it| matches!(it, Step::Mark(_) | Step::Delete(_))).map_err(Error::clone);
+    let (subject, (reply, admitted)) = (Subject::Node(role, name.clone()), oneshot::channel());
+    events.send(Event::NodeChangeChecked(Checked { id, subject, verdict, reply })).ok();
+    let ask_again = || Ok(vec![format!("{role} {name} to be checked again")]);
+    if !admitted.await.map_err(|_| Error::Interrupted("the controller has stopped leading".into()))?? {
+        return ask_again();
     }
-    Ok(pending)
+    let write = async |Versioned { value, revision }: Versioned<R>| {
+        registry.swap(name, Some(revision), &value).await.map(|swap| matches!(swap, Swap::Written(_)))
+    };
+    let is_done = match step? {
+        Step::Wait(pending) => return Ok(pending),
+        Step::Confirm(record) => write(record).await?,
+        Step::Delete(revision) => registry.delete::<R>(name, revision).await?,
+        Step::Mark(record) => {
+            let is_marked = write(record).await?;
+            if is_marked && change != NodeChange::Undrain {
+                tracing::info!(%role, %name, "a node has begun to drain");
+                return Ok(vec!["the drain to begin".into()]);
+            }
+            is_marked
+        }
+    };
+    if !is_done {
+        return ask_again();
+    }
+    tracing::info!(%role, %name, ?change, "a node has been changed");
+    Ok(Pending::new())
 }
 
 async fn require_another_host(registry: &Registry, leaving: &NodeName, up: &[NodeName]) -> Result<()> {

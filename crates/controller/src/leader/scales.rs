@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anabranch_model::{ContainerId, KeyRange, Result, StreamId, StreamMap};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::Attempt;
+use anabranch_wire::calls::control::RequestId;
 use anabranch_wire::calls::orders::CarryAhead;
 
 use super::Leader;
@@ -24,19 +24,22 @@ pub struct Preparation {
 }
 
 impl Leader {
-    pub(super) fn begin_scale(
+    /// Returns no record if there are no ranges.
+    pub(super) fn admit_scale(
         &mut self,
         stream: StreamId,
-        attempt: Option<Attempt>,
+        request_id: Option<RequestId>,
         ranges: &[KeyRange],
-    ) -> Result<()> {
+    ) -> Result<Option<Record>> {
+        if ranges.is_empty() {
+            return Ok(None);
+        }
         self.state().require_room_to_scale(stream, ranges, &self.bounds())?;
         let (in_use, state) = (self.containers_in_use(), self.journal.state());
         let successors =
             self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &in_use)?;
         state.queues.require_room(successors.iter().map(|site| site.1), &self.around.settings.limits)?;
-        self.propose(Record::PlanScale { stream, attempt, successors });
-        Ok(())
+        Ok(Some(Record::PlanScale { stream, request_id, successors }))
     }
 
     pub(super) fn resume_scales(&mut self) {

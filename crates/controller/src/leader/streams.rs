@@ -1,17 +1,18 @@
-//! Calls about streams. One that needs an epoch to be published waits for it, and is then handled again.
+//! Calls about streams. One that needs an epoch to be published, or a deletion to be finished, waits for that
+//! and is then handled again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use anabranch_model::{Cut, Error, StreamId, StreamMap, StreamName};
+use anabranch_model::{Cut, Error, Result, StreamId};
 use anabranch_wire::calls::control::{
     ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, GetHead, GetMap, GetSegments,
     ListStreams, OpenStream, Scale, SegmentDescription, StreamDescription, StreamSummary, TakeCut,
 };
-use anabranch_wire::rpc::{Call, Inbound, Responder};
+use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::Leader;
-use crate::state::{CutId, Record, Stream};
+use crate::state::{CutId, Record, Stream, StreamPart, Subject};
 
 #[derive(Default)]
 pub struct Waits {
@@ -57,36 +58,39 @@ impl Leader {
     }
 
     pub(super) fn create_stream(&mut self, call: Inbound<CreateStream>) {
-        let admitted = self.state().streams.admit_create(&call.request, &self.around.settings.limits);
-        let created = admitted.and_then(|ranges| {
-            let Some(ranges) = ranges else { return Ok(()) };
-            self.state().require_room_to_create(&call.request, &self.bounds())?;
-            let sites = self.hosts.spread.place(&ranges, &[], &self.containers_in_use())?;
-            self.state()
-                .queues
-                .require_room(sites.iter().map(|site| site.1), &self.around.settings.limits)?;
-            self.propose(Record::CreateStream(call.request.clone().into(), sites, self.bounds().client()));
-            Ok(())
+        let CreateStream { request_id, name, .. } = &call.request;
+        if let Some(former) = self.state().streams.deleting(name) {
+            return self.waits.hold(former, ControlCall::CreateStream(call));
+        }
+        let subject = Subject::Stream(name.clone(), None);
+        let created = self.once(*request_id, subject, |leader| leader.admit_create(&call.request).map(Some));
+        let stream = created.and_then(|()| {
+            let stream = self.state().streams.named(name).ok().filter(|it| it.created_by == *request_id);
+            stream.ok_or_else(|| Error::Undone(format!("the creation of {name}")))
         });
-        match created {
-            Ok(()) => self.answer_with_map_of(call.request.name.clone(), call, ControlCall::CreateStream),
+        match stream.map(|stream| (stream.id(), stream.published.clone())) {
+            Ok((_, Some(map))) => self.journal.when_confirmed(move || call.responder.reply(&map)),
+            Ok((id, None)) => self.waits.hold(id, ControlCall::CreateStream(call)),
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }
     }
 
-    pub(super) fn open_stream(&mut self, call: Inbound<OpenStream>) {
-        self.answer_with_map_of(call.request.name.clone(), call, ControlCall::OpenStream);
+    fn admit_create(&mut self, request: &CreateStream) -> Result<Record> {
+        let ranges = self.state().streams.admit_create(request, &self.around.settings.limits)?;
+        self.state().require_room_to_create(request, &self.bounds())?;
+        let sites = self.hosts.spread.place(&ranges, &[], &self.containers_in_use())?;
+        self.state().queues.require_room(sites.iter().map(|site| site.1), &self.around.settings.limits)?;
+        Ok(Record::CreateStream(request.clone().into(), sites, self.bounds().client()))
     }
 
-    fn answer_with_map_of<C: Call<Reply = StreamMap>>(
-        &mut self,
-        name: StreamName,
-        call: Inbound<C>,
-        again: fn(Inbound<C>) -> ControlCall,
-    ) {
-        match self.state().streams.named(&name).map(|stream| (stream.id(), stream.published.clone())) {
+    pub(super) fn open_stream(&mut self, call: Inbound<OpenStream>) {
+        let (streams, name) = (&self.state().streams, &call.request.name);
+        if let Some(former) = streams.deleting(name) {
+            return self.waits.hold(former, ControlCall::OpenStream(call));
+        }
+        match streams.named(name).map(|stream| (stream.id(), stream.published.clone())) {
             Ok((_, Some(map))) => self.journal.when_confirmed(move || call.responder.reply(&map)),
-            Ok((id, None)) => self.waits.hold(id, again(call)),
+            Ok((id, None)) => self.waits.hold(id, ControlCall::OpenStream(call)),
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }
     }
@@ -105,24 +109,23 @@ impl Leader {
     }
 
     pub(super) fn scale(&mut self, call: Inbound<Scale>) {
-        let Scale { attempt, stream: id, plan } = &call.request;
-        let stream = match self.journal.state().streams.get(*id) {
-            Ok(stream) => stream,
-            Err(error) => return self.journal.answer(call.responder, Err(error)),
-        };
-        let is_repeat = stream.made_epoch(*attempt);
-        if !(stream.may_scale() || (is_repeat && stream.is_published())) {
-            return self.waits.hold(*id, ControlCall::Scale(call));
+        let Scale { request_id, stream: id, ref plan } = call.request;
+        let is_new = self.state().requests.outcome(request_id).is_none();
+        if is_new && self.state().streams.get(id).is_ok_and(|stream| !stream.may_scale()) {
+            return self.waits.hold(id, ControlCall::Scale(call));
         }
-        let map = stream.latest.clone();
-        match if is_repeat { Ok(Vec::new()) } else { stream.successors(plan, &self.around.settings.limits) } {
-            Ok(ranges) if ranges.is_empty() => {
-                self.journal.when_confirmed(move || call.responder.reply(&map))
+        let planned = self.once_on_stream(request_id, id, Some(StreamPart::Segments), |leader| {
+            let ranges = leader.state().streams.get(id)?.successors(plan, &leader.around.settings.limits)?;
+            leader.admit_scale(id, Some(request_id), &ranges)
+        });
+        let undone = |_| Error::Undone("the scale".into());
+        match planned.and_then(|()| self.state().streams.get(id).map_err(undone)) {
+            Ok(stream) if stream.is_scaling_for(request_id) => self.waits.hold(id, ControlCall::Scale(call)),
+            Ok(stream) => {
+                let map = stream.latest.clone();
+                self.journal.when_confirmed(move || call.responder.reply(&map));
             }
-            ranges => match ranges.and_then(|ranges| self.begin_scale(*id, Some(*attempt), &ranges)) {
-                Ok(()) => self.waits.hold(*id, ControlCall::Scale(call)),
-                Err(error) => self.journal.answer(call.responder, Err(error)),
-            },
+            Err(error) => self.journal.answer(call.responder, Err(error)),
         }
     }
 
@@ -140,15 +143,23 @@ impl Leader {
     }
 
     pub(super) fn configure_stream(&mut self, Inbound { request, responder, .. }: Inbound<ConfigureStream>) {
-        let limits = &self.around.settings.limits;
-        let result = self
-            .enact(self.state().streams.admit_configure(request.stream, request.settings, limits).map(Some));
+        let ConfigureStream { request_id, stream, settings } = request;
+        let result = self.once_on_stream(request_id, stream, Some(StreamPart::Settings), |leader| {
+            leader.state().streams.admit_configure(stream, settings, &leader.around.settings.limits)
+        });
         self.journal.answer(responder, result);
     }
 
-    pub(super) fn delete_stream(&mut self, Inbound { request, responder, .. }: Inbound<DeleteStream>) {
-        let result = self.enact(self.state().streams.admit_delete(request.stream));
-        self.journal.answer(responder, result);
+    pub(super) fn delete_stream(&mut self, call: Inbound<DeleteStream>) {
+        let DeleteStream { request_id, stream } = call.request;
+        let result = match self.state().streams.admit_delete(stream) {
+            Ok(Some(record)) => self.once_on_stream(request_id, stream, None, |_| Ok(Some(record))),
+            gone => gone.map(drop),
+        };
+        if self.state().streams.is_deleting(stream) {
+            return self.waits.hold(stream, ControlCall::DeleteStream(call));
+        }
+        self.journal.answer(call.responder, result);
     }
 
     pub(super) fn get_head(&mut self, Inbound { request, responder, .. }: Inbound<GetHead>) {
@@ -175,8 +186,12 @@ impl Leader {
         self.journal.answer_freshly(call.responder, Ok(summaries));
     }
 
-    pub(super) fn describe_stream(&mut self, Inbound { request, responder, .. }: Inbound<DescribeStream>) {
+    pub(super) fn describe_stream(&mut self, call: Inbound<DescribeStream>) {
         let streams = &self.state().streams;
+        if let Some(former) = streams.deleting(&call.request.name) {
+            return self.waits.hold(former, ControlCall::DescribeStream(call));
+        }
+        let Inbound { request, responder, .. } = call;
         let description = streams.named(&request.name).map(|stream| {
             let segments = streams.history(stream).map(|life| SegmentDescription {
                 segment: life.segment,
@@ -184,7 +199,7 @@ impl Leader {
                 sealed: life.seal.as_ref().map(|seal| seal.epoch),
                 length: self.hosts.meter.length(life.segment.id, streams),
             });
-            let epochs = stream.epochs.iter().map(|&(began, _)| began).collect();
+            let epochs = stream.epochs.clone();
             StreamDescription { summary: self.summarise(stream), epochs, segments: segments.collect() }
         });
         self.journal.answer_freshly(responder, description);

@@ -27,9 +27,7 @@ impl Leader {
     }
 
     pub(super) fn renew(&mut self, Inbound { request, responder, .. }: Inbound<Renew>) {
-        let Renew { txn, timeout } = request;
-        let result =
-            self.enact(self.state().admit_renew(txn, timeout, self.uptime, &self.bounds()).map(Some));
+        let result = self.enact(self.state().admit_renew(request, self.uptime, &self.bounds()));
         self.journal.answer(responder, result);
     }
 

@@ -4,7 +4,7 @@
 //! starts from the committed position. A commit may move that position only from where it is, and only for the
 //! holder. So each event is behind exactly one commit, whatever members do.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anabranch_model::Resource::{self, MemberTimeoutSeconds, MetadataBytes};
@@ -13,7 +13,7 @@ use anabranch_model::{
     StreamId, TxnId,
 };
 use anabranch_wire::calls::control::{
-    Advance, Attempt, GroupDescription, JoinGroup, MemberDescription, Membership, Release, Share,
+    Advance, Attempt, GroupDescription, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
 };
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -21,10 +21,8 @@ use serde::{Deserialize, Serialize};
 use super::accounts::{Bill, Purpose, bytes_of};
 use super::position::{Spot, Spots, key_range, moves_forward, span, spots_of, spots_within};
 use super::shares::Dues;
-use super::{Bounds, Change, Owner, Record, State};
+use super::{Bounds, Change, Owner, Record, State, Subject};
 
-/// How many of a name's earlier joins are recognised if they arrive again late.
-const REMEMBERED_JOINS: usize = 8;
 const MAX_RELEASED_RANGES: usize = 65_536;
 /// What a group and a member take, beside their names.
 const GROUP_BYTES: u64 = 96;
@@ -63,8 +61,9 @@ pub struct Member {
     generation: Generation,
     pub timeout: Duration,
     pub version: u64,
-    /// The newest first.
-    joins: VecDeque<Attempt>,
+    joined_by: RequestId,
+    /// The latest with which it has begun or joined a transaction.
+    last_attempt: Option<Attempt>,
     held: RangeSet<u64>,
     due: Option<KeyRange>,
     /// The undecided ones that it has joined.
@@ -147,14 +146,19 @@ impl Groups {
         groups.flat_map(|(group, it)| it.members.iter().map(|(name, member)| member.membership(group, name)))
     }
 
-    /// The answer to a join that has been applied, or `None`.
-    pub fn joined(&self, request: &JoinGroup) -> Option<Result<Membership>> {
+    /// The answer to a join that has been applied.
+    pub fn joined(&self, request: &JoinGroup) -> Result<Membership> {
         let JoinGroup { group, member: name, .. } = request;
-        let member = self.groups.get(group)?.members.get(name)?;
-        Some(match member.joins.iter().position(|&join| join == request.attempt)? {
-            0 => Ok(member.membership(group, name)),
-            _ => Err(Error::Replaced { group: group.clone(), member: name.clone() }),
-        })
+        let member = self.groups.get(group).and_then(|group| group.members.get(name));
+        (member.filter(|member| member.joined_by == request.request_id))
+            .map(|member| member.membership(group, name))
+            .ok_or_else(|| Error::Replaced { group: group.clone(), member: name.clone() })
+    }
+
+    /// A member that has gone on to a later attempt would never hand in a receipt for this one.
+    pub(super) fn admit_attempt(&self, member: Option<&Membership>, attempt: Attempt) -> Result<()> {
+        let last = member.map(|member| self.member(member)).transpose()?.and_then(|it| it.last_attempt);
+        if Some(attempt) <= last { Err(Error::Superseded) } else { Ok(()) }
     }
 
     pub fn admit_leave(&self, member: Membership) -> Option<Record> {
@@ -190,8 +194,10 @@ impl Groups {
         self.unshared.extend(self.reading(stream));
     }
 
-    pub(super) fn note_enlisted(&mut self, member: &Membership, txn: TxnId) {
-        self.find_mut(member).expect("only a member enlists").transactions.insert(txn);
+    pub(super) fn note_enlisted(&mut self, member: &Membership, txn: TxnId, attempt: Attempt) {
+        let member = self.find_mut(member).expect("only a member enlists");
+        member.transactions.insert(txn);
+        member.last_attempt = Some(attempt);
     }
 
     pub(super) fn note_decided(&mut self, member: &Membership, txn: TxnId) {
@@ -210,11 +216,7 @@ impl Groups {
 }
 
 impl State {
-    /// Gives no record for a repeat.
     pub fn admit_join_group(&self, request: &JoinGroup, bounds: &Bounds) -> Result<Option<Record>> {
-        if self.groups.joined(request).is_some() {
-            return Ok(None);
-        }
         let invalid = |rule: String| Err(Error::Invalid(format!("group {} {rule}", request.group)));
         let (limits, stream) = (&bounds.limits, self.streams.get(request.stream)?);
         if request.timeout.is_zero() {
@@ -265,7 +267,7 @@ impl State {
         for more in [(Resource::Groups, groups), (Resource::Members, members), (MetadataBytes, bytes)] {
             self.accounts.require(&owner, more, purpose, bounds)?;
         }
-        Ok(Some(Record::JoinGroup(JoinGroup { start: start.cloned(), ..request.clone() }, owner)))
+        Ok(Some(Record::JoinGroup(JoinGroup { start: start.cloned(), ..request.clone() }.into(), owner)))
     }
 
     pub fn admit_release(&self, request: Release, bounds: &Bounds) -> Result<Option<Record>> {
@@ -414,7 +416,7 @@ impl State {
     }
 
     pub(super) fn join_group(&mut self, request: JoinGroup, owner: Owner) {
-        let JoinGroup { attempt, group: name, stream, member, start, timeout } = request;
+        let JoinGroup { request_id, group: name, stream, member, start, timeout } = request;
         let group = self.groups.groups.entry(name.clone()).or_insert_with(|| {
             let start = start
                 .unwrap_or_else(|| self.streams.head(self.streams.get(stream).expect("it was admitted")));
@@ -438,8 +440,7 @@ impl State {
         self.groups.last_generation = generation;
         let joined = self.groups.group_mut(&name).members.entry(member.clone()).or_default();
         (joined.generation, joined.timeout) = (generation, timeout);
-        joined.joins.push_front(attempt);
-        joined.joins.truncate(REMEMBERED_JOINS);
+        (joined.joined_by, joined.last_attempt) = (request_id, None);
         // A replacement has read nothing yet, so whoever waits for its keys need wait no longer.
         let wanted = joined.wanted();
         self.release(&Membership { group: name, member, generation }, &wanted);
@@ -474,6 +475,7 @@ impl State {
 
     pub(super) fn leave_group(&mut self, member: &Membership) {
         self.dismiss(member.clone(), AbortReason::MemberReplaced);
+        self.requests.fence(Subject::Group(member.group.clone(), Some(member.member.clone())));
         self.groups.unshared.insert(member.group.clone());
         let group = self.groups.group_mut(&member.group);
         group.take_back(&member.member, &[KeyRange::ALL]);

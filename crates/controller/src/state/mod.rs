@@ -11,6 +11,7 @@ mod groups;
 mod placement;
 mod position;
 mod queues;
+mod requests;
 mod retention;
 mod scale;
 mod shares;
@@ -20,12 +21,13 @@ pub mod tests;
 mod transactions;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use anabranch_model::{
     AbortReason, ClientName, ContainerId, Cut, GroupName, KeyRange, StreamId, StreamSettings, TxnId, Usage,
 };
-use anabranch_wire::calls::control::{Attempt, Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt};
+use anabranch_wire::calls::control::{
+    Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt, Renew, RequestId,
+};
 use anabranch_wire::calls::orders::{Order, Piece};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +37,7 @@ pub use commit::{Carried, Step};
 pub use cuts::CutId;
 pub use placement::{Placement, PlacementChange, Seat};
 pub use queues::{Progress, Queue};
+pub use requests::{StreamPart, Subject};
 pub use scale::merge_cheapest;
 pub use streams::{Stream, Streams};
 
@@ -48,13 +51,19 @@ pub enum Record {
     Placement(PlacementChange),
     Progress(Progress),
 
+    NewRequestId {
+        /// The most that outcomes and fences may take from now on.
+        memory_bytes: u64,
+    },
+    Request(Box<requests::Request>),
+
     CreateStream(Box<CreateStream>, Vec<Site>, Owner),
     ConfigureStream(StreamId, StreamSettings),
     DeleteStream(StreamId),
-    /// Has the successors created. A scale that no client asked for has no attempt.
+    /// Has the successors created. A scale that no client asked for has no request id.
     PlanScale {
         stream: StreamId,
-        attempt: Option<Attempt>,
+        request_id: Option<RequestId>,
         successors: Vec<Site>,
     },
     /// Seals whatever the planned successors overlap.
@@ -68,7 +77,7 @@ pub enum Record {
 
     Begin(Begin, Owner),
     JoinTxn(JoinTxn),
-    Renew(TxnId, Duration),
+    Renew(Renew),
     HandIn(TxnId, Receipt),
     Close(TxnId),
     /// The receipts name the other pieces.
@@ -82,7 +91,7 @@ pub enum Record {
     },
 
     /// The group becomes the owner's, unless it is someone's already.
-    JoinGroup(JoinGroup, Owner),
+    JoinGroup(Box<JoinGroup>, Owner),
     ShareOut(GroupName),
     Release(Membership, Vec<KeyRange>),
     LeaveGroup(Membership),
@@ -99,7 +108,7 @@ pub enum Record {
 /// What a record did that someone may be waiting for.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Change {
-    /// The stream has published an epoch, has all its planned segments, or is gone.
+    /// The stream has published an epoch, has all its planned segments, or has been deleted here or everywhere.
     Stream(StreamId),
     Cut(CutId, Cut),
     /// Joining is closed, and every receipt is in.
@@ -119,6 +128,7 @@ pub struct State {
     pub cuts: cuts::Cuts,
     pub transactions: transactions::Transactions,
     pub groups: groups::Groups,
+    pub requests: requests::Requests,
     pub accounts: accounts::Accounts,
     /// Made by the latest record.
     #[serde(skip)]
@@ -133,11 +143,14 @@ impl State {
             Record::Placement(change) => self.placement.apply(change, self.clock.uptime),
             Record::Progress(progress) => self.note_progress(progress),
 
+            Record::NewRequestId { memory_bytes } => self.requests.issue(memory_bytes),
+            Record::Request(request) => self.settle_request(*request),
+
             Record::CreateStream(request, sites, owner) => self.create_stream(*request, &sites, owner),
             Record::ConfigureStream(stream, settings) => self.streams.stream_mut(stream).settings = settings,
             Record::DeleteStream(stream) => self.delete_stream(stream),
-            Record::PlanScale { stream, attempt, successors } => {
-                self.plan_scale(stream, attempt, &successors)
+            Record::PlanScale { stream, request_id, successors } => {
+                self.plan_scale(stream, request_id, &successors)
             }
             Record::Scale(stream) => self.scale(stream),
             Record::Cut { streams, retention_cuts, owner } => self.begin_cut(&streams, retention_cuts, owner),
@@ -145,14 +158,14 @@ impl State {
 
             Record::Begin(request, owner) => self.begin(request, owner),
             Record::JoinTxn(JoinTxn { attempt, txn, member }) => self.enlist(txn, attempt, member),
-            Record::Renew(txn, timeout) => self.transactions.renew(txn, self.clock.uptime + timeout),
+            Record::Renew(request) => self.transactions.renew(request, self.clock.uptime),
             Record::HandIn(txn, receipt) => self.hand_in(txn, receipt),
             Record::Close(txn) => self.close(txn),
             Record::Commit { txn, carried } => self.commit(txn, carried),
             Record::Abort(txn, reason) => self.abort(txn, reason),
             Record::Sweep { forget_before } => self.sweep(forget_before),
 
-            Record::JoinGroup(request, owner) => self.join_group(request, owner),
+            Record::JoinGroup(request, owner) => self.join_group(*request, owner),
             Record::ShareOut(group) => self.share_out(&group),
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
@@ -184,7 +197,8 @@ impl State {
                     self.note_measured(container, number, lengths.by_ref().take(segments.len()));
                 }
                 Order::Merge { pieces, .. } => self.note_merged(pieces[0].shadow.txn),
-                Order::Truncate { .. } | Order::Delete { .. } | Order::Sweep(_) | Order::FreeClient(_) => {}
+                Order::Delete { stream } => self.note_deleted(stream),
+                Order::Truncate { .. } | Order::Sweep(_) | Order::FreeClient(_) => {}
             }
         }
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_model::{Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId, StreamMap};
-use anabranch_wire::calls::control::{Attempt, ScalePlan};
+use anabranch_wire::calls::control::{RequestId, ScalePlan};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ use crate::Limits;
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
-    attempt: Option<Attempt>,
+    pub(super) request_id: Option<RequestId>,
     /// In key order.
     pub(super) successors: Vec<Segment>,
     uncreated: usize,
@@ -86,8 +86,8 @@ impl Stream {
 }
 
 impl State {
-    pub(super) fn plan_scale(&mut self, id: StreamId, attempt: Option<Attempt>, sites: &[Site]) {
-        let plan = Plan { attempt, successors: self.create_segments(id, sites), uncreated: sites.len() };
+    pub(super) fn plan_scale(&mut self, id: StreamId, request_id: Option<RequestId>, sites: &[Site]) {
+        let plan = Plan { request_id, successors: self.create_segments(id, sites), uncreated: sites.len() };
         let stream = self.streams.stream_mut(id);
         assert!(stream.may_scale(), "a stream has one scale under way at most");
         stream.plan = Some(plan);
@@ -97,12 +97,12 @@ impl State {
     pub(super) fn scale(&mut self, id: StreamId) {
         let stream = self.streams.stream_mut(id);
         let new = Arc::new(stream.coming().expect("a scale has been planned"));
-        let Plan { attempt, successors, .. } = stream.plan.take().expect("a scale has been planned");
+        let Plan { successors, .. } = stream.plan.take().expect("a scale has been planned");
         let old = std::mem::replace(&mut stream.latest, new.clone());
         assert_eq!(coalesce(&stream.ranges()), [KeyRange::ALL], "an epoch covers every key once");
         let replaced: Vec<_> = old.segments.iter().filter(|&&it| new.overlapping(it.range) != [it]).collect();
         stream.steps_left = replaced.len();
-        stream.epochs.push((self.clock.wall, attempt));
+        stream.epochs.push(self.clock.wall);
         stream.segments.extend(successors.iter().map(|segment| segment.id));
         self.streams.enrol(id, new.epoch, &successors);
 

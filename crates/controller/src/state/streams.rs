@@ -8,7 +8,7 @@ use anabranch_model::{
     Autoscale, Epoch, Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId, StreamMap, StreamName,
     StreamSettings, Timestamp,
 };
-use anabranch_wire::calls::control::{Attempt, CreateStream};
+use anabranch_wire::calls::control::{CreateStream, RequestId};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,15 @@ pub struct Streams {
     names: BTreeMap<StreamName, StreamId>,
     streams: BTreeMap<StreamId, Stream>,
     segments: BTreeMap<SegmentId, SegmentLife>,
+    deleting: BTreeMap<StreamName, Deleting>,
+}
+
+/// A deleted stream that can still be written, since some containers have yet to drop it.
+#[derive(Serialize, Deserialize)]
+struct Deleting {
+    id: StreamId,
+    containers_left: usize,
+    bill: Bill,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,8 +55,9 @@ pub struct Stream {
     /// How many creations and seals of the latest epoch are not yet obeyed.
     pub(super) steps_left: usize,
     pub plan: Option<Plan>,
-    /// When each epoch began, and who asked for it.
-    pub epochs: Vec<(Timestamp, Option<Attempt>)>,
+    pub created_by: RequestId,
+    /// When each epoch began.
+    pub epochs: Vec<Timestamp>,
     /// Past and present, in order.
     pub segments: Vec<SegmentId>,
     pub cuts_under_way: usize,
@@ -100,8 +110,9 @@ impl Stream {
         self.is_published() && self.plan.is_none()
     }
 
-    pub fn made_epoch(&self, attempt: Attempt) -> bool {
-        self.epochs.iter().rev().any(|&(_, by)| by == Some(attempt))
+    /// Whether the epoch that a request has asked for may still be unpublished.
+    pub fn is_scaling_for(&self, id: RequestId) -> bool {
+        !self.is_published() || self.plan.as_ref().is_some_and(|plan| plan.request_id == Some(id))
     }
 }
 
@@ -112,6 +123,15 @@ impl Streams {
 
     pub fn named(&self, name: &StreamName) -> Result<&Stream> {
         self.names.get(name).map(|id| &self.streams[id]).ok_or_else(|| Error::UnknownStream(name.clone()))
+    }
+
+    /// The deleted stream that holds the name until its last container has dropped it.
+    pub fn deleting(&self, name: &StreamName) -> Option<StreamId> {
+        self.deleting.get(name).map(|it| it.id)
+    }
+
+    pub fn is_deleting(&self, id: StreamId) -> bool {
+        self.deleting.values().any(|it| it.id == id)
     }
 
     /// In the order of their names.
@@ -137,21 +157,25 @@ impl Streams {
         (1..=self.last_segment.0).contains(&id.0) && planned.all(|segment| segment.id != id)
     }
 
-    /// Gives the ranges of the new stream's segments, or `None` for a repeat.
-    pub fn admit_create(&self, request: &CreateStream, limits: &Limits) -> Result<Option<Vec<KeyRange>>> {
-        if let Ok(existing) = self.named(&request.name) {
-            let repeat = existing.epochs[0].1 == Some(request.attempt);
-            return if repeat { Ok(None) } else { Err(Error::StreamExists(request.name.clone())) };
+    /// Gives the ranges of the new stream's segments.
+    pub fn admit_create(&self, request: &CreateStream, limits: &Limits) -> Result<Vec<KeyRange>> {
+        if self.names.contains_key(&request.name) {
+            return Err(Error::StreamExists(request.name.clone()));
         }
         require_segment_count(request.segments as usize, limits)?;
         require_valid(&request.settings, limits)?;
-        Ok(Some(KeyRange::ALL.divide(request.segments).collect()))
+        Ok(KeyRange::ALL.divide(request.segments).collect())
     }
 
-    pub fn admit_configure(&self, id: StreamId, settings: StreamSettings, limits: &Limits) -> Result<Record> {
-        self.get(id)?;
+    pub fn admit_configure(
+        &self,
+        id: StreamId,
+        settings: StreamSettings,
+        limits: &Limits,
+    ) -> Result<Option<Record>> {
+        let is_change = self.get(id)?.settings != settings;
         require_valid(&settings, limits)?;
-        Ok(Record::ConfigureStream(id, settings))
+        Ok(is_change.then_some(Record::ConfigureStream(id, settings)))
     }
 
     pub fn admit_delete(&self, id: StreamId) -> Result<Option<Record>> {
@@ -228,7 +252,8 @@ impl State {
             published: None,
             steps_left: segments.len(),
             plan: None,
-            epochs: vec![(self.clock.wall, Some(request.attempt))],
+            created_by: request.request_id,
+            epochs: vec![self.clock.wall],
             segments: segments.iter().map(|segment| segment.id).collect(),
             cuts_under_way: 0,
             sealed_bytes: 0,
@@ -259,11 +284,28 @@ impl State {
         let lives = stream.segments.iter().filter_map(|segment| self.streams.segments.remove(segment));
         let planned = stream.plan.into_iter().flat_map(|plan| plan.successors);
         let segments = lives.map(|life| life.segment).chain(planned);
-        for container in segments.map(|segment| segment.container).collect::<BTreeSet<_>>() {
+        let containers: BTreeSet<_> = segments.map(|segment| segment.container).collect();
+        let (mut bill, containers_left) = (stream.bill, containers.len());
+        let bytes = stream_bytes(&stream.name, &bill.owner);
+        self.accounts.set(&mut bill, MetadataBytes, bytes);
+        self.streams.deleting.insert(stream.name, Deleting { id, containers_left, bill });
+        for container in containers {
             self.queues.push(container, Order::Delete { stream: id });
         }
         self.groups.reading(id).iter().for_each(|group| self.delete_group(group));
         self.changes.push(Change::Stream(id));
+    }
+
+    pub(super) fn note_deleted(&mut self, id: StreamId) {
+        let deleting = &mut self.streams.deleting;
+        let (name, stream) = deleting.iter_mut().find(|it| it.1.id == id).expect("a deletion was ordered");
+        stream.containers_left -= 1;
+        if stream.containers_left == 0 {
+            self.accounts.clear(&mut stream.bill);
+            let name = name.clone();
+            deleting.remove(&name);
+            self.changes.push(Change::Stream(id));
+        }
     }
 }
 

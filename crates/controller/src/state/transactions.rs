@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anabranch_model::Resource::{OpenTransactions as Unfinished, TransactionBytes, TransactionSeconds};
-use anabranch_model::{AbortReason, CommitNumber, Error, GroupName, Participant, Result, Timestamp, TxnId};
+use anabranch_model::{
+    AbortReason, CommitNumber, Error, GroupName, Participant, RequestNumber, Result, Timestamp, TxnId,
+};
 use anabranch_wire::calls::control::{
-    Attempt, Begin, Enlisted, JoinTxn, Membership, Receipt, TxnStatus, TxnSummary,
+    Attempt, Begin, Enlisted, JoinTxn, Membership, Receipt, Renew, TxnStatus, TxnSummary,
 };
 use anabranch_wire::calls::orders::OpenTransactions;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,7 @@ pub struct Transaction {
     began: Timestamp,
     opened: Uptime,
     deadline: Uptime,
+    renewed_by: RequestNumber,
     round: Option<Round>,
     closed: bool,
     /// One for each participant.
@@ -175,8 +177,10 @@ impl Transactions {
         Some(Record::Abort(txn, AbortReason::TimedOut))
     }
 
-    pub(super) fn renew(&mut self, txn: TxnId, deadline: Uptime) {
-        let earlier = std::mem::replace(&mut self.open_mut(txn).deadline, deadline);
+    pub(super) fn renew(&mut self, Renew { request_id, txn, timeout }: Renew, now: Uptime) {
+        let (transaction, deadline) = (self.open_mut(txn), now + timeout);
+        transaction.renewed_by = request_id.number;
+        let earlier = std::mem::replace(&mut transaction.deadline, deadline);
         if self.deadlines.remove(&(earlier, txn)) {
             self.deadlines.insert((deadline, txn));
         }
@@ -206,7 +210,7 @@ impl State {
         if let Some(&txn) = round.as_ref().and_then(|round| self.transactions.rounds.get(round)) {
             return self.admit_join(&JoinTxn { attempt, txn, member }, bounds);
         }
-        member.as_ref().map(|member| self.groups.member(member)).transpose()?;
+        self.groups.admit_attempt(member.as_ref(), attempt)?;
         bounds.require_duration(&owner, TransactionSeconds, request.timeout)?;
         let bytes = transaction_bytes(&owner, &round) + participant_bytes(&member);
         for more in [(Unfinished, 1), (TransactionBytes, bytes)] {
@@ -220,7 +224,7 @@ impl State {
         if let Some(first) = self.transactions.enlisted(request.attempt) {
             return repeat_if(first.txn == request.txn);
         }
-        request.member.as_ref().map(|member| self.groups.member(member)).transpose()?;
+        self.groups.admit_attempt(request.member.as_ref(), request.attempt)?;
         let transaction = self.transactions.get(request.txn)?;
         if transaction.closed {
             return Err(Error::Closed(request.txn));
@@ -237,17 +241,25 @@ impl State {
         Ok(Some(Record::JoinTxn(request.clone())))
     }
 
-    pub fn admit_renew(&self, txn: TxnId, timeout: Duration, now: Uptime, bounds: &Bounds) -> Result<Record> {
-        let life = now.since(self.transactions.get(txn)?.opened).saturating_add(timeout);
+    ///
+    /// A renewal that a later one has overtaken succeeds, as if it had come just before that.
+    pub fn admit_renew(&self, request: Renew, now: Uptime, bounds: &Bounds) -> Result<Option<Record>> {
+        let (txn, transaction) = (request.txn, self.transactions.get(request.txn)?);
+        if request.request_id.number <= transaction.renewed_by {
+            return Ok(None);
+        }
+        let life = now.since(transaction.opened).saturating_add(request.timeout);
         bounds.require_duration(&self.transactions.bill(txn).owner, TransactionSeconds, life)?;
-        Ok(Record::Renew(txn, timeout))
+        Ok(Some(Record::Renew(request)))
     }
 
     /// Gives no record if there is nothing to sweep or to forget.
     pub fn admit_sweep(&self, forget_before: Uptime) -> Option<Record> {
         let forgettable = self.transactions.ended.front().is_some_and(|&(at, ..)| at < forget_before);
-        (forgettable || self.queues.need_sweep(self.transactions.decided()))
-            .then_some(Record::Sweep { forget_before })
+        (forgettable
+            || self.requests.have_expired(forget_before)
+            || self.queues.need_sweep(self.transactions.decided()))
+        .then_some(Record::Sweep { forget_before })
     }
 
     pub(super) fn begin(&mut self, request: Begin, owner: Owner) {
@@ -256,6 +268,7 @@ impl State {
             began: self.clock.wall,
             opened: self.clock.uptime,
             deadline,
+            renewed_by: RequestNumber(0),
             round: round_of(&request, &owner),
             closed: false,
             attempts: Vec::new(),
@@ -280,7 +293,7 @@ impl State {
         let participant = Participant(transaction.attempts.len() as u32);
         transaction.attempts.push(attempt);
         if let Some(member) = member {
-            self.groups.note_enlisted(&member, txn);
+            self.groups.note_enlisted(&member, txn, attempt);
             transaction.members.push(member);
         }
         self.transactions.attempts.insert(attempt, Enlisted { txn, participant });
@@ -342,6 +355,7 @@ impl State {
 
     /// A committed transaction counts as ended here, because its merges are ahead of the sweep in every queue.
     pub(super) fn sweep(&mut self, forget_before: Uptime) {
+        self.requests.expire(forget_before, self.clock.uptime);
         let transactions = &mut self.transactions;
         let open = transactions.open.keys().copied().collect();
         self.queues.sweep(

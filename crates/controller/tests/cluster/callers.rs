@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use anabranch_model::{Grant, Principal, Quotas, Resource, Result, Right, StreamId, codec};
-use anabranch_wire::calls::control::{Attempt, Begin, Enlisted, JoinGroup, Membership, OnBehalfOf};
+use anabranch_wire::calls::control::{
+    Attempt, Begin, Enlisted, JoinGroup, Membership, NewRequestId, OnBehalfOf, RequestId,
+};
 use anabranch_wire::rpc::{Call, Peer};
 
 use crate::cluster::{Cluster, SECOND};
@@ -43,12 +45,16 @@ impl Caller {
         Attempt(self.attempts.replace(self.attempts.get() + 1))
     }
 
+    pub async fn request_id(&self) -> RequestId {
+        self.call(&NewRequestId).await.unwrap()
+    }
+
     pub async fn begin(&self) -> Result<Enlisted> {
         self.call(&Begin { attempt: self.attempt(), timeout: 10 * MINUTE, member: None, round: None }).await
     }
 
     pub async fn join(&self, stream: StreamId, group: &str, member: &str) -> Result<Membership> {
-        let (attempt, group, member) = (self.attempt(), group.parse()?, member.parse()?);
-        self.call(&JoinGroup { attempt, group, stream, member, start: None, timeout: 600 * SECOND }).await
+        let (request_id, group, member) = (self.request_id().await, group.parse()?, member.parse()?);
+        self.call(&JoinGroup { request_id, group, stream, member, start: None, timeout: 600 * SECOND }).await
     }
 }

@@ -3,7 +3,10 @@
 mod callers;
 mod calls;
 mod cluster;
+mod deletion;
+mod gateway;
 mod hosts;
+mod late_calls;
 mod leadership;
 mod members;
 mod quotas;

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anabranch_model::{KeyRange, Result, StreamId};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::{Attempt, JoinGroup, Poll, Release};
+use anabranch_wire::calls::control::{JoinGroup, NewRequestId, Poll, Release};
 use anabranch_wire::rpc::Peer;
 
 use crate::cluster::*;
@@ -12,9 +12,9 @@ use crate::cluster::*;
 fn member(cluster: &Cluster, peer: &Peer, stream: StreamId, number: u64) -> Task<Result<Infallible>> {
     let (env, peer) = (cluster.world.env(), peer.clone());
     let (group, member) = ("scoring".parse().unwrap(), format!("worker-{number}").parse().unwrap());
-    let join =
-        JoinGroup { attempt: Attempt(number), group, stream, member, start: None, timeout: 6 * SECOND };
     cluster.world.env().spawn(async move {
+        let request_id = peer.call(&NewRequestId).await?;
+        let join = JoinGroup { request_id, group, stream, member, start: None, timeout: 6 * SECOND };
         let member = loop {
             match peer.call(&join).await {
                 Err(error) if !error.is_refusal() => env.sleep(SECOND / 10).await,

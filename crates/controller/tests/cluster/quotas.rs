@@ -51,15 +51,15 @@ fn streams_and_their_segments_are_held_to_the_quotas_that_come_with_each_call() 
         let ann = Caller::new(cluster, "ann", &[(Admin, "")]).await;
         let ann = ann.with_quota(Resource::Streams, 2).with_quota(Resource::Segments, 10);
         let create = async |name: &str, segments| {
-            let (attempt, name) = (ann.attempt(), name.parse().unwrap());
-            ann.call(&CreateStream { attempt, name, segments, settings: Default::default() }).await
+            let (request_id, name) = (ann.request_id().await, name.parse().unwrap());
+            ann.call(&CreateStream { request_id, name, segments, settings: Default::default() }).await
         };
         let over = |resource, limit| Err(Error::OverQuota { resource, limit });
         let stream = create("first", 8).await.unwrap().stream;
         assert_eq!(create("second", 3).await, over(Resource::Segments, 10));
         create("second", 1).await.unwrap();
         assert_eq!(create("third", 1).await, over(Resource::Streams, 2));
-        let scale = Scale { attempt: ann.attempt(), stream, plan: ScalePlan::To(10) };
+        let scale = Scale { request_id: ann.request_id().await, stream, plan: ScalePlan::To(10) };
         assert_eq!(ann.call(&scale).await, over(Resource::Segments, 10));
     });
 }

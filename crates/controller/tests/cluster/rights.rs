@@ -45,7 +45,9 @@ fn a_token_that_may_touch_no_event_can_hold_nothing() {
             assert!(is_denied(caller.begin().await.map(drop)));
             let join = JoinTxn { attempt: caller.attempt(), txn, member: None };
             assert!(is_denied(caller.call(&join).await.map(drop)));
-            assert!(is_denied(caller.call(&Renew { txn, timeout: MINUTE }).await));
+            assert!(is_denied(
+                caller.call(&Renew { request_id: caller.request_id().await, txn, timeout: MINUTE }).await
+            ));
         }
     });
 }

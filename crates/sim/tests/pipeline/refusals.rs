@@ -3,7 +3,7 @@
 use anabranch_client::{ScalePlan, Step, TxnStatus, WorkerOptions};
 use anabranch_model::{AbortReason, Error, KeyRange, Offset, Participant, Position, Result, TxnId};
 use anabranch_sim::pipeline::{Draft, Tuning};
-use anabranch_wire::calls::control::{Advance, Attempt, Commit, HandIn, JoinGroup, Poll, Receipt};
+use anabranch_wire::calls::control::{Advance, Commit, HandIn, JoinGroup, Poll, Receipt};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 use futures::future::join;
@@ -160,7 +160,7 @@ fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
         let end = rig.stream.tail().await.unwrap();
         let (host, group, member) = (any_host(&rig), "stage".parse().unwrap(), "only".parse().unwrap());
         let join = JoinGroup {
-            attempt: Attempt(0),
+            request_id: rig.client.request_id().await.unwrap(),
             group,
             stream: start.stream,
             member,

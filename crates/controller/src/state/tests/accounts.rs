@@ -141,8 +141,12 @@ fn renewals_do_not_keep_a_transaction_open_past_its_longest_life() {
     let txn = story.begin().txn;
     let renew = |story: &mut Story| {
         story.pass(TIMEOUT / 2);
-        story
-            .enact(story.state.admit_renew(txn, TIMEOUT, story.state.clock.uptime, &story.bounds()).map(Some))
+        let request_id = story.request_id();
+        story.enact(story.state.admit_renew(
+            Renew { request_id, txn, timeout: TIMEOUT },
+            story.state.clock.uptime,
+            &story.bounds(),
+        ))
     };
     (0..3).for_each(|_| renew(&mut story).unwrap());
     assert_eq!(renew(&mut story), over_quota(TransactionSeconds, 150));

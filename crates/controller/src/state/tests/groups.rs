@@ -203,7 +203,8 @@ fn group_starts_at_a_position_that_covers_every_key() {
     assert!(matches!(story.send_join(&partial), Err(Error::Invalid(_))));
 
     let start = at(stream, &[(left, 5), (right, 7)]);
-    let ann = story.send_join(&JoinGroup { start: Some(start.clone()), ..partial }).unwrap();
+    let request_id = story.request_id();
+    let ann = story.send_join(&JoinGroup { request_id, start: Some(start.clone()), ..partial }).unwrap();
     story.share_out();
     assert_eq!(story.share(&ann).position, start);
 }

@@ -6,6 +6,7 @@
 mod accounts;
 mod groups;
 mod queues;
+mod requests;
 mod retention;
 mod scales;
 mod shares;
@@ -18,7 +19,7 @@ use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::orders::{Carry, Obeyed, Order, Piece};
 
-use super::{Bounds, Carried, Change, Clock, Record, State, Step, Stream};
+use super::{Bounds, Carried, Change, Clock, Record, State, Step, Stream, Subject};
 use crate::Limits;
 
 const CONTAINERS: [ContainerId; 2] = [ContainerId(0), ContainerId(1)];
@@ -58,7 +59,8 @@ impl Story {
     fn assert_all_is_charged(&self) {
         let charged =
             [Resource::MetadataBytes, Resource::TransactionBytes].map(|it| self.state.accounts.total(it));
-        let bytes = codec::encoded_bytes(&self.state) as u64;
+        // Requests are charged to no one, since the oldest are forgotten to make room.
+        let bytes = (codec::encoded_bytes(&self.state) - codec::encoded_bytes(&self.state.requests)) as u64;
         assert!(bytes <= charged.iter().sum::<u64>() + UNCHARGED_BYTES, "{charged:?} for {bytes} bytes");
     }
 
@@ -70,9 +72,21 @@ impl Story {
         admitted.map(|record| record.into_iter().for_each(|record| self.apply(record)))
     }
 
+    fn once(&mut self, id: RequestId, subject: Subject, effect: Result<Option<Record>>) -> Result<()> {
+        let outcome = effect.as_ref().map(drop).map_err(Error::clone);
+        self.state.requests.outcome(id).unwrap_or_else(|| {
+            self.enact(self.state.requests.admit(id, subject, effect).map(Some)).and(outcome)
+        })
+    }
+
     fn attempt(&mut self) -> Attempt {
         self.attempts += 1;
         Attempt(self.attempts)
+    }
+
+    fn request_id(&mut self) -> RequestId {
+        self.apply(Record::NewRequestId { memory_bytes: self.limits.request_bytes });
+        RequestId { number: self.state.requests.last(), nonce: 0 }
     }
 
     fn pass(&mut self, span: Duration) {
@@ -124,10 +138,10 @@ impl Story {
 
     /// Its segments alternate between the containers.
     pub fn create(&mut self, name: &str, segments: u32) -> StreamId {
-        let (attempt, name) = (self.attempt(), name.parse::<StreamName>().unwrap());
+        let (request_id, name) = (self.request_id(), name.parse::<StreamName>().unwrap());
         let request =
-            CreateStream { attempt, name: name.clone(), segments, settings: StreamSettings::default() };
-        let ranges = self.state.streams.admit_create(&request, &self.limits).unwrap().unwrap();
+            CreateStream { request_id, name: name.clone(), segments, settings: StreamSettings::default() };
+        let ranges = self.state.streams.admit_create(&request, &self.limits).unwrap();
         self.apply(Record::CreateStream(
             request.into(),
             ranges.into_iter().zip(CONTAINERS.into_iter().cycle()).collect(),
@@ -156,9 +170,9 @@ impl Story {
     fn plan_scale(&mut self, stream: StreamId, plan: &ScalePlan) -> Result<()> {
         let ranges = self.stream(stream).successors(plan, &self.limits)?;
         self.state.require_room_to_scale(stream, &ranges, &self.bounds())?;
-        let (attempt, successors) =
-            (Some(self.attempt()), ranges.into_iter().zip(CONTAINERS.into_iter().cycle()));
-        self.apply(Record::PlanScale { stream, attempt, successors: successors.collect() });
+        let (request_id, successors) =
+            (Some(self.request_id()), ranges.into_iter().zip(CONTAINERS.into_iter().cycle()));
+        self.apply(Record::PlanScale { stream, request_id, successors: successors.collect() });
         Ok(())
     }
 
@@ -244,12 +258,13 @@ impl Story {
 
     fn join_request(&mut self, stream: StreamId, member: &str) -> JoinGroup {
         let (group, member) = ("scoring".parse().unwrap(), member.parse().unwrap());
-        JoinGroup { attempt: self.attempt(), group, stream, member, start: None, timeout: TIMEOUT }
+        JoinGroup { request_id: self.request_id(), group, stream, member, start: None, timeout: TIMEOUT }
     }
 
     fn send_join(&mut self, request: &JoinGroup) -> Result<Membership> {
-        self.enact(self.state.admit_join_group(request, &self.bounds()))?;
-        self.state.groups.joined(request).unwrap()
+        let subject = Subject::Group(request.group.clone(), Some(request.member.clone()));
+        self.once(request.request_id, subject, self.state.admit_join_group(request, &self.bounds()))?;
+        self.state.groups.joined(request)
     }
 
     fn enter(&mut self, stream: StreamId, member: &str) -> Membership {

@@ -162,20 +162,12 @@ fn carry_that_does_not_add_up_aborts_rather_than_commit_a_part() {
 }
 
 #[test]
-fn creation_is_told_from_its_repeat_and_a_deleted_name_gets_a_new_id() {
+fn a_name_is_created_once_and_gets_a_new_id_after_its_deletion() {
     let mut story = Story::default();
     let first = story.create("payments", 1);
-    let request = |attempt| CreateStream {
-        attempt,
-        name: "payments".parse().unwrap(),
-        segments: 1,
-        settings: StreamSettings::default(),
-    };
-    assert_eq!(story.state.streams.admit_create(&request(Attempt(1)), &story.limits), Ok(None));
-    assert!(matches!(
-        story.state.streams.admit_create(&request(Attempt(9)), &story.limits),
-        Err(Error::StreamExists(_))
-    ));
+    let (request_id, name) = (story.request_id(), "payments".parse().unwrap());
+    let again = CreateStream { request_id, name, segments: 1, settings: StreamSettings::default() };
+    assert!(matches!(story.state.streams.admit_create(&again, &story.limits), Err(Error::StreamExists(_))));
 
     story.begin_scale(first, &ScalePlan::To(2)).unwrap();
     story.enact(story.state.streams.admit_delete(first)).unwrap();

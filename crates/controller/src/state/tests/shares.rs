@@ -17,7 +17,7 @@ impl Crowd {
 
     fn join(&mut self, count: usize) {
         for _ in 0..count {
-            let name = format!("worker-{}", self.story.attempts);
+            let name = format!("worker-{}", self.story.state.requests.last());
             self.members.push(self.story.enter(self.stream, &name));
         }
         self.settle();

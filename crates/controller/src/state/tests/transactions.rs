@@ -85,7 +85,8 @@ fn renewal_moves_the_timeout() {
     let (mut story, ..) = two_segments();
     let writer = story.begin();
     story.pass(TIMEOUT / 2);
-    story.apply(Record::Renew(writer.txn, TIMEOUT));
+    let request_id = story.request_id();
+    story.apply(Record::Renew(Renew { request_id, txn: writer.txn, timeout: TIMEOUT }));
     story.pass(TIMEOUT / 2);
     assert_eq!(story.status(writer), TxnStatus::Open);
     story.pass(TIMEOUT / 2);

@@ -5,12 +5,12 @@ use std::time::Duration;
 use anabranch_model::{Generation, GroupName, KeyRange, MemberName, Position, StreamId, StreamName};
 use serde::{Deserialize, Serialize};
 
-use super::Attempt;
+use super::RequestId;
 
 /// Creates the group if need be. A member of the same name is replaced, and this one takes over its keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JoinGroup {
-    pub attempt: Attempt,
+    pub request_id: RequestId,
     pub group: GroupName,
     pub stream: StreamId,
     pub member: MemberName,
@@ -87,5 +87,6 @@ pub struct MemberDescription {
 /// Refused while the group has members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteGroup {
+    pub request_id: RequestId,
     pub group: GroupName,
 }

@@ -1,11 +1,13 @@
 //! What clients ask of the controller: streams, cuts, transactions and reader groups.
 //!
-//! Every call may be repeated after an unknown outcome. Where the request alone cannot tell a repeat from a new
-//! wish, it carries an [`Attempt`].
+//! Every call may be repeated after an unknown outcome, and a copy of it may arrive at any later time. Where the
+//! request alone cannot make that harmless, it carries a [`RequestId`]. Beginning or joining a transaction cannot
+//! afford the round trip for one, and carries an [`Attempt`] instead.
 
 mod groups;
 mod nodes;
 mod owners;
+mod requests;
 mod status;
 mod streams;
 mod transactions;
@@ -16,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use groups::*;
 pub use nodes::*;
 pub use owners::*;
+pub use requests::*;
 pub use status::*;
 pub use streams::*;
 pub use transactions::*;
@@ -33,6 +36,7 @@ crate::service! {
         9: GetHead -> Position,
         10: TakeCut -> Cut,
         11: GetSegments -> Vec<Segment>,
+        12: NewRequestId -> RequestId,
 
         20: Begin -> Enlisted,
         21: JoinTxn -> Enlisted,
@@ -59,7 +63,9 @@ crate::service! {
     }
 }
 
-/// Drawn at random for a request, and kept for its repeats.
+/// Drawn at random for a request to begin or join a transaction, and kept for its repeats.
+///
+/// A member of a group draws only its first, and counts upwards from there. Its earlier ones are then superseded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Attempt(pub u64);
 

@@ -1,17 +1,20 @@
 //! Taking nodes out of service, and telling when the cluster has caught up with that.
 //!
-//! No call here waits. Each gives what the cluster is still waiting for, and is repeated until that is nothing.
+//! No call here waits. Each gives what the cluster is still waiting for, and is made again, as a new
+//! request, until that is nothing.
 
 use std::fmt;
 
 use anabranch_model::NodeName;
 use serde::{Deserialize, Serialize};
 
+use super::RequestId;
+
 /// What is yet to happen, for people. Each reads well after "waiting for".
 pub type Pending = Vec<String>;
 
 /// A controller holds nothing and is not registered, so it has no need of draining.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum NodeRole {
     Host,
     LogServer,
@@ -28,6 +31,7 @@ impl fmt::Display for NodeRole {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeNode {
+    pub request_id: RequestId,
     pub role: NodeRole,
     pub name: NodeName,
     pub change: NodeChange,

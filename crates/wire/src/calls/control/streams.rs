@@ -5,11 +5,11 @@ use anabranch_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Attempt;
+use super::RequestId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateStream {
-    pub attempt: Attempt,
+    pub request_id: RequestId,
     pub name: StreamName,
     pub segments: u32,
     pub settings: StreamSettings,
@@ -77,20 +77,25 @@ pub struct SegmentDescription {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConfigureStream {
+    pub request_id: RequestId,
     pub stream: StreamId,
     pub settings: StreamSettings,
 }
 
 /// Deletes its groups too. Deleting a deleted stream succeeds.
+///
+/// Answered once every container has dropped the stream's segments, so that no later write can be acknowledged. Until
+/// then, calls that open, describe or create a stream of that name wait too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteStream {
+    pub request_id: RequestId,
     pub stream: StreamId,
 }
 
 /// Answered once the new epoch is published.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scale {
-    pub attempt: Attempt,
+    pub request_id: RequestId,
     pub stream: StreamId,
     pub plan: ScalePlan,
 }

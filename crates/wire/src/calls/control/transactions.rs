@@ -7,7 +7,7 @@ use anabranch_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Attempt, Membership};
+use super::{Attempt, Membership, RequestId};
 use crate::voucher::Voucher;
 
 /// Begins a transaction, and joins it.
@@ -36,9 +36,10 @@ pub struct Enlisted {
     pub participant: Participant,
 }
 
-/// Makes the transaction time out `timeout` from now.
+/// Makes the transaction time out `timeout` from now, unless this or a later request has renewed it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {
+    pub request_id: RequestId,
     pub txn: TxnId,
     pub timeout: Duration,
 }
