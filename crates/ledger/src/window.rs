@@ -166,8 +166,12 @@ impl Window {
     }
 
     pub fn allowance(&self, unsent_bytes: u64) -> Option<u64> {
-        let limit_bytes = self.room().free_bytes / ALLOWANCE_SHARE;
-        (self.unacknowledged_bytes() + unsent_bytes < limit_bytes).then_some(limit_bytes)
+        let (room, waiting_bytes) = (self.room(), self.unacknowledged_bytes() + unsent_bytes);
+        let share_bytes = room.free_bytes / ALLOWANCE_SHARE;
+        // Servers ask for no truncation while half is free, so a large event that waited for more might never get it.
+        let is_roomy = room.free_bytes >= room.total_bytes / 2;
+        (waiting_bytes < share_bytes)
+            .then(|| if is_roomy { room.free_bytes / 2 - waiting_bytes } else { share_bytes })
     }
 
     pub fn append(&mut self, head: Bytes, body: Bytes, urgency: Urgency) -> Lsn {

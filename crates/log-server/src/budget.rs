@@ -58,12 +58,14 @@ impl Budget {
     }
 
     pub fn room(&self, journal: &Journal) -> Room {
-        let room =
-            |usage| self.room_bytes(journal, self.file_limit(journal), usage, Urgency::Data).unwrap_or(0);
+        let room = |files, usage| self.room_bytes(journal, files, usage, Urgency::Data).unwrap_or(0);
+        let unused = Usage { files: 0, free_bytes: 0 };
         Room {
-            free_bytes: room(journal.usage_after([])),
-            total_bytes: room(Usage { files: 0, free_bytes: 0 }),
+            free_bytes: room(self.file_limit(journal), journal.usage_after([])),
+            total_bytes: room(self.file_limit(journal), unused),
             budget_bytes: self.file_limit(journal) as u64 * journal.geometry().file_bytes,
+            // Logs are truncated until half is free, and data must fit in that twice. A full disk may be cleared.
+            largest_event_bytes: room(self.max_files, unused) / 4,
         }
     }
 

@@ -5,11 +5,11 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use anabranch_drills::Site;
-use anabranch_processes::Role;
+use anabranch_processes::{Plan, Role};
 
 use crate::curl::curl;
 use crate::openapi::Api;
-use crate::{address, site, site_with, wait_until};
+use crate::{BINARY, address, site, site_with, wait_until};
 
 const MIB: usize = 1 << 20;
 
@@ -93,4 +93,26 @@ fn a_writer_that_the_gateway_has_dropped_for_others_is_still_checked() {
         assert_eq!(curl(&arguments, b"x").text.matches(answer).count(), 1500);
     }
     assert_eq!(api.succeeds("GET /s/events?limit=5000", "")["events"].as_array().unwrap().len(), 1500);
+}
+
+#[test]
+fn the_largest_event_is_stored_by_a_small_log_and_refused_by_one_that_could_never_hold_it() {
+    let api_with = |budget: &str| {
+        let plan = |plan| Plan { http: Some([].into()), ..plan }.flag(Role::LogServer, budget);
+        let site = Site::start(BINARY, plan).unwrap();
+        let api = Api::at(&site, 0);
+        api.succeeds("POST", r#"{"name": "s", "segments": 3}"#);
+        (site, api)
+    };
+    let (largest, (_site, api)) = (vec![b'x'; 8 * MIB], api_with("--budget=64MB"));
+    let writer = api.open_writer("w");
+    for key in 0..10 {
+        // It may have to wait for the log to be truncated, for longer than one request does.
+        let request = format!("POST /s/events?key={key}&{writer}&sequence={}", key + 1);
+        wait_until("room for an event", || api.call(&request, &largest).status == 200);
+    }
+    let (_site, api) = api_with("--budget=32MB");
+    let refusal = api.call("POST /s/events", &largest);
+    assert!(refusal.status == 413 && refusal.text.contains("--budget"), "{refusal:?}");
+    api.succeeds("POST /s/events", &largest[..MIB]);
 }

@@ -82,7 +82,15 @@ impl Cluster {
         self.start_log_server_with_budget(machine, 1 << 30);
     }
 
-    pub fn start_log_server_with_budget(&self, machine: usize, budget_bytes: u64) {
+    /// Restarts every log server.
+    pub fn set_budget(&self, budget_bytes: u64) {
+        for machine in 0..self.hosts.len() {
+            self.world.node(&format!("log-{machine}")).crash();
+            self.start_log_server_with_budget(machine, budget_bytes);
+        }
+    }
+
+    fn start_log_server_with_budget(&self, machine: usize, budget_bytes: u64) {
         let name = format!("log-{machine}");
         let disk = Arc::new(self.world.node(&name).disk());
         self.serve(

@@ -7,6 +7,7 @@ mod eighty_hosts;
 mod errors;
 mod events;
 mod forgetting;
+mod large_events;
 mod log;
 mod maintenance;
 mod meter;

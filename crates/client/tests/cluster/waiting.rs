@@ -82,10 +82,7 @@ fn a_reader_says_that_no_host_answers_but_nothing_of_a_quiet_stream_or_a_failove
 fn a_transaction_says_that_it_is_throttled() {
     run(1, async |cluster| {
         let log = Log::capture();
-        for machine in 0..3 {
-            cluster.world.node(&format!("log-{machine}")).crash();
-            cluster.start_log_server_with_budget(machine, 32 << 20);
-        }
+        cluster.set_budget(32 << 20);
         let (stream, client) = (cluster.stream("s", 1).await, cluster.client("caller").await);
         let mut transaction = client.begin(100 * SECOND).await.unwrap();
         cluster.world.node("files-0").pause();

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use anabranch_model::{AbortReason, ContainerId, Participant, Result, StreamId, TxnId};
+use anabranch_model::{AbortReason, ContainerId, Error, Participant, Result, StreamId, TxnId};
 use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::control::{Commit, GetOutcome};
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, Piece, Verify};
@@ -94,7 +94,7 @@ impl Leader {
     }
 
     pub(super) fn note_verified(&mut self, request: &Verify, false_receipts: &[TxnId]) {
-        false_receipts.iter().for_each(|&txn| self.refuse(txn));
+        false_receipts.iter().for_each(|&txn| self.refuse(txn, AbortReason::FalseReceipt));
         for shadows in request.shadows.chunk_by(|a, b| a.0.txn == b.0.txn) {
             self.note_done(shadows[0].0.txn, shadows.len());
         }
@@ -109,13 +109,14 @@ impl Leader {
         let answer = answer.inspect_err(|error| tracing::warn!(%txn, %error, "cannot carry"));
         match (answer, self.commits.preparations.get_mut(&txn)) {
             (Ok(Ok(pieces)), Some(preparation)) => preparation.carried.push((carry, pieces)),
-            _ => self.refuse(txn),
+            (Err(Error::TooLarge { .. }), Some(_)) => self.refuse(txn, AbortReason::EventTooLarge),
+            _ => self.refuse(txn, AbortReason::FalseReceipt),
         }
         self.note_done(txn, 1);
     }
 
-    fn refuse(&mut self, txn: TxnId) {
-        if let Some(abort) = self.state().admit_refusal(txn) {
+    fn refuse(&mut self, txn: TxnId, reason: AbortReason) {
+        if let Some(abort) = self.state().admit_refusal(txn, reason) {
             self.around.env.count("receipt_refused");
             self.propose(abort);
         }

@@ -93,11 +93,11 @@ impl State {
     }
 
     /// A container has not found what a receipt names. After the decision that means nothing, and gives no record.
-    pub fn admit_refusal(&self, txn: TxnId) -> Option<Record> {
+    pub fn admit_refusal(&self, txn: TxnId, reason: AbortReason) -> Option<Record> {
         let mut shadows =
             self.transactions.get(txn).ok()?.receipts.values().flat_map(|receipt| &receipt.shadows);
         let deleted = shadows.any(|&(segment, _)| self.streams.segment(segment).is_none());
-        Some(Record::Abort(txn, if deleted { AbortReason::StreamDeleted } else { AbortReason::FalseReceipt }))
+        Some(Record::Abort(txn, if deleted { AbortReason::StreamDeleted } else { reason }))
     }
 
     /// A receipt's shadows of segments that are not sealed, which are merged where they lie. The rest are carried,

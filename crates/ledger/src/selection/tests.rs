@@ -15,6 +15,7 @@ fn servers(words: &str) -> Vec<Candidate> {
             free_bytes: if word.ends_with('#') { 0 } else { 100 },
             total_bytes: 100,
             budget_bytes: 200,
+            largest_event_bytes: 25,
         },
         shunned: word.ends_with('!'),
     };

@@ -98,6 +98,8 @@ pub struct Room {
     pub total_bytes: u64,
     /// With the reserve. Unlike the total, it does not change with the logs' snapshots.
     pub budget_bytes: u64,
+    /// An event of this size will find room sooner or later. A larger one might wait for ever.
+    pub largest_event_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -180,11 +180,11 @@ fn refusal_that_arrives_after_the_decision_changes_nothing() {
     story.hand_in(writer, &[(left, 10)], &[]).unwrap();
     story.close(writer.txn);
     assert!(matches!(
-        story.state.admit_refusal(writer.txn),
+        story.state.admit_refusal(writer.txn, AbortReason::FalseReceipt),
         Some(Record::Abort(_, AbortReason::FalseReceipt))
     ));
     story.decide(writer.txn);
-    assert!(story.state.admit_refusal(writer.txn).is_none());
+    assert!(story.state.admit_refusal(writer.txn, AbortReason::FalseReceipt).is_none());
 }
 
 #[test]

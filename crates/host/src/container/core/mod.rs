@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Progress, Replicated, Room, Urgency};
-use anabranch_model::{ClientId, ContainerId, Error, Lsn, QuotaTable, Resource, Result, SegmentId, ShadowId};
+use anabranch_model::{
+    ClientId, ContainerId, Error, EventHeader, Lsn, QuotaTable, Resource, Result, SegmentId, ShadowId,
+};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::{Appended, SegmentReport};
@@ -44,6 +46,8 @@ pub(super) struct Core {
     admission: Admission,
     throttle: Throttle,
     window: Window,
+    /// `None` while no log server is in touch.
+    largest_event_bytes: Option<u64>,
     pub bypass: Bypass,
     /// Each with the entry that it waits for, in order.
     waiters: VecDeque<(Lsn, Waiter)>,
@@ -97,6 +101,7 @@ impl Core {
             admission: Admission::new(settings.queue_bytes()),
             throttle: Throttle::new(env.now()),
             window: Window::new(settings.bulk_window_bytes, env.now()),
+            largest_event_bytes: None,
             bypass: Bypass::default(),
             waiters: VecDeque::new(),
             tails: Tails::new(machine.state()),
@@ -180,12 +185,27 @@ impl Core {
 
     /// Takes an append: into the log, now or when there is room, or into an object if it has the `leisure` for that.
     pub fn submit(&mut self, pending: Pending, leisure: Duration) -> Option<News> {
+        if let Err(error) = self.require_storable(&pending.events) {
+            pending.slot.fail(error);
+            return None;
+        }
         let Some(party) = self.party(&pending) else { return self.take_in(pending).then_some(News::Work) };
         let was_holding = self.bypass.held_bytes() > 0;
         match self.hold(party, pending, leisure) {
             Some(pending) => (self.divert(party) | self.take_in(pending)).then_some(News::Work),
             None => (!was_holding).then_some(News::Held),
         }
+    }
+
+    /// Only the first event is looked at, since an append that is too large is cut down until that one leads it. Events
+    /// that would bypass the log are refused too, because they may have to take it after all.
+    fn require_storable(&self, events: &[u8]) -> Result<()> {
+        let limit_bytes = self.largest_event_bytes.unwrap_or(u64::MAX) as usize;
+        if events.len() <= limit_bytes {
+            return Ok(());
+        }
+        let bytes = EventHeader::peek(events).map_or(0, |header| header.event_bytes());
+        Error::require_size("with the log servers' present --budget, an event", bytes, limit_bytes)
     }
 
     /// Gives whether [`Core::step`] has anything new to think about.
@@ -279,6 +299,7 @@ impl Core {
         self.release(progress.acknowledged);
         self.window.note_durable(progress.acknowledged, now);
         self.note_quorum(progress.has_quorum);
+        self.largest_event_bytes = Some(progress.room.largest_event_bytes).filter(|bytes| *bytes > 0);
 
         self.update_throttle(now, progress.room);
         while let Some((lane, pending)) =
