@@ -167,7 +167,8 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
             stream
         }
     };
-    output.list(&[changed.describe().await?.summary], summary, HEADING, summary_row)
+    let description = changed.describe().await.map_err(anabranch_model::Error::in_doubt)?;
+    output.list(&[description.summary], summary, HEADING, summary_row)
 }
 
 fn describe(stream: &StreamDescription, output: Output) -> Result<()> {

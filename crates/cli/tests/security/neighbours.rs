@@ -34,6 +34,25 @@ fn a_writer_name_is_shared_by_a_clients_tokens_and_by_no_other_client() -> Resul
 }
 
 #[test]
+fn a_commit_that_has_happened_is_not_called_refused_once_its_token_is_revoked() -> Result<()> {
+    Rig::secure(async |rig| {
+        rig.stream("s").await?;
+        let token = rig.token("ann", &[(Write, "s")]).await?;
+        let ann = connect(&rig.bearing(&token), &rig.hosts()).await?;
+        let mut transaction = ann.begin(AN_HOUR).await?;
+        transaction.write(&ann.stream("s").await?, "key", "paid").await?;
+        transaction.commit().await?;
+        rig.root.revoke_token(token.hash().id()).await?;
+        while !matches!(ann.streams().await, Err(Error::Denied(_))) {}
+        for again in [transaction.commit().await, ann.commit(transaction.id()).await] {
+            let is_in_doubt = matches!(&again, Err(Error::Interrupted(why)) if why.contains("access denied"));
+            assert!(is_in_doubt, "{again:?}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn a_write_without_the_right_is_refused_and_never_left_in_doubt() -> Result<()> {
     Rig::secure(async |rig| {
         rig.stream("s").await?.scale(anabranch_client::ScalePlan::To(8)).await?;

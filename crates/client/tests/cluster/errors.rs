@@ -1,12 +1,15 @@
 //! An error's kind, and its advice, must be true of every copy of a request that the client has ever sent.
 
+use std::collections::BTreeSet;
+
 use anabranch_client::{
     Client, Error, ErrorKind, NodeRole, Result, Settings, Step, Stream, Transaction, WorkerOptions,
 };
 use futures::FutureExt;
+use futures::future::join_all;
 
 use crate::cluster::{Cluster, run};
-use crate::events::{read, write};
+use crate::events::{key, number, payload, read, write};
 use crate::{MILLISECOND, SECOND};
 
 async fn hasty_client(cluster: &Cluster) -> Client {
@@ -65,6 +68,62 @@ fn a_commit_that_may_have_happened_is_never_again_called_not_applied() {
     });
 }
 
+/// Each transaction is committed again and again, until it is told that it did not happen or three errors have come.
+#[test]
+fn under_load_and_faults_no_transaction_appears_that_was_said_not_to_have_happened() {
+    const CLIENTS: u64 = 20;
+    const TRANSACTIONS: u64 = 40;
+    run(5, async |cluster| {
+        let (admin, world) = (cluster.stream("events", 6).await, &cluster.world);
+        let commit_many = async |index: u64, (client, stream): (Client, Stream)| {
+            let (mut rng, mut answers) = (world.rng(), Vec::new());
+            for number in index * TRANSACTIONS..(index + 1) * TRANSACTIONS {
+                let Ok(mut transaction) = client.begin(SECOND * 60).await else { continue };
+                transaction.write(&stream, key(number), payload(number)).await.unwrap();
+                for _ in 0..3 {
+                    let outage =
+                        world.sleep(MILLISECOND * rng.u32(..60)).map(|()| client.disconnect_for(SECOND));
+                    let answer = tokio::select! {
+                        biased;
+                        answer = transaction.commit() => answer.map(drop).map_err(|error| error.kind()),
+                        () = outage.then(|()| std::future::pending()) => unreachable!(),
+                    };
+                    answers.push((number, answer));
+                    if answer != Err(ErrorKind::Unknown) {
+                        break;
+                    }
+                }
+            }
+            answers
+        };
+        let mut loads = Vec::new();
+        for index in 0..CLIENTS {
+            let client = hasty_client(&cluster).await;
+            let stream = client.stream("events").await.unwrap();
+            loads.push(commit_many(index, (client, stream)));
+        }
+        let faults = async {
+            let mut rng = world.rng();
+            for _ in 0..8 {
+                let victim =
+                    world.node(&format!("{}-{}", ["host", "controller"][rng.usize(..2)], rng.usize(..3)));
+                victim.pause();
+                world.sleep(MILLISECOND * rng.u32(500..2000)).await;
+                victim.resume();
+                world.sleep(SECOND).await;
+            }
+        };
+        let answers = futures::join!(join_all(loads), faults).0.concat();
+        world.sleep(SECOND * 10).await;
+        let stored = BTreeSet::from_iter(read(&admin).await.iter().map(number));
+        for (number, answer) in &answers {
+            let is_true = *answer == Err(ErrorKind::Unknown) || answer.is_ok() == stored.contains(number);
+            assert!(is_true, "transaction {number} was answered {answer:?}");
+        }
+        assert!(answers.iter().any(|(number, answer)| answer.is_err() && stored.contains(number)));
+    });
+}
+
 #[test]
 fn an_abort_that_may_have_happened_is_never_again_called_not_applied() {
     run(1, async |cluster| {
@@ -105,7 +164,6 @@ fn a_request_of_several_steps_is_not_called_not_applied_once_one_has_been() {
 fn a_request_that_only_reads_is_never_said_to_have_perhaps_taken_effect() {
     run(1, async |cluster| {
         let client = hasty_client(&cluster).await;
-        cluster.world.sleep(MILLISECOND * 100).await;
         cluster.hosts.iter().for_each(|host| host.pause());
         assert_eq!(client.streams().await.unwrap_err().kind(), ErrorKind::NotApplied);
     });

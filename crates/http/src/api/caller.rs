@@ -74,8 +74,8 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             gateway.env.is_shielded(),
             "no one gets the node's own rights"
         );
-        let client = Client::connect_with(&gateway.env, std::slice::from_ref(&gateway.host), settings).await;
-        let client = client.map_err(Failure::harmless)?;
+        let client =
+            Client::connect_with(&gateway.env, std::slice::from_ref(&gateway.host), settings).await?;
         let caller = || Self {
             client,
             streams: Arc::new(Recent::new(STREAMS_PER_CALLER)),
@@ -104,7 +104,7 @@ impl FromRequestParts<Arc<Gateway>> for Target {
 impl Target {
     /// The stream that has the name now. Only a refusal makes it forget the last, so appends need no controller.
     pub async fn open(&self) -> Answer<Stream> {
-        let opened = self.caller.client.stream(self.name.as_str()).await.map_err(Failure::harmless);
+        let opened = self.caller.client.stream(self.name.as_str()).await.map_err(Failure::from);
         if opened.as_ref().is_err_and(Failure::is_refusal) {
             self.caller.streams.0.lock().pop(&self.name);
         }

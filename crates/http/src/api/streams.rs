@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::body::Received;
 use super::caller::{Caller, Target};
-use crate::failure::{Answer, Failure};
+use crate::failure::Answer;
 use crate::json::{self, invalid};
 
 const DEFAULT_SEGMENTS: u32 = 4;
@@ -50,7 +50,7 @@ struct Scale {
 }
 
 pub async fn list(caller: Caller) -> Answer {
-    let streams = caller.client.streams().await.map_err(Failure::harmless)?;
+    let streams = caller.client.streams().await?;
     Ok(Json(json!({ "streams": streams.iter().map(json::summary).collect::<Value>() })))
 }
 
@@ -62,7 +62,7 @@ pub async fn create(caller: Caller, body: Received) -> Answer<(StatusCode, Json<
 }
 
 pub async fn describe(target: Target) -> Answer {
-    let description = target.open().await?.describe().await.map_err(Failure::harmless)?;
+    let description = target.open().await?.describe().await?;
     Ok(Json(json::description(&description)))
 }
 
@@ -79,7 +79,7 @@ pub async fn scale(target: Target, body: Received) -> Answer {
 }
 
 pub async fn cut(target: Target) -> Answer {
-    let tail = target.open().await?.tail().await.map_err(Failure::harmless)?;
+    let tail = target.open().await?.tail().await?;
     Ok(Json(json!({ "cut": Token::from(tail).to_string() })))
 }
 
