@@ -95,7 +95,7 @@ What it was, what found it, and why earlier tests had not.
 
 Independent checks found all of these on real processes. [true-answers](true-answers.md) has the decisions.
 
-- A commit that had happened, and was called again, could be answered "not applied" or "refused". The client forgot its doubt between calls, and trusted every refusal but a denial. So did aborts, hand-ins, workers, and requests of several steps such as a drain. `a_commit_that_may_have_happened_is_never_again_called_not_applied` and its neighbours, and `a_commit_that_has_happened_is_not_called_refused_once_its_token_is_revoked`. Our checks judged each call's error alone: the audit objected only if *all* of a transaction's commits said "not applied", and no test called again after giving up.
+- A commit that had happened, and was called again, could be answered "not applied" or "refused". The client forgot its doubt between calls, and trusted every refusal but a denial. So did aborts, hand-ins, workers, and requests of several steps such as a drain. `a_commit_that_may_have_happened_is_never_again_called_not_applied` and its neighbours, and `a_commit_that_has_happened_is_not_called_refused_once_its_token_is_revoked`. Our checks judged each call's error alone: the audit objected to "not applied" only if *all* of a transaction's commits had said it, and no test called again after giving up.
 - A writer that had given up on a full log refused the next write with a message that said "try again", while its events waited at a host and were stored later. `a_writer_that_gives_up_on_a_full_log_does_not_say_try_again_of_events_that_are_stored_later`. Our checks judged the kind of each event's acknowledgement, which was true. None judged the error of a later `write`, or read a message's advice.
 - A named writer skipped new events under used numbers, and every interface said that it had written them. `a_named_writer_counts_exactly_what_it_stored_and_skipped_whatever_answers_are_lost`, `an_append_says_how_many_events_it_stored_and_how_many_it_skipped` and `a_used_writer_name_is_refused_unless_resumed_and_then_skipped_events_are_counted`. Every test kept the rule that a number always means the same event, and looked at the stream and not at the count.
 - The acknowledgement metric, with the status page and an alert, included transactions' deferred writes, relayed writes twice, and writes that were turned away. `a_transactions_deferred_writes_are_not_counted_as_acknowledgements` and its two neighbours. The only test required that the sum was more than 0, and the benchmark times writes in its clients.

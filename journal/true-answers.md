@@ -17,7 +17,7 @@ each is sent so that a cancelled call counts too, and a transaction keeps one fo
 | Remember a commit's result in the client | It does nothing for a commit whose result was never heard, which is the case that matters. |
 | Remember commits by id in the client | The command is a new process each time. So a commit by id is always taken for a repeat, at the price that a stranger's denial is of the unknown kind. Its message still says "access denied". |
 
-The first guess about the writer that said "try again" on a full disk was that a host had turned events away and stored them after all. It had not: each event's own
+The writer that said "try again" on a full disk might have meant that a host had turned events away and stored them after all. It had not: each event's own
 acknowledgement rightly said unknown. But the next `write` failed with a refusal that quoted two inner errors, each ending in "try again", and a caller that
 does not keep acknowledgements sees only that. Errors now quote `Error::reason`, which has no advice, and a stopped writer's errors are unknown while any of its events is.
 Recalling the waiting events was not tried, since a recall can be lost or late too.
