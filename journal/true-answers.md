@@ -7,13 +7,13 @@ an answer, so an untrue one loses or repeats events just as well. The bugs are l
 
 A host's error speaks of the one copy that it answers. The retry loop knew that, but only within one call, and among refusals only of a denial. The writer and
 the HTTP gateway each had a rule of their own. Now there is one, `Error::in_doubt`: once a copy may have taken effect, every error
-becomes unknown, except four that are the store's final word (aborted, closed, replaced, and stream exists). A `Doubt` counts the copies, from before
+becomes unknown, except a few that are the store's final word, such as "aborted" and "stream exists". A `Doubt` counts the copies, from before
 each is sent so that a cancelled call counts too, and a transaction keeps one for as long as it lives.
 
 | option | why not |
 | --- | --- |
 | List the refusals that prove nothing, as before | A new error would be wrongly trusted by default. |
-| Have each call say which errors settle it | It is a line for each of some thirty calls, and the four errors mean the same in all of them. It is enough to say whether a call only reads. |
+| Have each call say which errors settle it | It is a line for each of some thirty calls, and those few errors mean the same in all of them. It is enough to say whether a call only reads. |
 | Remember a commit's result in the client | It does nothing for a commit whose result was never heard, which is the case that matters. |
 | Remember commits by id in the client | The command is a new process each time. So a commit by id is always taken for a repeat, at the price that a stranger's denial is of the unknown kind. Its message still says "access denied". |
 
