@@ -1,7 +1,7 @@
 //! Gives each stream's load to its [`Autoscaler`], and begins the scale that it asks for: at once, or at the stream's
 //! next commit if those are rare. A new leader starts afresh.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::{Autoscale, KeyRange, StreamId, TxnId};
 
@@ -51,14 +51,12 @@ impl Leader {
     }
 
     /// The streams whose scales wait for a commit, of those that an undecided transaction has written to.
-    pub(super) fn scales_awaiting(&self, txn: TxnId) -> Vec<StreamId> {
-        let State { transactions, streams, .. } = self.state();
-        let is_written = |id: &StreamId| {
-            let receipts = transactions.get(txn).into_iter().flat_map(|it| it.receipts.values());
-            let mut lives = receipts.flat_map(|it| &it.shadows).filter_map(|it| streams.segment(it.0));
-            lives.any(|life| life.stream == *id)
-        };
-        self.autoscaling.put_off.keys().copied().filter(is_written).collect()
+    pub(super) fn scales_awaiting(&self, txn: TxnId) -> BTreeSet<StreamId> {
+        let (State { transactions, streams, .. }, put_off) = (self.state(), &self.autoscaling.put_off);
+        let transaction = transactions.get(txn).ok().filter(|_| !put_off.is_empty());
+        let shadows = transaction.into_iter().flat_map(|it| it.receipts.values()).flat_map(|it| &it.shadows);
+        let written = shadows.filter_map(|it| streams.segment(it.0)).map(|life| life.stream);
+        written.filter(|stream| put_off.contains_key(stream)).collect()
     }
 
     pub(super) fn scale_with_load(&mut self, id: StreamId) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_model::Generation;
+use anabranch_model::{Generation, GroupName};
 use anabranch_wire::calls::control::{
     DeleteGroup, JoinGroup, LeaveGroup, ListGroups, Membership, Poll, Release,
 };
@@ -119,8 +119,11 @@ impl Leader {
 
     pub(super) fn list_groups(&mut self, Inbound { request, responder, .. }: Inbound<ListGroups>) {
         let length = |segment| self.hosts.meter.length(segment, &self.state().streams);
-        let mut groups = self.state().describe_groups(request.only.as_ref(), length);
-        groups.retain(|group| self.shows(|rules| rules.group(&group.name).is_ok()));
+        let is_wanted = |name: &GroupName| {
+            request.only.as_ref().is_none_or(|only| only == name)
+                && self.shows(|rules| rules.group(name).is_ok())
+        };
+        let groups = self.state().describe_groups(is_wanted, length);
         self.journal.answer_freshly(responder, Ok(groups));
     }
 

@@ -60,10 +60,11 @@ impl Leader {
     }
 
     pub(super) fn advance_scale(&mut self, id: StreamId) {
-        let Some(coming) = self.state().streams.get(id).ok().and_then(|stream| stream.coming()) else {
+        let Some(stream) = self.state().streams.get(id).ok().filter(|stream| stream.plan.is_some()) else {
             return drop(self.scales.remove(&id));
         };
         if !self.scales.contains_key(&id) {
+            let Some(coming) = stream.coming() else { return };
             let preparation = self.prepare_scale(Arc::new(coming));
             self.scales.insert(id, preparation);
         }

@@ -5,9 +5,10 @@
 //! samples, or by half the latest window. Merges go by the busiest recent window, at a threshold far below.
 //! Whatever the keys do, a stream is held to a few times the segments that its busiest recent window needed.
 //! A stream that gets its events in rare commits is scaled at the next one, when there is nothing to carry.
-//! History is kept by key range, and so outlives the segments that it was measured in.
+//! History is kept by key range, and so outlives the segments that it was measured in. A long window is
+//! kept in a few points, each the mean of several samples, so it costs no more time or memory than a short one.
 
-use std::collections::VecDeque;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use anabranch_model::{Autoscale, KeyRange};
@@ -16,6 +17,7 @@ use crate::state::merge_cheapest;
 
 /// Each scale makes open transactions carry, so there are this many samples between two, or else half a window.
 const SAMPLES_BETWEEN_SCALES: usize = 3;
+const MAX_WINDOW_POINTS: usize = 16;
 /// For how many samples a window can hold one burst too many.
 const JITTER_SAMPLES: usize = 2;
 /// In targets. Once a segment is over this, all that are over their target are split.
@@ -34,7 +36,10 @@ const COMMITTED_ONE_IN: u64 = 8;
 #[derive(Default)]
 pub struct Autoscaler {
     /// The newest first, and two windows at most.
-    samples: VecDeque<Vec<Sample>>,
+    points: VecDeque<Vec<Rates>>,
+    /// The sum of the samples since the newest point, and their number.
+    next_point: (Vec<Rates>, usize),
+    window_points: usize,
     window_samples: usize,
     samples_since_scale: usize,
     /// What has gone into transactions since much was last committed, and in how many samples.
@@ -58,6 +63,14 @@ impl Sample {
         let spread = if self.hottest_key_share > HOT_KEY_SHARE { 0.0 } else { 1.0 - self.hottest_key_share };
         self.events_per_s * spread
     }
+}
+
+/// Events a second, in a range of keys.
+#[derive(Clone, Copy)]
+struct Rates {
+    range: KeyRange,
+    all: f64,
+    divisible: f64,
 }
 
 /// Loads are in targets.
@@ -99,21 +112,21 @@ impl Autoscaler {
     ) -> Option<Vec<KeyRange>> {
         let window = Duration::from_secs(goal.react_s.into()) * 2 / 3;
         self.window_samples = (window.div_duration_f64(interval) as usize).max(JITTER_SAMPLES);
-        self.samples.push_front(segments.to_vec());
-        self.samples.truncate(2 * self.window_samples);
         self.samples_since_scale += 1;
-        if self.samples_since_scale < SAMPLES_BETWEEN_SCALES.min(self.window_samples / 2) {
+        let ranges: Vec<_> = segments.iter().map(|segment| segment.range).collect();
+        let has_new_point = self.record(segments, &ranges);
+        if !has_new_point || self.samples_since_scale < SAMPLES_BETWEEN_SCALES.min(self.window_samples / 2) {
             return None;
         }
-        let candidates: Vec<_> = segments.iter().map(|segment| self.weigh(segment.range, goal)).collect();
+        let candidates = self.weigh(&ranges, goal);
         let (min, max) = (goal.min_segments as usize, goal.max_segments as usize);
         let needed = |load: f64| ((load / SPLIT_ABOVE).ceil() as usize).clamp(min, max);
         // Load that moves from range to range lasts in none of them.
-        let whole = self.weigh(KeyRange::ALL, goal);
+        let whole = &self.weigh(&[KeyRange::ALL], goal)[0];
         let wanted = whole.peak_load.max(min as f64);
         let most = |share: f64| ((share * MOST_SEGMENTS * wanted).ceil() as usize).min(max);
         let ranges =
-            if candidates.len() > if self.samples.len() < self.window_samples { max } else { most(1.0) } {
+            if candidates.len() > if self.points.len() < self.window_points { max } else { most(1.0) } {
                 Some(merge(&candidates, most(0.5), f64::INFINITY))
             } else {
                 let max = most(1.0);
@@ -124,25 +137,58 @@ impl Autoscaler {
         ranges.inspect(|_| self.samples_since_scale = 0)
     }
 
-    fn weigh(&self, range: KeyRange, goal: Autoscale) -> Candidate {
+    /// How many rates it holds. A step reads each twice at most.
+    #[cfg(test)]
+    pub fn size(&self) -> usize {
+        self.points.iter().map(Vec::len).sum::<usize>() + self.next_point.0.len()
+    }
+
+    /// Returns whether the sample completes a point.
+    fn record(&mut self, segments: &[Sample], ranges: &[KeyRange]) -> bool {
+        let point_samples = self.window_samples.div_ceil(MAX_WINDOW_POINTS);
+        self.window_points = self.window_samples / point_samples;
+        let (mut sums, count) = (regroup(&self.next_point.0, ranges), self.next_point.1 + 1);
+        for (sum, sample) in sums.iter_mut().zip(segments) {
+            sum.all += sample.events_per_s;
+            sum.divisible += sample.divisible_events_per_s();
+        }
+        if count < point_samples {
+            self.next_point = (sums, count);
+            return false;
+        }
+        for sum in &mut sums {
+            (sum.all, sum.divisible) = (sum.all / count as f64, sum.divisible / count as f64);
+        }
+        self.next_point = Default::default();
+        self.points.push_front(sums);
+        self.points.truncate(2 * self.window_points);
+        true
+    }
+
+    fn weigh(&self, ranges: &[KeyRange], goal: Autoscale) -> Vec<Candidate> {
+        let points: Vec<_> = self.points.iter().map(|point| regroup(point, ranges)).collect();
         // The mean of each window, the newest first.
-        let windows = |rate: fn(&Sample) -> f64| {
-            let mut loads: Vec<_> =
-                self.samples.iter().map(|all| within(all, range, rate) / goal.events_per_s).collect();
-            loads.resize(2 * self.window_samples, 0.0);
-            let mean = |window: &[f64]| window.iter().sum::<f64>() / window.len() as f64;
-            loads.windows(self.window_samples).map(mean).collect::<Vec<_>>()
+        let windows = |at: usize, rate: fn(&Rates) -> f64| {
+            let (mut sums, width) = ([0.0; 2 * MAX_WINDOW_POINTS + 1], self.window_points);
+            for age in 0..2 * width {
+                sums[age + 1] = sums[age] + points.get(age).map_or(0.0, |point| rate(&point[at]));
+            }
+            let mean = |age: usize| (sums[age + width] - sums[age]) / width as f64 / goal.events_per_s;
+            (0..=width).map(mean).collect::<Vec<_>>()
         };
         let lasting = |windows: &[f64]| {
             windows[..=JITTER_SAMPLES].iter().copied().fold(f64::INFINITY, f64::min).max(windows[0] / 2.0)
         };
-        let all = windows(|sample| sample.events_per_s);
-        Candidate {
-            range,
-            load: lasting(&all),
-            peak_load: all.into_iter().fold(0.0, f64::max),
-            divisible_load: lasting(&windows(Sample::divisible_events_per_s)),
-        }
+        let candidate = |(at, &range)| {
+            let all = windows(at, |rates| rates.all);
+            Candidate {
+                range,
+                load: lasting(&all),
+                peak_load: all.into_iter().fold(0.0, f64::max),
+                divisible_load: lasting(&windows(at, |rates| rates.divisible)),
+            }
+        };
+        ranges.iter().enumerate().map(candidate).collect()
     }
 
     fn merge_if_worthwhile(
@@ -151,7 +197,7 @@ impl Autoscaler {
         needed: usize,
         max: usize,
     ) -> Option<Vec<KeyRange>> {
-        if self.samples.len() < 2 * self.window_samples {
+        if self.points.len() < 2 * self.window_points {
             return None;
         }
         let ranges = merge(candidates, needed, MERGE_BELOW);
@@ -169,13 +215,19 @@ impl Candidate {
     }
 }
 
-/// Takes events to be spread evenly over the keys of each sampled range.
-fn within(samples: &[Sample], range: KeyRange, rate: fn(&Sample) -> f64) -> f64 {
-    let first = samples.partition_point(|sample| sample.range.end() <= range.start());
-    let overlaps = samples[first..].iter().map_while(|sample| {
-        Some(rate(sample) * sample.range.intersection(range)?.width() as f64 / sample.range.width() as f64)
-    });
-    overlaps.sum()
+/// The same events in other ranges. Both are in key order. Events are taken to be spread evenly over each range's keys.
+fn regroup(mut rates: &[Rates], ranges: &[KeyRange]) -> Vec<Rates> {
+    let within = |&range: &KeyRange| {
+        rates = &rates[rates.iter().take_while(|it| it.range.end() <= range.start()).count()..];
+        let mut sum = Rates { range, all: 0.0, divisible: 0.0 };
+        for (part, keys) in rates.iter().map_while(|it| Some((it, it.range.intersection(range)?))) {
+            let share = keys.width() as f64 / part.range.width() as f64;
+            sum.all += share * part.all;
+            sum.divisible += share * part.divisible;
+        }
+        sum
+    };
+    ranges.iter().map(within).collect()
 }
 
 /// Halves the busiest ranges again and again, so that one step does all that is needed.
@@ -183,17 +235,22 @@ fn split(candidates: &[Candidate], needed: usize, max: usize) -> Option<Vec<KeyR
     if candidates.len() >= needed && !candidates.iter().any(Candidate::is_overloaded) {
         return None;
     }
-    let mut ranges: Vec<_> = candidates.iter().map(|it| (it.range, it.divisible_load)).collect();
-    while ranges.len() < max {
-        let divisible = ranges.iter().copied().enumerate().filter(|(_, (range, _))| range.width() > 1);
-        let (at, (range, load)) =
-            divisible.max_by(|(_, a), (_, b)| cost(a.0, a.1).total_cmp(&cost(b.0, b.1)))?;
-        if load <= 1.0 && ranges.len() >= needed {
+    // Loads are never negative, so their bits are in the same order as they are.
+    let entry =
+        |range: KeyRange, load: f64| (range.width() > 1, cost(range, load).to_bits(), range, load.to_bits());
+    let mut busiest: BinaryHeap<_> = candidates.iter().map(|it| entry(it.range, it.divisible_load)).collect();
+    while busiest.len() < max {
+        let &(_, _, range, load) = busiest.peek().filter(|(is_divisible, ..)| *is_divisible)?;
+        let load = f64::from_bits(load);
+        if load <= 1.0 && busiest.len() >= needed {
             break;
         }
-        ranges.splice(at..=at, range.divide(2).map(|half| (half, load / 2.0)));
+        busiest.pop();
+        busiest.extend(range.divide(2).map(|half| entry(half, load / 2.0)));
     }
-    (ranges.len() > candidates.len()).then(|| ranges.into_iter().map(|(range, _)| range).collect())
+    let mut ranges: Vec<_> = busiest.into_iter().map(|(_, _, range, _)| range).collect();
+    ranges.sort_unstable();
+    (ranges.len() > candidates.len()).then_some(ranges)
 }
 
 fn merge(candidates: &[Candidate], count: usize, max_load: f64) -> Vec<KeyRange> {

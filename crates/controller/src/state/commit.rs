@@ -10,9 +10,11 @@ use anabranch_model::{AbortReason, ContainerId, Error, Offset, Result, Segment, 
 use anabranch_wire::calls::control::Receipt;
 use anabranch_wire::calls::orders::{Carry, Order, Piece};
 use anabranch_wire::voucher::{Voucher, VoucherKey};
+use rangemap::RangeSet;
 
 use super::accounts::{Purpose, bytes_of};
 use super::groups::Conflict;
+use super::position::{key_range, span};
 use super::transactions::Transaction;
 use super::{Bounds, Record, State};
 
@@ -146,8 +148,11 @@ impl State {
             .map_err(|_| abort(AbortReason::OverQuota(MetadataBytes)))?;
 
         let (mut pieces, mut undone) = (Vec::new(), Vec::new());
+        let mut by_first_shadow = BTreeMap::<_, Vec<_>>::new();
+        carried.iter().for_each(|it| by_first_shadow.entry(it.0.shadows[0].0).or_default().push(it));
         for carry in carries {
-            match carried.iter().find(|(done, _)| *done == carry) {
+            let earlier = by_first_shadow.get(&carry.shadows[0].0).into_iter().flatten();
+            match earlier.copied().find(|(done, _)| *done == carry) {
                 Some((_, made)) if accounts_for(&carry, made) => pieces.extend(made),
                 Some(_) => return Err(abort(AbortReason::FalseReceipt)),
                 None => undone.push(carry),
@@ -164,7 +169,7 @@ impl State {
 
     /// What must be carried, in one call for each container and stream.
     fn carries(&self, txn: TxnId, transaction: &Transaction) -> Result<Vec<Carry>, Step> {
-        let mut carries = BTreeMap::<_, (Vec<_>, BTreeSet<_>)>::new();
+        let mut carries = BTreeMap::<_, (Vec<_>, RangeSet<_>)>::new();
         for (shadow, length) in transaction.receipts.values().flat_map(|receipt| shadows_in(txn, receipt)) {
             let deleted = Step::Decide(Record::Abort(txn, AbortReason::StreamDeleted));
             let life = self.streams.segment(shadow.origin).ok_or(deleted)?;
@@ -175,14 +180,13 @@ impl State {
             if life.seal.is_some() {
                 let (shadows, ranges) = carries.entry((life.segment.container, life.stream)).or_default();
                 shadows.push((shadow, length));
-                ranges.insert(life.segment.range);
+                ranges.insert(span(life.segment.range));
             }
         }
         let carries = carries.into_iter().map(|((container, stream), (shadows, ranges))| {
             let map = &self.streams.get(stream).expect("a segment's stream exists").latest;
             let mut targets: Vec<Segment> =
-                ranges.iter().flat_map(|&range| map.overlapping(range)).copied().collect();
-            targets.sort_unstable_by_key(|target| target.range);
+                ranges.iter().flat_map(|keys| map.overlapping(key_range(keys))).copied().collect();
             targets.dedup();
             Carry { container, shadows, targets }
         });

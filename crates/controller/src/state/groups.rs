@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anabranch_model::Resource::{self, MemberTimeoutSeconds, MetadataBytes};
 use anabranch_model::{
-    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Offset, Result, Segment, SegmentId,
-    StreamId, TxnId,
+    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Offset, Result, SegmentId, StreamId,
+    TxnId,
 };
 use anabranch_wire::calls::control::{
     Advance, Attempt, GroupDescription, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
@@ -19,7 +19,8 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Bill, Purpose, bytes_of};
-use super::position::{Spot, Spots, key_range, moves_forward, span, spots_of, spots_within};
+use super::lag::Unread;
+use super::position::{MAX_STEPS, Spots, key_range, moves_forward, span, spots_of, spots_within, to_spots};
 use super::shares::Dues;
 use super::{Bounds, Change, Owner, Record, State, Subject};
 
@@ -183,11 +184,8 @@ impl Groups {
         self.groups.iter().filter(|(_, group)| group.stream == stream).map(|(name, _)| name.clone()).collect()
     }
 
-    /// Whether any group that reads `stream` has yet to commit some of what `segment` holds before `end`.
-    pub(super) fn any_is_short_of(&self, stream: StreamId, segment: Segment, end: Offset) -> bool {
-        let groups = self.groups.values().filter(|group| group.stream == stream);
-        let mut spots = groups.flat_map(|group| spots_within(&group.committed, segment.range));
-        spots.any(|(_, spot)| spot < Spot { segment: segment.id, offset: end })
+    pub(super) fn positions_in(&self, stream: StreamId) -> impl Iterator<Item = &Spots> {
+        self.groups.values().filter(move |group| group.stream == stream).map(|group| &group.committed)
     }
 
     pub(super) fn note_scaled(&mut self, stream: StreamId) {
@@ -344,7 +342,7 @@ impl State {
 
     pub fn describe_groups(
         &self,
-        only: Option<&GroupName>,
+        is_wanted: impl Fn(&GroupName) -> bool,
         length: impl Fn(SegmentId) -> Offset,
     ) -> Vec<GroupDescription> {
         let describe_member = |(name, member): (&MemberName, &Member)| MemberDescription {
@@ -353,34 +351,20 @@ impl State {
             ranges: member.held.iter().map(key_range).collect(),
             waiting: member.due.is_some_and(|due| !member.holds(due)),
         };
-        let describe = |(name, group): (&GroupName, &Group)| GroupDescription {
-            name: name.clone(),
-            stream: self.streams.get(group.stream).expect("a stream outlives its groups").name.clone(),
-            position: self.streams.position(group.stream, spots_within(&group.committed, KeyRange::ALL)),
-            lag_bytes: self.lag_bytes(group, &length),
-            members: group.members.iter().map(describe_member).collect(),
-        };
-        self.groups
-            .groups
-            .iter()
-            .filter(|(name, _)| only.is_none_or(|only| only == *name))
-            .map(describe)
-            .collect()
-    }
-
-    /// Takes a segment's bytes to be spread evenly over its keys.
-    fn lag_bytes(&self, group: &Group, length: impl Fn(SegmentId) -> Offset) -> u64 {
-        let stream = self.streams.get(group.stream).expect("a stream outlives its groups");
-        let mut lag = 0.0;
-        for segment in self.streams.history(stream).map(|life| life.segment) {
-            for (keys, spot) in spots_within(&group.committed, segment.range) {
-                let read = if spot.segment == segment.id { spot.offset.0 } else { 0 };
-                let unread =
-                    if spot.segment <= segment.id { length(segment.id).0.saturating_sub(read) } else { 0 };
-                lag += unread as f64 * keys.width() as f64 / segment.range.width() as f64;
+        let mut unread = BTreeMap::new();
+        let describe = |(name, group): (&GroupName, &Group)| {
+            let stream = self.streams.get(group.stream).expect("a stream outlives its groups");
+            let position = self.streams.position(group.stream, spots_within(&group.committed, KeyRange::ALL));
+            let unread = unread.entry(group.stream).or_insert_with(|| Unread::new(&self.streams, stream));
+            GroupDescription {
+                name: name.clone(),
+                stream: stream.name.clone(),
+                lag_bytes: unread.bytes_after(&position, &length),
+                position,
+                members: group.members.iter().map(describe_member).collect(),
             }
-        }
-        lag as u64
+        };
+        self.groups.groups.iter().filter(|(name, _)| is_wanted(name)).map(describe).collect()
     }
 
     pub(super) fn check_advances<'a>(
@@ -388,7 +372,8 @@ impl State {
         advances: impl Iterator<Item = &'a Advance>,
     ) -> Result<(), Conflict> {
         const CONFLICT: Conflict = Conflict::Certain(AbortReason::PositionConflict);
-        let mut moved = BTreeMap::<_, RangeSet<u64>>::new();
+        const TOO_LONG: Conflict = Conflict::Certain(AbortReason::TooManyPieces);
+        let (mut moved, mut steps_left) = (BTreeMap::<_, RangeSet<u64>>::new(), MAX_STEPS);
         for Advance { member, from, to } in advances {
             let holder =
                 self.groups.member(member).map_err(|_| Conflict::Certain(AbortReason::MemberReplaced))?;
@@ -404,10 +389,13 @@ impl State {
                 moved.insert(span(place.range));
             }
             let committed = from.places.iter().flat_map(|place| spots_within(&group.committed, place.range));
-            let (committed, from) = (self.streams.meaning(committed), self.streams.meaning(spots_of(from)));
-            if !(from.iter().eq(committed.iter())
-                && moves_forward(&from, &self.streams.meaning(spots_of(to))))
-            {
+            let (committed, from, to) =
+                (to_spots(committed), to_spots(spots_of(from)), to_spots(spots_of(to)));
+            if follows(&committed, &from, &to) {
+                continue;
+            }
+            let mut meaning = |spots| self.streams.meaning(spots, &mut steps_left).ok_or(TOO_LONG);
+            if !follows(&meaning(&committed)?, &meaning(&from)?, &meaning(&to)?) {
                 let published = self.streams.get(group.stream).is_ok_and(|stream| stream.is_published());
                 return Err(if published { CONFLICT } else { Conflict::UntilPublished(group.stream) });
             }
@@ -420,7 +408,7 @@ impl State {
         let group = self.groups.groups.entry(name.clone()).or_insert_with(|| {
             let start = start
                 .unwrap_or_else(|| self.streams.head(self.streams.get(stream).expect("it was admitted")));
-            let committed = spots_of(&start).map(|(range, spot)| (span(range), spot)).collect();
+            let committed = to_spots(spots_of(&start));
             let free = [span(KeyRange::ALL)].into();
             let (members, dues, bill) = (BTreeMap::new(), Dues::default(), Bill::new(None));
             Group { stream, committed, members, dues, free, held_ranges: 0, members_bytes: 0, bill }
@@ -520,6 +508,10 @@ impl State {
         joined.into_iter().for_each(|txn| self.abort(txn, reason));
         self.changes.push(Change::Member(member));
     }
+}
+
+fn follows(committed: &Spots, from: &Spots, to: &Spots) -> bool {
+    from.iter().eq(committed.iter()) && moves_forward(from, to)
 }
 
 fn group_bytes(name: &GroupName, owner: &Owner, fragments: usize) -> u64 {

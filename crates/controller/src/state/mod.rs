@@ -8,6 +8,7 @@ mod clock;
 mod commit;
 mod cuts;
 mod groups;
+mod lag;
 mod placement;
 mod position;
 mod queues;

@@ -10,6 +10,10 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Streams;
+use super::streams::Seal;
+
+/// Bounds any search whose steps could otherwise be as many as places times segments.
+pub const MAX_STEPS: usize = 400_000;
 
 /// A place without its keys. For any one key, a later spot is a greater one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,6 +40,10 @@ pub fn spots_of(position: &Position) -> impl Iterator<Item = (KeyRange, Spot)> {
         .map(|place| (place.range, Spot { segment: place.segment.id, offset: place.offset }))
 }
 
+pub fn to_spots(places: impl Iterator<Item = (KeyRange, Spot)>) -> Spots {
+    places.map(|(range, spot)| (span(range), spot)).collect()
+}
+
 pub fn spots_within(spots: &Spots, range: KeyRange) -> impl Iterator<Item = (KeyRange, Spot)> {
     let overlapping = spots.overlapping(span(range));
     overlapping.filter_map(move |(keys, &spot)| Some((key_range(keys).intersection(range)?, spot)))
@@ -58,19 +66,23 @@ impl Streams {
         Ok(())
     }
 
-    /// The one way to write a valid position: each key as far on as it can be without passing an event.
-    pub(super) fn meaning(&self, spots: impl Iterator<Item = (KeyRange, Spot)>) -> Spots {
-        let (mut unsettled, mut meaning) = (spots.collect::<Vec<_>>(), Spots::new());
+    /// The one way to write a valid position: each key as far on as it can be without passing an event. Returns `None`
+    /// if that takes more steps than are left.
+    pub(super) fn meaning(&self, spots: &Spots, steps_left: &mut usize) -> Option<Spots> {
+        let (mut unsettled, mut meaning) = (Vec::from_iter(spots_within(spots, KeyRange::ALL)), Spots::new());
         while let Some((range, spot)) = unsettled.pop() {
             let seal = self.segment(spot.segment).and_then(|life| life.seal.as_ref());
-            match seal.filter(|seal| seal.length == Some(spot.offset)) {
-                None => meaning.insert(span(range), spot),
-                Some(seal) => unsettled.extend(seal.successors.iter().filter_map(|next| {
-                    Some((next.range.intersection(range)?, Spot { segment: next.id, offset: Offset(0) }))
-                })),
+            let Some(Seal { successors, .. }) = seal.filter(|seal| seal.length == Some(spot.offset)) else {
+                meaning.insert(span(range), spot);
+                continue;
+            };
+            for next in &successors[successors.partition_point(|it| it.range.end() <= range.start())..] {
+                let Some(keys) = next.range.intersection(range) else { break };
+                *steps_left = steps_left.checked_sub(1)?;
+                unsettled.push((keys, Spot { segment: next.id, offset: Offset(0) }));
             }
         }
-        meaning
+        Some(meaning)
     }
 
     pub(super) fn position(

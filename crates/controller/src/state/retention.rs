@@ -12,6 +12,7 @@ use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::bytes_of;
+use super::position::{MAX_STEPS, Spot, spots_within};
 use super::{Record, State, Stream, Streams, Uptime};
 
 /// A stream of very many segments keeps fewer milestones, so that they have no more offsets than this.
@@ -136,10 +137,20 @@ impl State {
         }
         let may_wait = retention.bytes.is_none()
             && retention.age.is_some_and(|age| now.since(retained.head.at) < age.saturating_add(patience));
-        let is_needed =
-            |&(segment, end): &(Segment, Offset)| self.groups.any_is_short_of(stream.id(), segment, end);
-        let waits = may_wait && self.streams.before_head(stream).iter().any(is_needed);
-        (!waits).then(|| Record::Retain(stream.id()))
+        (!(may_wait && self.may_need_expired(stream))).then(|| Record::Retain(stream.id()))
+    }
+
+    /// Whether some group has yet to commit events that lie before the head. If that is too much work to find out, it
+    /// is taken to be so, which only delays the truncation a little.
+    fn may_need_expired(&self, stream: &Stream) -> bool {
+        let expired = self.streams.before_head(stream);
+        let comparisons = self.groups.positions_in(stream.id()).flat_map(|committed| {
+            expired.iter().flat_map(move |&(segment, offset)| {
+                let end = Spot { segment: segment.id, offset };
+                spots_within(committed, segment.range).map(move |(_, spot)| spot < end)
+            })
+        });
+        comparisons.enumerate().any(|(count, is_short)| is_short || count >= MAX_STEPS)
     }
 
     pub(super) fn retain(&mut self, id: StreamId) {

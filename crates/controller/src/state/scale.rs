@@ -5,7 +5,8 @@
 //! are obeyed. Until then the stream takes no other scale or cut, and no commit into the scaled ranges is decided, so
 //! nothing can land in a successor while a predecessor is open.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
 use anabranch_model::{Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId, StreamMap};
@@ -143,27 +144,39 @@ fn coalesce(ranges: &[KeyRange]) -> Vec<KeyRange> {
 }
 
 /// See [`ScalePlan::To`].
-fn reach(mut ranges: Vec<KeyRange>, count: usize) -> Vec<KeyRange> {
-    while ranges.len() < count {
-        let widest = (0..ranges.len()).rev().max_by_key(|&at| ranges[at].width()).expect("there is a range");
-        ranges.splice(widest..=widest, ranges[widest].divide(2));
+fn reach(ranges: Vec<KeyRange>, count: usize) -> Vec<KeyRange> {
+    let entry = |range: KeyRange| (range.width(), Reverse(range));
+    let mut widest: BinaryHeap<_> = ranges.into_iter().map(entry).collect();
+    while widest.len() < count {
+        let (_, Reverse(range)) = widest.pop().expect("there is a range");
+        widest.extend(range.divide(2).map(entry));
     }
-    merge_cheapest(
-        ranges.into_iter().map(|range| (range, range.width() as f64)).collect(),
-        count,
-        f64::INFINITY,
-    )
+    let ranges = widest.into_iter().map(|(width, Reverse(range))| (range, width as f64));
+    merge_cheapest(ranges.collect(), count, f64::INFINITY)
 }
 
 /// Merges the neighbours that cost least together, lowest keys first on a tie, until only `count` ranges are left
-/// or the next merge would cost more than `max_cost`.
-pub fn merge_cheapest(mut ranges: Vec<(KeyRange, f64)>, count: usize, max_cost: f64) -> Vec<KeyRange> {
-    while ranges.len() > count {
-        let pairs = ranges.windows(2).map(|pair| pair[0].1 + pair[1].1).enumerate();
-        let cheapest = pairs.min_by(|a, b| a.1.total_cmp(&b.1)).filter(|&(_, cost)| cost <= max_cost);
-        let Some((at, cost)) = cheapest else { break };
-        let (next, _) = ranges.remove(at + 1);
-        ranges[at] = (ranges[at].0.join(next).expect("neighbours meet"), cost);
+/// or the next merge would cost more than `max_cost`. No cost may be negative.
+pub fn merge_cheapest(ranges: Vec<(KeyRange, f64)>, count: usize, max_cost: f64) -> Vec<KeyRange> {
+    let mut by_start: BTreeMap<_, _> = ranges.into_iter().map(|it| (it.0.start(), it)).collect();
+    // The pair that meets at a key. The bits of a cost are in the same order as it is.
+    let pair_at = |by_start: &BTreeMap<u64, (KeyRange, f64)>, key: u64| {
+        let cost = by_start.range(..key).next_back()?.1.1 + by_start.get(&key)?.1;
+        Some(Reverse((cost.to_bits(), key)))
+    };
+    let mut cheapest: BinaryHeap<_> = by_start.keys().filter_map(|&key| pair_at(&by_start, key)).collect();
+    while by_start.len() > count
+        && let Some(pair @ Reverse((cost, key))) = cheapest.pop()
+        && f64::from_bits(cost) <= max_cost
+    {
+        if pair_at(&by_start, key) != Some(pair) {
+            continue;
+        }
+        let (right, _) = by_start.remove(&key).expect("it is in a pair");
+        let (_, left) = by_start.range_mut(..key).next_back().expect("it is in a pair");
+        let merged = left.0.join(right).expect("neighbours meet");
+        *left = (merged, f64::from_bits(cost));
+        cheapest.extend([merged.start(), merged.end()].into_iter().filter_map(|key| pair_at(&by_start, key)));
     }
-    ranges.into_iter().map(|(range, _)| range).collect()
+    by_start.into_values().map(|(range, _)| range).collect()
 }

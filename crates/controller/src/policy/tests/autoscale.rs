@@ -188,3 +188,19 @@ fn scale_waits_for_a_commit_only_if_commits_are_rare_and_one_comes_in_time() {
     };
     assert_eq!([waits(1), waits(10), waits(60)], [vec![], Vec::from_iter(2..30), Vec::from_iter(2..15)]);
 }
+
+#[test]
+fn the_longest_window_costs_no_more_than_a_short_one_and_is_followed() {
+    let goal = Autoscale { min_segments: 64, max_segments: 64, react_s: Autoscale::MAX_REACT_S, ..GOAL };
+    let idle =
+        KeyRange::ALL.divide(64).map(|range| Sample { range, events_per_s: 0.0, hottest_key_share: 0.0 });
+    let (mut autoscaler, idle) = (Autoscaler::default(), Vec::from_iter(idle));
+    for _ in 0..1000 {
+        assert_eq!(autoscaler.step(&idle, goal, SECOND), None);
+        assert!(autoscaler.size() <= 33 * idle.len());
+    }
+
+    let goal = Autoscale { react_s: Autoscale::MAX_REACT_S, ..GOAL };
+    let load = |second| [3000.0, 40_000.0, 3000.0][second / 1500];
+    assert_follows(goal, &run(goal, 4500, |second| (load(second), 0.0)), load);
+}

@@ -29,7 +29,7 @@ fn over_quota<T>(resource: Resource, limit: u64) -> Result<T> {
     Err(Error::OverQuota { resource, limit })
 }
 
-fn in_pieces(position: &Position, count: u32) -> Position {
+pub fn in_pieces(position: &Position, count: u32) -> Position {
     let place = |(range, offset)| Place { range, offset: Offset(offset), ..position.places[0] };
     Position { places: KeyRange::ALL.divide(count).zip(1..).map(place).collect(), ..*position }
 }

@@ -216,7 +216,7 @@ fn lag_counts_what_is_unread_in_successors_too() {
     let advance = reading(&story, &ann, 30);
     commit(&mut story, &[advance]).unwrap();
     story.scale(stream, 2).iter().for_each(|segment| story.append(segment.id, 500));
-    assert_eq!(story.state.describe_groups(None, |segment| story.lengths[&segment])[0].lag_bytes, 1070);
+    assert_eq!(story.state.describe_groups(|_| true, |segment| story.lengths[&segment])[0].lag_bytes, 1070);
 }
 
 #[test]
@@ -226,5 +226,5 @@ fn group_is_deleted_only_when_empty_or_with_its_stream() {
     assert!(matches!(story.state.groups.admit_delete(ann.group.clone()), Err(Error::Invalid(_))));
     story.enact(story.state.streams.admit_delete(stream)).unwrap();
     assert_eq!(story.status(writer), TxnStatus::Aborted(AbortReason::StreamDeleted));
-    assert_eq!(story.state.describe_groups(None, |_| Offset(0)), []);
+    assert_eq!(story.state.describe_groups(|_| true, |_| Offset(0)), []);
 }

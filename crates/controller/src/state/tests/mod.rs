@@ -11,6 +11,7 @@ mod retention;
 mod scales;
 mod shares;
 mod transactions;
+mod work;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -3,7 +3,7 @@ use super::*;
 const ROUND: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(20);
 
-fn retaining(retention: Retention) -> (Story, StreamId) {
+pub fn retaining(retention: Retention) -> (Story, StreamId) {
     let mut story = Story::default();
     let stream = story.create("payments", 1);
     story.apply(Record::ConfigureStream(stream, StreamSettings { retention, autoscale: None }));
@@ -11,7 +11,7 @@ fn retaining(retention: Retention) -> (Story, StreamId) {
 }
 
 /// Writes 100 bytes to each segment, and does what the leader does each interval. Gives the truncations.
-fn round(story: &mut Story, stream: StreamId) -> Vec<(SegmentId, u64)> {
+pub fn round(story: &mut Story, stream: StreamId) -> Vec<(SegmentId, u64)> {
     story.segments(stream).iter().for_each(|segment| story.append(segment.id, 100));
     story.pass(ROUND);
     if let Some(record) = story.state.admit_retain(story.stream(stream), story.state.clock.uptime, PATIENCE) {

@@ -1,0 +1,50 @@
+//! Estimates how much of a stream lies past a position.
+//!
+//! A segment's bytes, and those that follow it, are taken to be spread evenly over its keys. Each segment is visited once
+//! at most, however many positions are asked about, and none that is older than them all.
+
+use anabranch_model::{KeyRange, Offset, Position, Segment, SegmentId};
+
+use super::{Stream, Streams};
+
+pub struct Unread<'a> {
+    streams: &'a Streams,
+    history: &'a [SegmentId],
+    /// For each of the latest segments, the newest first: its bytes, and all that follow for its keys.
+    from_start: Vec<f64>,
+}
+
+impl<'a> Unread<'a> {
+    pub fn new(streams: &'a Streams, stream: &'a Stream) -> Self {
+        Self { streams, history: &stream.segments, from_start: Vec::new() }
+    }
+
+    pub fn bytes_after(&mut self, position: &Position, length: impl Fn(SegmentId) -> Offset) -> u64 {
+        let mut bytes = 0.0;
+        for place in &position.places {
+            self.go_back_to(place.segment.id, &length);
+            let read = place.offset.min(length(place.segment.id)).0 as f64;
+            bytes += (self.bytes_from(place.segment.id) - read) * share(place.range, place.segment);
+        }
+        bytes.round() as u64
+    }
+
+    fn go_back_to(&mut self, oldest: SegmentId, length: impl Fn(SegmentId) -> Offset) {
+        let unvisited = &self.history[..self.history.len() - self.from_start.len()];
+        for &id in unvisited.iter().rev().take_while(|&&id| id >= oldest) {
+            let life = self.streams.segment(id).expect("a stream's segments exist");
+            let successors = life.seal.iter().flat_map(|seal| &seal.successors);
+            let later = successors.map(|&next| self.bytes_from(next.id) * share(life.segment.range, next));
+            self.from_start.push(length(id).0 as f64 + later.sum::<f64>());
+        }
+    }
+
+    fn bytes_from(&self, segment: SegmentId) -> f64 {
+        self.from_start[self.history.len() - self.history.partition_point(|&id| id <= segment)]
+    }
+}
+
+/// The part of a segment's keys that are in `keys`.
+fn share(keys: KeyRange, segment: Segment) -> f64 {
+    keys.intersection(segment.range).map_or(0, KeyRange::width) as f64 / segment.range.width() as f64
+}
