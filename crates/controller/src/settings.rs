@@ -17,6 +17,8 @@ pub struct Settings {
     pub patience: Duration,
     /// The grain of timeouts, and of sharing out a group's keys.
     pub tick: Duration,
+    /// How long the leader works at one kind of thing before it turns to the next, and lets its heartbeats out.
+    pub time_slice: Duration,
     /// How often hosts report their load.
     pub report_interval: Duration,
     /// How long a container may be unable to serve before another host is given a try.
@@ -117,6 +119,7 @@ impl Default for Settings {
         Self {
             patience: Duration::from_millis(800),
             tick: Duration::from_millis(100),
+            time_slice: Duration::from_millis(10),
             report_interval: Duration::from_millis(500),
             takeover_patience: Duration::from_secs(5),
             settle_time: Duration::from_secs(5),

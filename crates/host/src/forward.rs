@@ -12,6 +12,9 @@ use anabranch_wire::calls::control::GetMap;
 use anabranch_wire::rpc::{Call, Inbound, Peer, PeerSettings, Unparsed};
 use parking_lot::Mutex;
 
+/// The controller decodes a call in one go, and can do nothing else meanwhile. A receipt for 400,000 shadows fits.
+const MAX_CALL_BYTES: usize = 4 << 20;
+
 #[derive(Default)]
 pub(crate) struct Forwarder {
     leader: Mutex<Option<Peer>>,
@@ -46,7 +49,8 @@ impl Forwarder {
     }
 
     pub async fn forward(&self, call: Unparsed) {
-        let leader = match self.leader() {
+        let size = Error::require_size("a call to the controller", call.head_bytes(), MAX_CALL_BYTES);
+        let leader = match size.and_then(|()| self.leader()) {
             Ok(leader) => leader,
             Err(error) => return call.fail(&error),
         };

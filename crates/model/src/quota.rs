@@ -81,7 +81,7 @@ impl Resource {
             Self::TransactionBytes => (Cluster, 64 << 20, Retry),
             Self::TransactionSeconds => (Cluster, 24 * 3600, Refuse),
             Self::MemberTimeoutSeconds => (Cluster, 3600, Refuse),
-            Self::WaitingCallBytes => (Cluster, 16 << 20, Retry),
+            Self::WaitingCallBytes => (Cluster, 32 << 20, Retry),
 
             Self::NamedWriters => (Container, 100_000, Refuse),
             Self::AnonymousWriters => (Container, 200_000, Retry),

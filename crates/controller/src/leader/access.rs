@@ -22,15 +22,15 @@ pub struct Rules<'a> {
     state: &'a State,
 }
 
+/// `None` is a node.
+pub fn caller_of(call: &ControlCall) -> Result<Option<OnBehalfOf>> {
+    (!call.body().is_empty()).then(|| codec::decode(call.body())).transpose()
+}
+
 impl Leader {
-    /// Gives the caller, unless that is a node.
-    pub(super) fn authorize(&self, call: &ControlCall) -> Result<Option<OnBehalfOf>> {
-        if call.body().is_empty() {
-            return Ok(None);
-        }
-        let caller: OnBehalfOf = codec::decode(call.body())?;
-        Rules { principal: &caller.principal, state: self.state() }.check(call)?;
-        Ok(Some(caller))
+    pub(super) fn authorize(&self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
+        let rules = caller.as_ref().map(|caller| Rules { principal: &caller.principal, state: self.state() });
+        rules.map_or(Ok(()), |rules| rules.check(call))
     }
 
     /// Whether a listing may show the caller what `shows` asks about.

@@ -3,9 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_model::{Autoscale, KeyRange, StreamId, TxnId};
+use anabranch_model::{KeyRange, StreamId, TxnId};
 
 use super::Leader;
+use super::backlog::Job;
 use crate::policy::{Autoscaler, Sample};
 use crate::state::State;
 
@@ -18,36 +19,37 @@ pub struct Autoscaling {
 
 impl Leader {
     /// What a throttled store takes says nothing of the load, so such times are left out.
-    pub(super) fn autoscale(&mut self) {
+    pub(super) fn schedule_autoscaling(&mut self) {
         if self.hosts.meter.was_throttled() {
             return;
         }
-        let mut autoscalers = std::mem::take(&mut self.autoscaling.autoscalers);
-        let goals =
-            self.state().streams.iter().filter_map(|stream| Some((stream.id(), stream.settings.autoscale?)));
-        for (id, goal) in goals.collect::<Vec<(StreamId, Autoscale)>>() {
-            let mut autoscaler = autoscalers.remove(&id).unwrap_or_default();
-            let stream = self.state().streams.get(id).expect("it was just listed");
-            let bytes = stream.latest.segments.iter().map(|it| self.hosts.meter.reading(it.id).sampled_bytes);
-            let (appended, readable) = bytes.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-            autoscaler.note_bytes(appended, readable);
-            let sample = stream.latest.segments.iter().map(|segment| {
-                let reading = self.hosts.meter.reading(segment.id);
-                let (events_per_s, hottest_key_share) =
-                    (reading.sampled_events_per_s, reading.hottest_key_share);
-                Sample { range: segment.range, events_per_s, hottest_key_share }
-            });
-            if let Some(ranges) =
-                autoscaler.step(&sample.collect::<Vec<_>>(), goal, self.around.settings.sample_interval)
-            {
-                self.autoscaling.put_off.insert(id, ranges);
-            }
-            if !autoscaler.awaits_commit() {
-                self.scale_with_load(id);
-            }
-            self.autoscaling.autoscalers.insert(id, autoscaler);
+        let (streams, Autoscaling { autoscalers, put_off }) =
+            (&self.journal.state().streams, &mut self.autoscaling);
+        autoscalers.retain(|&id, _| streams.get(id).is_ok_and(|stream| stream.settings.autoscale.is_some()));
+        put_off.retain(|id, _| autoscalers.contains_key(id));
+        for stream in streams.iter().filter(|stream| stream.settings.autoscale.is_some()) {
+            self.backlog.add_job(stream.owner(), Job::Autoscale(stream.id()));
         }
-        self.autoscaling.put_off.retain(|id, _| self.autoscaling.autoscalers.contains_key(id));
+    }
+
+    pub(super) fn autoscale(&mut self, id: StreamId) {
+        let Ok(stream) = self.journal.state().streams.get(id) else { return };
+        let Some(goal) = stream.settings.autoscale else { return };
+        let autoscaler = self.autoscaling.autoscalers.entry(id).or_default();
+        let (mut appended, mut readable, mut samples) = (0, 0, Vec::new());
+        for segment in &stream.latest.segments {
+            let reading = self.hosts.meter.reading(segment.id);
+            (appended, readable) = (appended + reading.sampled_bytes.0, readable + reading.sampled_bytes.1);
+            let (events_per_s, hottest_key_share) = (reading.sampled_events_per_s, reading.hottest_key_share);
+            samples.push(Sample { range: segment.range, events_per_s, hottest_key_share });
+        }
+        autoscaler.note_bytes(appended, readable);
+        if let Some(ranges) = autoscaler.step(&samples, goal, self.around.settings.sample_interval) {
+            self.autoscaling.put_off.insert(id, ranges);
+        }
+        if !autoscaler.awaits_commit() {
+            self.scale_with_load(id);
+        }
     }
 
     /// The streams whose scales wait for a commit, of those that an undecided transaction has written to.

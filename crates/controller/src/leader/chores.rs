@@ -1,10 +1,12 @@
 //! What a leader does unasked: timeouts, sweeps, retention, and sampling and evening out load.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anabranch_model::StreamId;
+use anabranch_model::{ContainerId, StreamId};
 
 use super::Leader;
+use super::backlog::Job;
 use crate::policy::Spread;
 use crate::state::{PlacementChange, Record, State, Stream, Uptime};
 
@@ -13,12 +15,14 @@ pub struct Chores {
     swept: Uptime,
     sampled: Uptime,
     retained: Uptime,
+    /// The containers over which streams are being spread, and the streams that have been.
+    evened: (Vec<ContainerId>, BTreeSet<StreamId>),
 }
 
 impl Chores {
     pub fn new(state: &State, now: Instant) -> Self {
         let uptime = state.clock.uptime;
-        Self { next_tick: now, swept: uptime, sampled: uptime, retained: uptime }
+        Self { next_tick: now, swept: uptime, sampled: uptime, retained: uptime, evened: Default::default() }
     }
 }
 
@@ -44,21 +48,26 @@ impl Leader {
 
     fn tick(&mut self) {
         self.place_containers();
+        self.start_time_slice();
         while let Some(abort) = self.state().transactions.next_timeout(self.uptime) {
             self.around.env.count("transaction_timed_out");
             self.propose(abort);
+            if self.is_out_of_time() {
+                break;
+            }
         }
         self.tend_groups();
         self.tend_scales();
         let (settings, now) = (self.around.settings.clone(), self.uptime);
         if lap(&mut self.chores.swept, settings.sweep_interval, now).is_some() {
             self.propose_any(self.state().admit_sweep(now - settings.outcome_memory));
+            self.couriers.drop_shadows_of_decided(self.journal.state());
         }
         if let Some(span) = lap(&mut self.chores.sampled, settings.sample_interval, now) {
             let streams = &self.journal.state().streams;
             self.hosts.meter.sample(span, streams);
             self.hosts.spread = Spread::measure(streams, &self.hosts.meter);
-            self.autoscale();
+            self.schedule_autoscaling();
             self.even_out_load();
         }
         if lap(&mut self.chores.retained, settings.retention_interval, now).is_some() {
@@ -79,13 +88,22 @@ impl Leader {
         let (state, bounds) = (self.state(), self.bounds());
         let cuts =
             Vec::from_iter(state.streams.iter().filter_map(|it| state.admit_retention_cut(it, &bounds)));
-        let retain =
-            |stream| self.state().admit_retain(stream, self.uptime, self.around.settings.retention_patience);
-        for record in self.state().streams.iter().filter_map(retain).collect::<Vec<_>>() {
+        cuts.into_iter().for_each(|cut| self.propose(cut));
+        for stream in
+            self.journal.state().streams.iter().filter(|stream| stream.has_expired_events(self.uptime))
+        {
+            self.backlog.add_job(stream.owner(), Job::Retain(stream.id()));
+        }
+    }
+
+    pub(super) fn retain(&mut self, id: StreamId) {
+        let (state, patience) = (self.state(), self.around.settings.retention_patience);
+        if let Some(record) =
+            state.streams.get(id).ok().and_then(|it| state.admit_retain(it, self.uptime, patience))
+        {
             self.around.env.count("retention_enforced");
             self.propose(record);
         }
-        cuts.into_iter().for_each(|cut| self.propose(cut));
     }
 
     /// Moves segments when a container comes into use or is retired, and at no other time.
@@ -96,8 +114,13 @@ impl Leader {
         if in_use == state.placement.spread_over || !is_due {
             return;
         }
-        let busy = self.streams_where(|stream| !stream.may_scale());
-        for id in self.streams_where(Stream::may_scale) {
+        if self.chores.evened.0 != in_use {
+            self.chores.evened = (in_use.clone(), BTreeSet::new());
+        }
+        self.start_time_slice();
+        for id in
+            self.streams_where(|stream| stream.may_scale() && !self.chores.evened.1.contains(&stream.id()))
+        {
             let stream = self.journal.state().streams.get(id).expect("it was just listed");
             let successors = self.hosts.spread.even_out(stream, &in_use, &self.hosts.meter);
             if !successors.is_empty() {
@@ -105,8 +128,13 @@ impl Leader {
                 self.around.env.count("segments_moved");
                 self.propose(Record::PlanScale { stream: id, request_id: None, successors });
             }
+            self.chores.evened.1.insert(id);
+            if self.is_out_of_time() {
+                break;
+            }
         }
-        if busy.is_empty() {
+        if self.state().streams.iter().all(|stream| self.chores.evened.1.contains(&stream.id())) {
+            self.chores.evened = Default::default();
             self.propose(Record::Placement(PlacementChange::SpreadOver(in_use)));
         }
     }

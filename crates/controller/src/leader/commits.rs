@@ -14,6 +14,7 @@ use anabranch_wire::rpc::Responder;
 use anabranch_wire::voucher::{Voucher, VoucherKey};
 
 use super::Leader;
+use super::backlog::Job;
 use crate::state::{Carried, Change, Record, Step};
 
 #[derive(Default)]
@@ -22,8 +23,8 @@ pub struct Commits {
     voucher_keys: BTreeMap<ContainerId, VoucherKey>,
     preparations: BTreeMap<TxnId, Preparation>,
     awaiting_publication: BTreeMap<StreamId, BTreeSet<TxnId>>,
-    /// Commits that a scale has sent back to carry again. The stream's next scale waits for them, and they wait only
-    /// for scales that have begun, so neither starves and there is no cycle.
+    /// Commits that a scale has sent back to carry again, or woken when there was no time for them. The stream's next
+    /// scale waits for them, and they wait only for scales that have begun, so neither starves and there is no cycle.
     overtaken: BTreeSet<(StreamId, TxnId)>,
     /// Each with the time at which it asked.
     callers: BTreeMap<TxnId, Vec<(Responder<Commit>, Instant)>>,
@@ -130,15 +131,26 @@ impl Leader {
     }
 
     pub(super) fn wake_commits(&mut self, stream: StreamId) {
-        self.commits
-            .awaiting_publication
-            .remove(&stream)
-            .into_iter()
-            .flatten()
-            .for_each(|txn| self.take_step(txn));
+        for txn in self.commits.awaiting_publication.remove(&stream).into_iter().flatten() {
+            let has_stepped = self.take_step(txn);
+            if let Some(preparation) = self.commits.preparations.get_mut(&txn).filter(|_| !has_stepped) {
+                preparation.carried_in.insert(stream);
+                self.commits.overtaken.insert((stream, txn));
+            }
+        }
     }
 
-    pub(super) fn take_step(&mut self, txn: TxnId) {
+    /// Returns `false` if there is no time, and the step has been left for a later turn.
+    pub(super) fn take_step(&mut self, txn: TxnId) -> bool {
+        let is_out_of_time = self.is_out_of_time();
+        match self.journal.state().transactions.owner(txn).filter(|_| is_out_of_time) {
+            Some(owner) => self.backlog.add_job(owner, Job::Commit(txn)),
+            None => self.take_step_now(txn),
+        }
+        !is_out_of_time
+    }
+
+    pub(super) fn take_step_now(&mut self, txn: TxnId) {
         let state = self.journal.state();
         let is_complete = state.transactions.get(txn).is_ok_and(|transaction| transaction.is_complete());
         let is_ready = |preparation: &&Preparation| is_complete && preparation.outstanding == 0;

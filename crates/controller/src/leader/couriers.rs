@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::{ContainerId, Error, Lsn, Offset, OrderNumber, Result, ShadowId, TxnId};
+use anabranch_model::{ContainerId, Lsn, Offset, OrderNumber, ShadowId, TxnId};
 use anabranch_platform::Task;
 use anabranch_wire::calls::orders::{Assign, Carry, CarryAhead, Obey, Obeyed, Verify};
 use tokio::sync::watch;
@@ -117,11 +117,14 @@ impl Couriers {
         self.couriers.get(&container).into_iter().for_each(|courier| courier.route.send_modify(|_| ()));
     }
 
-    pub fn require_room(&self) -> Result<()> {
-        let limit = self.around.settings.limits.queue_weight;
-        match self.couriers.iter().find(|(_, courier)| courier.unverified.len() >= limit) {
-            Some((container, _)) => Err(Error::Unavailable(format!("container {container} is far behind"))),
-            None => Ok(()),
+    /// Then those that are left are all in receipts, whose bytes are bounded.
+    pub fn drop_shadows_of_decided(&mut self, state: &State) {
+        for Courier { unverified, .. } in self.couriers.values_mut() {
+            let mut last = None;
+            unverified.retain(|(shadow, _)| {
+                last.take_if(|(txn, _)| *txn != shadow.txn);
+                last.get_or_insert_with(|| (shadow.txn, state.transactions.get(shadow.txn).is_ok())).1
+            });
         }
     }
 

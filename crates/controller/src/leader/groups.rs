@@ -10,6 +10,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::Leader;
+use super::backlog::Job;
 use crate::policy::Timers;
 use crate::state::Subject;
 
@@ -39,18 +40,27 @@ impl Leader {
         }
     }
 
+    /// Whatever there is no time for is still due at the next tick.
     pub(super) fn tend_groups(&mut self) {
+        self.start_time_slice();
         while let Some(generation) = self.attendance.poll_ends.pop_due(self.uptime) {
             self.answer_poll(generation);
+            if self.is_out_of_time() {
+                break;
+            }
         }
+        self.start_time_slice();
         while let Some(generation) = self.attendance.expiries.pop_due(self.uptime) {
             let member = self.attendance.members[&generation].clone();
             tracing::info!(group = %member.group, member = %member.member, "a member has timed out");
             self.around.env.count("member_timed_out");
             self.propose_any(self.state().groups.admit_leave(member));
+            if self.is_out_of_time() {
+                break;
+            }
         }
-        while let Some(record) = self.state().groups.next_share_out() {
-            self.propose(record);
+        for (group, owner) in self.journal.state().groups.unshared() {
+            self.backlog.add_job(owner, Job::ShareOut(group.clone()));
         }
     }
 

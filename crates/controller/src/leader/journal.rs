@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{BodyPlace, Machine, Replicated, Urgency};
-use anabranch_model::{Error, Lsn, Result};
+use anabranch_model::{Error, Lsn, Result, codec};
 use anabranch_wire::rpc::{Call, Responder};
 
 use crate::policy::Pace;
@@ -35,6 +35,8 @@ pub struct Journal {
     urgent: bool,
     /// A placement has been proposed since the last flush. Hosts hear of it once all up to that flush is durable.
     placed: bool,
+    /// An administrator is waiting for the entries before this.
+    administrator_awaits: Option<Lsn>,
     held: VecDeque<(Lsn, Answer)>,
     /// When the log last moved on, or had nothing to do, and how far it had got.
     moved: (Instant, Lsn),
@@ -51,6 +53,7 @@ impl Journal {
             vital: durable,
             urgent: false,
             placed: false,
+            administrator_awaits: None,
             held,
             moved: (now, durable),
         }
@@ -82,15 +85,19 @@ impl Journal {
     }
 
     /// For a result that the request's own record proves, or that does no harm if it is out of date.
-    pub fn answer<C: Call>(&mut self, responder: Responder<C>, result: Result<C::Reply>) {
+    pub fn answer<C: Call>(&mut self, mut responder: Responder<C>, result: Result<C::Reply>) {
         match result {
-            Ok(reply) => self.when_durable(move || responder.reply(&reply)),
+            Ok(reply) => {
+                responder.charge_more(codec::encoded_bytes(&reply));
+                self.when_durable(move || responder.reply(&reply));
+            }
             Err(_) => self.answer_freshly(responder, result),
         }
     }
 
     /// For a result that must have been true at some time after the request arrived.
-    pub fn answer_freshly<C: Call>(&mut self, responder: Responder<C>, result: Result<C::Reply>) {
+    pub fn answer_freshly<C: Call>(&mut self, mut responder: Responder<C>, result: Result<C::Reply>) {
+        responder.charge_more(codec::encoded_bytes(&result));
         self.when_confirmed(move || responder.finish(result));
     }
 
@@ -105,6 +112,21 @@ impl Journal {
     pub fn when_confirmed(&mut self, answer: impl FnOnce() + Send + 'static) {
         self.urgent = true;
         self.held.push_back((self.replicated.barrier().next(), Box::new(answer)));
+    }
+
+    /// Should the log stall short of the answers that are now held, they may have the servers' reserve.
+    pub fn allow_reserve(&mut self) {
+        self.administrator_awaits = self.held.back().map(|(lsn, _)| *lsn).max(Some(self.vital));
+    }
+
+    /// For a log that has stalled. Returns whether it did.
+    pub fn use_reserve_if_allowed(&mut self) -> bool {
+        let is_allowed = self.administrator_awaits.take().is_some_and(|lsn| lsn > self.durable());
+        if is_allowed {
+            self.replicated.barrier_at(Urgency::Relief);
+            self.urgent = true;
+        }
+        is_allowed
     }
 
     /// Has even what no one is waiting for sent.

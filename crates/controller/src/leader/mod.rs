@@ -6,6 +6,7 @@
 
 mod access;
 mod autoscaling;
+mod backlog;
 mod chores;
 mod commits;
 mod couriers;
@@ -44,8 +45,10 @@ use crate::state::{Change, Clock, Record, State, Uptime};
 
 pub use status::survey_log_servers;
 
-/// How many events, calls or answers a turn takes on, so that heartbeats go out in time under any load.
+/// How many events, calls or answers a turn takes on, even if it has time for more.
 const TURN_SIZE: usize = 256;
+/// How many calls a turn puts in the backlog. That costs little, and only there can one client's overtake another's.
+const INTAKE_SIZE: usize = 16_384;
 
 /// What a controller has whether or not it leads.
 #[derive(Clone)]
@@ -87,6 +90,7 @@ struct Leader {
     events: Events,
     /// When this turn began.
     now: Instant,
+    slice_ends: Instant,
     uptime: Uptime,
     /// The last turn that put the time in the log.
     clock_logged: Option<Instant>,
@@ -97,8 +101,7 @@ struct Leader {
     quotas: Option<QuotaStore>,
     /// Not yet acted on. Each is marked if it follows from what a host did, and so holds whatever the log does.
     changes: VecDeque<(Change, bool)>,
-    /// Calls that were waiting for a stream, and can now be tried again.
-    woken: VecDeque<ControlCall>,
+    backlog: backlog::Backlog,
     /// Whose call is being handled, unless it is a node's.
     caller: Option<OnBehalfOf>,
     hosts: hosts::Hosts,
@@ -128,8 +131,9 @@ pub async fn lead(
             return stopped;
         }
         note_standing(if leader.has_quorum { Standing::Sound } else { Standing::WithoutQuorum });
-        ready(first_event.take(), &mut events).for_each(|event| leader.handle_event(event));
-        leader.handle_calls(ready(first_call.take(), &mut calls));
+        leader.handle_events(ready(first_event.take(), &mut events).take(TURN_SIZE));
+        ready(first_call.take(), &mut calls).take(INTAKE_SIZE).for_each(|call| leader.enqueue(call));
+        leader.work_off_backlog();
         let wake_at = leader.end_turn();
         if wake_at <= leader.now || !(events.is_empty() && calls.is_empty()) {
             tokio::task::yield_now().await;
@@ -148,9 +152,9 @@ pub async fn lead(
     }
 }
 
-/// As much as one turn takes from a channel, from which `first` has been taken already.
+/// What is waiting in a channel, from which `first` has been taken already.
 fn ready<T>(first: Option<T>, rest: &mut mpsc::UnboundedReceiver<T>) -> impl Iterator<Item = T> {
-    first.into_iter().chain(std::iter::from_fn(|| rest.try_recv().ok())).take(TURN_SIZE)
+    first.into_iter().chain(std::iter::from_fn(|| rest.try_recv().ok()))
 }
 
 impl Leader {
@@ -159,13 +163,14 @@ impl Leader {
         let mut leader = Self {
             around: around.clone(),
             now,
+            slice_ends: now + around.settings.time_slice,
             uptime: state.clock.uptime,
             clock_logged: None,
             has_quorum: true,
             log_budget_bytes: replicated.log().progress().room.budget_bytes,
             quotas: env.is_shielded().then(|| QuotaStore::follow(env, around.registry.clone())),
             changes: VecDeque::new(),
-            woken: VecDeque::new(),
+            backlog: backlog::Backlog::new(),
             caller: None,
             hosts: hosts::Hosts::new(around, state, &events),
             couriers: couriers::Couriers::new(around, &events),
@@ -207,6 +212,9 @@ impl Leader {
         let (before, Settings { tick, patience, .. }) = (self.now, &self.around.settings);
         self.now = self.around.env.now();
         let is_stalled = self.journal.stalled_for(self.now) > *patience;
+        if has_quorum && is_stalled && self.journal.use_reserve_if_allowed() {
+            self.around.env.count("administrator_used_reserve");
+        }
         if has_quorum && !is_stalled && self.hosts.roster.is_reachable() {
             // A longer gap between turns means that this process was not running.
             self.uptime = self.uptime + Duration::min(self.now - before, 2 * *tick);
@@ -217,7 +225,7 @@ impl Leader {
     /// There may well be another leader, so no one should wait for this one.
     fn drop_callers(&mut self) {
         self.journal.drop_answers();
-        self.woken.clear();
+        self.backlog.drop_woken();
         self.waits.drop_callers();
         self.commits.drop_callers();
         self.attendance.drop_callers();
@@ -229,10 +237,20 @@ impl Leader {
         let next_flush = self.journal.flush(self.now);
         self.couriers.follow(&self.journal);
         let next_dispatch = self.couriers.dispatch(self.journal.state(), self.now);
-        if self.journal.release(TURN_SIZE) || !self.woken.is_empty() {
+        if self.journal.release(TURN_SIZE) || !self.backlog.is_empty() {
             return self.now;
         }
         next_flush.into_iter().chain(next_dispatch).fold(next_tick, Instant::min)
+    }
+
+    fn handle_events(&mut self, events: impl Iterator<Item = Event>) {
+        self.start_time_slice();
+        for event in events {
+            self.handle_event(event);
+            if self.is_out_of_time() {
+                break;
+            }
+        }
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -261,31 +279,21 @@ impl Leader {
         self.follow_changes();
     }
 
-    /// A woken call may have taken effect already, so only a new one can be turned away as not applied.
-    fn handle_calls(&mut self, new: impl Iterator<Item = ControlCall>) {
-        for call in self.woken.drain(..self.woken.len().min(TURN_SIZE)).collect::<Vec<_>>() {
-            self.handle_call(call);
-        }
-        for call in new {
-            match self.require_log() {
-                Err(error) if !matches!(call, ControlCall::GetStatus(_)) => call.fail(&error),
-                _ => self.handle_call(call),
-            }
-        }
+    fn require_quorum(&self) -> Result<()> {
+        let error = || Error::Unavailable("too few log servers answer the controller".into());
+        self.has_quorum.then_some(()).ok_or_else(error)
     }
 
     fn require_log(&self) -> Result<()> {
-        if !self.has_quorum {
-            return Err(Error::Unavailable("too few log servers answer the controller".into()));
-        }
-        self.journal.require_room()
+        self.require_quorum().and_then(|()| self.journal.require_room())
     }
 
-    fn handle_call(&mut self, call: ControlCall) {
-        self.caller = match self.authorize(&call) {
-            Ok(caller) => caller,
-            Err(error) => return call.fail(&error),
-        };
+    fn handle_call(&mut self, call: ControlCall, caller: Option<OnBehalfOf>) {
+        if let Err(error) = self.authorize(&call, &caller) {
+            return call.fail(&error);
+        }
+        self.caller = caller;
+        let may_use_reserve = self.may_use_reserve(&call);
         match call {
             ControlCall::CreateStream(call) => self.create_stream(call),
             ControlCall::OpenStream(call) => self.open_stream(call),
@@ -323,7 +331,9 @@ impl Leader {
             ControlCall::GetOwner(call) => self.get_owner(call),
         }
         self.caller = None;
-        self.follow_changes();
+        if may_use_reserve {
+            self.journal.allow_reserve();
+        }
     }
 
     fn propose(&mut self, record: Record) {
@@ -354,7 +364,7 @@ impl Leader {
             match change {
                 Change::Stream(stream) => self.wake_stream(stream),
                 Change::Cut(id, cut) => self.waits.answer_cut(id, &cut),
-                Change::Complete(txn) => self.take_step(txn),
+                Change::Complete(txn) => _ = self.take_step(txn),
                 Change::Ended(txn) => self.announce_outcome(txn, is_certain),
                 Change::Member(member) => self.note_member_changed(member),
             }

@@ -52,9 +52,9 @@ impl Leader {
     pub(super) fn wake_stream(&mut self, stream: StreamId) {
         self.wake_commits(stream);
         self.advance_scale(stream);
-        self.woken.extend(self.waits.calls.remove(&stream).into_iter().flatten());
+        let calls = self.waits.calls.remove(&stream).into_iter().flatten();
         let maps = self.waits.maps.remove(&stream).into_iter().flatten();
-        self.woken.extend(maps.map(|(_, call)| ControlCall::GetMap(call)));
+        calls.chain(maps.map(|(_, call)| ControlCall::GetMap(call))).for_each(|call| self.backlog.wake(call));
     }
 
     pub(super) fn create_stream(&mut self, call: Inbound<CreateStream>) {

@@ -58,7 +58,6 @@ impl Leader {
                 Err(Error::Aborted { txn, reason })
             }
             Some(_) => {
-                self.couriers.require_room()?;
                 self.propose_any(record);
                 self.verify(txn, participant, voucher);
                 Ok(())

@@ -2,6 +2,7 @@
 
 mod autoscale;
 mod caution;
+mod fair_queue;
 mod meter;
 mod pace;
 mod roster;
@@ -11,6 +12,7 @@ mod tests;
 mod timers;
 
 pub use autoscale::{Autoscaler, Sample};
+pub use fair_queue::FairQueue;
 pub use meter::Meter;
 pub use pace::Pace;
 pub use roster::Roster;

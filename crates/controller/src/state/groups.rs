@@ -176,8 +176,12 @@ impl Groups {
         }
     }
 
-    pub fn next_share_out(&self) -> Option<Record> {
-        self.unshared.first().cloned().map(Record::ShareOut)
+    pub fn unshared(&self) -> impl Iterator<Item = (&GroupName, &Owner)> {
+        self.unshared.iter().map(|name| (name, &self.groups[name].bill.owner))
+    }
+
+    pub fn admit_share_out(&self, group: GroupName) -> Option<Record> {
+        self.unshared.contains(&group).then_some(Record::ShareOut(group))
     }
 
     pub(super) fn reading(&self, stream: StreamId) -> Vec<GroupName> {

@@ -78,6 +78,11 @@ impl Stream {
         self.settings.retention != Retention::default()
     }
 
+    /// Whether its head can move on, or there is something before that to truncate.
+    pub fn has_expired_events(&self, now: Uptime) -> bool {
+        !self.retained.truncated || self.retained.expired(self.settings.retention, now) > 0
+    }
+
     pub(super) fn head_places(&self) -> usize {
         self.retained.head.offsets.len()
     }
@@ -133,7 +138,7 @@ impl State {
     pub fn admit_retain(&self, stream: &Stream, now: Uptime, patience: Duration) -> Option<Record> {
         let (retention, retained) = (stream.settings.retention, &stream.retained);
         if retained.truncated {
-            return (retained.expired(retention, now) > 0).then(|| Record::Retain(stream.id()));
+            return stream.has_expired_events(now).then(|| Record::Retain(stream.id()));
         }
         let may_wait = retention.bytes.is_none()
             && retention.age.is_some_and(|age| now.since(retained.head.at) < age.saturating_add(patience));

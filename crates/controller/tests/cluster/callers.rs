@@ -30,6 +30,11 @@ impl Caller {
         }
     }
 
+    /// As if both were clients of one host.
+    pub fn behind(self, other: &Self) -> Self {
+        Self { peer: other.peer.clone(), ..self }
+    }
+
     pub fn with_quota(mut self, resource: Resource, limit: u64) -> Self {
         self.identity.quotas.0.insert(resource, limit);
         self

@@ -84,7 +84,7 @@ async fn serve(world: &World, node: &Node, env: &Env, listener: Box<dyn Listener
     }
 }
 
-fn registry(world: &World, env: &Env) -> Registry {
+pub fn registry(world: &World, env: &Env) -> Registry {
     Location::Embedded(world.node("registry").address(PORT)).connect(env)
 }
 

@@ -1,10 +1,17 @@
 //! Whatever one client makes the controller hold, the others and the administrator go on.
 
+use anabranch_ledger::{Log, LogClient, Node};
 use anabranch_model::Right::{Admin, Read};
-use anabranch_model::{Error, ErrorKind, Position, Resource};
-use anabranch_wire::calls::control::{Abort, Advance, CreateStream, HandIn, Receipt, Scale, ScalePlan};
+use anabranch_model::{
+    ContainerId, Error, ErrorKind, LogId, OwnerEpoch, Participant, Position, Resource, TxnId,
+};
+use anabranch_wire::calls::control::{
+    Abort, Advance, Begin, Commit, CreateStream, DescribeStream, HandIn, ListTxns, Receipt, Scale, ScalePlan,
+};
+use anabranch_wire::calls::log_server::Urgency;
+use futures::future::join_all;
 
-use crate::callers::Caller;
+use crate::callers::{Caller, MINUTE};
 use crate::cluster::*;
 use crate::tills::{ONE_EVENT_BYTES, one_event};
 
@@ -61,5 +68,85 @@ fn streams_and_their_segments_are_held_to_the_quotas_that_come_with_each_call() 
         assert_eq!(create("third", 1).await, over(Resource::Streams, 2));
         let scale = Scale { request_id: ann.request_id().await, stream, plan: ScalePlan::To(10) };
         assert_eq!(ann.call(&scale).await, over(Resource::Segments, 10));
+    });
+}
+
+#[test]
+fn a_call_does_not_wait_behind_another_clients_flood() {
+    run(1, 1, async |cluster @ Cluster { world, .. }| {
+        let mallory = Caller::new(cluster, "mallory", &[(Read, "")]).await;
+        let victim = Caller::new(cluster, "victim", &[(Read, "")]).await.behind(&mallory);
+        mallory.begin().await.unwrap();
+        let leader = cluster.leader().await;
+        leader.pause();
+        let begin = |attempt| Begin { attempt, timeout: MINUTE, member: None, round: None };
+        let _flood = Vec::from_iter((0..1500).map(|_| mallory.call(&begin(mallory.attempt()))));
+        let last = victim.call(&begin(victim.attempt()));
+        world.sleep(SECOND / 10).await;
+        leader.resume();
+        let txn = last.await.unwrap().txn;
+        assert!(txn < TxnId(750), "it was handled as number {txn}");
+    });
+}
+
+#[test]
+fn waiting_calls_and_their_replies_are_bounded_and_an_abort_still_gets_through() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let (resource, limit) = (Resource::WaitingCallBytes, 20_000);
+        let mallory = Caller::new(cluster, "mallory", &[(Read, "")]).await.with_quota(resource, limit);
+        let over = Error::OverQuota { resource, limit };
+        let txn = mallory.begin().await.unwrap().txn;
+        // No receipt ever comes, so these wait.
+        let commits = join_all((0..100).map(|_| mallory.call(&Commit { txn, receipt: None, voucher: None })));
+        assert_eq!(mallory.begin().await, Err(over.clone()));
+        Caller::new(cluster, "victim", &[(Read, "")]).await.begin().await.unwrap();
+        mallory.call(&Abort { txn }).await.unwrap();
+        let waited = commits.await.into_iter().filter(|it| matches!(it, Err(Error::Aborted { .. }))).count();
+        assert!((1..50).contains(&waited), "{waited}");
+
+        let name = client.create_stream("wide", 1000, Default::default()).await.unwrap().name().clone();
+        let replies = join_all((0..10).map(|_| mallory.call(&DescribeStream { name: name.clone() }))).await;
+        assert!(replies[0].is_ok() && replies[1] == Err(over));
+    });
+}
+
+#[test]
+fn a_host_does_not_pass_on_a_call_that_would_take_long_to_decode() {
+    run(1, 1, async |cluster @ Cluster { world, .. }| {
+        let receipt = Receipt {
+            participant: Participant(0),
+            shadows: vec![Default::default(); 3 << 20],
+            advances: Vec::new(),
+        };
+        let answer =
+            cluster.peer(&world.node(HOSTS[0])).call(&HandIn { txn: TxnId(1), receipt, voucher: None });
+        assert!(matches!(answer.await, Err(Error::TooLarge { .. })));
+    });
+}
+
+#[test]
+fn an_administrator_gets_through_when_only_the_log_servers_reserve_is_left() {
+    run(1, 1, async |cluster @ Cluster { world, .. }| {
+        let ann = Caller::new(cluster, "ann", &[(Read, "")]).await;
+        let root = Caller::new(cluster, "root", &[(Admin, "")]).await;
+        let txn = ann.begin().await.unwrap().txn;
+
+        let (env, registry) = (world.env(), registry(world, &world.env()));
+        let (name, machine, address) =
+            ("hog".parse().unwrap(), "hog".parse().unwrap(), "hog:1".parse().unwrap());
+        let (id, node) = (registry.cluster().await.unwrap(), Node { name, machine, address });
+        let logs = LogClient::new(&env, &registry, id, node, Default::default());
+        let hog =
+            Log::take_over(&logs, LogId::Container(ContainerId(99)), OwnerEpoch(1), &|_| ()).await.unwrap();
+        let append = || hog.append(vec![0].into(), vec![0; 64 << 10].into(), Urgency::Control);
+        while env.timeout(20 * SECOND, hog.acknowledgement(append())).await.is_some() {}
+        while let Some(answer) = env.timeout(5 * SECOND, ann.begin()).await {
+            answer.unwrap();
+        }
+
+        let calls = async { (root.call(&ListTxns).await.unwrap(), root.call(&Abort { txn }).await) };
+        let (listed, aborted) = env.timeout(5 * SECOND, calls).await.expect("the administrator is answered");
+        assert_eq!((listed[0].txn, aborted), (txn, Ok(())));
+        assert!(world.count("administrator_used_reserve") > 0);
     });
 }

@@ -1,10 +1,15 @@
 //! A bound on a queue may delay work, but must not starve it.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use anabranch_client::{Retention, ScalePlan, StreamSettings};
+use anabranch_client::{Error, Retention, ScalePlan, StreamSettings};
 use anabranch_sim::pipeline::{Draft, Tuning};
+use anabranch_wire::calls::control::{Abort, Attempt, Begin};
+use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
+use futures::FutureExt;
+use futures::future::{join_all, select};
 
 use crate::rig::{AGES, Rig};
 
@@ -59,5 +64,50 @@ fn retention_reaches_the_last_stream_though_the_first_ones_fill_the_queues() {
             (head.places[0].offset.0 > 0).then_some(()).ok_or(format!("the head is at {head:?}"))
         };
         rig.deployment.require("truncation", has_moved).await;
+    });
+}
+
+#[test]
+fn a_leader_that_has_time_for_only_one_thing_in_each_turn_gets_everything_done() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.controller.time_slice = Duration::ZERO;
+        let rig = Rig::start(&world, tuning, 2).await;
+        let commits = join_all((0..10).map(async |_| {
+            for _ in 0..5 {
+                rig.commit(&mut rig.begin_filled(AGES, 10).await).await.unwrap();
+            }
+        }));
+        let scales = async {
+            for count in [7, 3, 1].into_iter().cycle() {
+                rig.stream.scale(ScalePlan::To(count)).await.unwrap();
+            }
+        };
+        let (commits, scales) = (pin!(commits), pin!(scales));
+        rig.deployment.finish("the commits", select(commits, scales).map(Ok)).await;
+        assert!(world.count("turn_ran_out_of_time") > 100 && world.count("commit_awaited_publication") > 0);
+        assert_eq!(rig.audit().await, 500);
+    });
+}
+
+#[test]
+fn a_log_that_is_far_behind_turns_away_new_transactions_but_not_aborts() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.controller.log.max_unacknowledged_bytes = 0;
+        let rig = Rig::start(&world, tuning, 1).await;
+        let txn = rig.begin_filled(AGES, 1).await.id();
+        let settings = PeerSettings { cluster: None, patience: AGES };
+        let leader = Peer::new(&world.env(), rig.leader().await.node.address(7400), settings);
+        let begin = |attempt| leader.call(&Begin { attempt, timeout: AGES, member: None, round: None });
+        rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.pause());
+        let _unacknowledged = begin(Attempt(1));
+        world.sleep(Duration::from_millis(20)).await;
+        let abort = leader.call(&Abort { txn });
+        assert!(
+            matches!(begin(Attempt(2)).await, Err(Error::Unavailable(why)) if why.contains("far behind"))
+        );
+        rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.resume());
+        assert_eq!(abort.await, Ok(()));
     });
 }

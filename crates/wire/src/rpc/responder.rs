@@ -2,6 +2,7 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anabranch_model::{Error, Result, codec};
 use anabranch_platform::Lull;
@@ -21,7 +22,20 @@ pub struct Inbound<C> {
 
 pub struct Responder<C> {
     debt: Debt,
+    charge: Option<Charge>,
     call: PhantomData<fn(C)>,
+}
+
+/// Bytes that count in an account for as long as a call is unanswered.
+struct Charge {
+    account: Arc<AtomicU64>,
+    bytes: u64,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.account.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 impl<C: Call> Responder<C> {
@@ -41,6 +55,20 @@ impl<C: Call> Responder<C> {
         match result {
             Ok(reply) => self.reply(&reply),
             Err(error) => self.fail(&error),
+        }
+    }
+
+    /// Adds the call's bytes to `account` until it is answered, for a server that bounds each of many clients.
+    pub fn charge_to(&mut self, account: &Arc<AtomicU64>) {
+        self.charge = Some(Charge { account: account.clone(), bytes: 0 });
+        self.charge_more(self.debt.cost.kept_bytes);
+    }
+
+    /// For a reply that is kept until it may be sent.
+    pub fn charge_more(&mut self, bytes: usize) {
+        if let Some(charge) = &mut self.charge {
+            charge.bytes += bytes as u64;
+            charge.account.fetch_add(bytes as u64, Relaxed);
         }
     }
 
@@ -108,6 +136,10 @@ impl Unparsed {
         self.frame.header.method
     }
 
+    pub fn head_bytes(&self) -> usize {
+        self.frame.head.len()
+    }
+
     pub fn peek<C: Call>(&self) -> Result<C> {
         codec::decode(&self.frame.head)
     }
@@ -124,7 +156,7 @@ impl Unparsed {
     pub fn parse<C: Call>(self) -> Option<Inbound<C>> {
         match self.peek() {
             Ok(request) => {
-                let responder = Responder { debt: self.debt, call: PhantomData };
+                let responder = Responder { debt: self.debt, charge: None, call: PhantomData };
                 Some(Inbound { request, body: self.frame.body, responder })
             }
             Err(error) => {

@@ -40,6 +40,12 @@ macro_rules! service {
                 }
             }
 
+            pub fn charge_to(&mut self, account: &::std::sync::Arc<::std::sync::atomic::AtomicU64>) {
+                match self {
+                    $(Self::$call(call) => call.responder.charge_to(account),)*
+                }
+            }
+
             /// Turns the call away, whichever it is.
             pub fn fail(self, error: &::anabranch_model::Error) {
                 match self {

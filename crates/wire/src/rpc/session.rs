@@ -31,6 +31,8 @@ const LULL_AFTER_CALLS: u32 = 48;
 #[derive(Clone, Copy)]
 pub(super) struct Cost {
     bytes: usize,
+    /// As it came, with what keeping it costs.
+    pub kept_bytes: usize,
     at_worst_bytes: usize,
     is_at_leisure: bool,
 }
@@ -89,6 +91,7 @@ impl Session {
         let stream_bytes = if frame.header.credit_bytes > 0 { STREAM_OVERHEAD_BYTES } else { 0 };
         Cost {
             bytes: if self.seat.is_some() { bytes } else { frame.body.len() },
+            kept_bytes: bytes,
             at_worst_bytes: bytes + stream_bytes + HEAD_GROWTH * frame.head.len(),
             is_at_leisure: frame.header.is_at_leisure,
         }

@@ -1,4 +1,5 @@
 mod autoscale;
+mod fair_queue;
 mod meter;
 mod roster;
 mod spread;

@@ -274,7 +274,8 @@ impl Story {
     }
 
     fn share_out(&mut self) {
-        self.enact(Ok(self.state.groups.next_share_out())).unwrap();
+        let first = self.state.groups.unshared().next().map(|(group, _)| group.clone());
+        self.enact(Ok(first.and_then(|group| self.state.groups.admit_share_out(group)))).unwrap();
     }
 
     /// Joins, and waits for the keys to be shared out.

@@ -1,0 +1,160 @@
+//! The work that clients cause, waiting for its turn.
+//!
+//! A leader that is busy for a second is deposed, and so is the next. So whatever can be long, or can come in great
+//! numbers, waits here in pieces: calls, decisions, and the chores of each stream and group. A turn takes pieces only
+//! until its time is up, and takes them fairly among the clients that they belong to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anabranch_model::{Error, GroupName, Resource, Result, StreamId, TxnId};
+use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
+
+use super::access::caller_of;
+use super::{Leader, TURN_SIZE};
+use crate::policy::FairQueue;
+use crate::state::Owner;
+
+pub struct Backlog {
+    queue: FairQueue<Owner, Work>,
+    /// Those that are in the queue.
+    jobs: BTreeSet<Job>,
+    /// Of each client's unanswered calls, here or anywhere else in the leader, and of their replies.
+    waiting_bytes: BTreeMap<Owner, Arc<AtomicU64>>,
+}
+
+enum Work {
+    Call(ControlCall, Option<OnBehalfOf>),
+    /// It was waiting for a stream. It may have taken effect already, so it cannot be turned away as not applied.
+    Woken(ControlCall, Option<OnBehalfOf>),
+    Job(Job),
+}
+
+/// Each looks at the state afresh, so one that is asked for twice is queued once.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Job {
+    Commit(TxnId),
+    ShareOut(GroupName),
+    Autoscale(StreamId),
+    Retain(StreamId),
+}
+
+impl Backlog {
+    pub fn new() -> Self {
+        Self { queue: FairQueue::new(), jobs: BTreeSet::new(), waiting_bytes: BTreeMap::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn add_job(&mut self, owner: &Owner, job: Job) {
+        if self.jobs.insert(job.clone()) {
+            self.queue.push(owner.clone(), Work::Job(job));
+        }
+    }
+
+    pub fn wake(&mut self, call: ControlCall) {
+        let caller = caller_of(&call).expect("it was read before");
+        self.queue.push(client_of(&caller), Work::Woken(call, caller));
+    }
+
+    pub fn drop_woken(&mut self) {
+        self.queue.retain(|work| !matches!(work, Work::Woken(..)));
+    }
+}
+
+impl Leader {
+    /// Starts one part of a turn. Each part does one piece of its work at least, so that none starves another.
+    pub(super) fn start_time_slice(&mut self) {
+        self.slice_ends = self.around.env.now() + self.around.settings.time_slice;
+    }
+
+    pub(super) fn is_out_of_time(&self) -> bool {
+        self.around.env.now() >= self.slice_ends
+    }
+
+    pub(super) fn enqueue(&mut self, mut call: ControlCall) {
+        let caller = match caller_of(&call) {
+            Ok(caller) => caller,
+            Err(error) => return call.fail(&error),
+        };
+        call.charge_to(self.backlog.waiting_bytes.entry(client_of(&caller)).or_default());
+        match self.require_room_for(&call, &caller) {
+            Ok(()) => self.backlog.queue.push(client_of(&caller), Work::Call(call, caller)),
+            Err(error) => call.fail(&error),
+        }
+    }
+
+    pub(super) fn work_off_backlog(&mut self) {
+        self.start_time_slice();
+        for _ in 0..TURN_SIZE {
+            let Some((client, work)) = self.backlog.queue.pop() else { return };
+            let began = self.around.env.now();
+            match work {
+                Work::Call(call, caller) => match self.require_room_for(&call, &caller) {
+                    Ok(()) => self.handle_call(call, caller),
+                    Err(error) => call.fail(&error),
+                },
+                Work::Woken(call, caller) => self.handle_call(call, caller),
+                Work::Job(job) => self.do_job(job),
+            }
+            self.follow_changes();
+            let ended = self.around.env.now();
+            self.backlog.queue.charge(client, ended - began);
+            if ended >= self.slice_ends {
+                return self.around.env.count("turn_ran_out_of_time");
+            }
+        }
+    }
+
+    fn do_job(&mut self, job: Job) {
+        self.backlog.jobs.remove(&job);
+        match job {
+            Job::Commit(txn) => self.take_step_now(txn),
+            // These are asked for again and again.
+            _ if self.require_log().is_err() => {}
+            Job::ShareOut(group) => self.propose_any(self.state().groups.admit_share_out(group)),
+            Job::Autoscale(stream) => self.autoscale(stream),
+            Job::Retain(stream) => self.retain(stream),
+        }
+    }
+
+    /// Only a call that adds to the state is turned away by a log that is behind. An abort is not held to a quota
+    /// either, since it is what answers a client's waiting commits.
+    fn require_room_for(&self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
+        match call {
+            ControlCall::GetStatus(_) => {}
+            _ if adds_to_state(call) => self.require_log()?,
+            _ => self.require_quorum()?,
+        }
+        let resource = Resource::WaitingCallBytes;
+        let bytes = self.backlog.waiting_bytes[&client_of(caller)].load(Relaxed);
+        let limit = self.around.settings.limits.total(resource);
+        match caller {
+            _ if matches!(call, ControlCall::Abort(_)) => Ok(()),
+            Some(caller) => caller.quotas.require(resource, bytes),
+            None => (bytes <= limit).then_some(()).ok_or(Error::ClusterFull { resource, limit }),
+        }
+    }
+
+    /// Whether the call in hand is one with which an administrator finds out what is wrong, or frees something.
+    pub(super) fn may_use_reserve(&self, call: &ControlCall) -> bool {
+        use ControlCall as C;
+        let is_from_host = matches!(call, C::Identify(_) | C::GetOwner(_) | C::GetMap(_));
+        let has_certificate = self.around.env.is_shielded() && !is_from_host;
+        !adds_to_state(call)
+            && self.caller.as_ref().map_or(has_certificate, |it| it.principal.is_cluster_admin())
+    }
+}
+
+fn client_of(caller: &Option<OnBehalfOf>) -> Owner {
+    caller.as_ref().map(|caller| caller.principal.client.clone())
+}
+
+fn adds_to_state(call: &ControlCall) -> bool {
+    use ControlCall as C;
+    matches!(call, C::CreateStream(_) | C::Scale(_) | C::TakeCut(_) | C::JoinGroup(_) | C::Release(_))
+        || matches!(call, C::Begin(_) | C::JoinTxn(_) | C::Renew(_) | C::HandIn(_) | C::Commit(_))
+}
