@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use anabranch_model::{Error, Principal, Secret};
+use anabranch_model::{ClientId, Error, Principal, Secret};
 use anabranch_platform::{Env, Socket};
 use anabranch_registry::{Registry, Tokens};
 use anabranch_tls::{Credentials, NodeCerts};
@@ -11,6 +11,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 
+use crate::connections::{Busy, Connection};
 use crate::failure::{Answer, Failure};
 
 pub struct Guard {
@@ -39,6 +40,10 @@ pub(crate) struct Bearer {
 }
 
 impl Bearer {
+    pub fn client(&self) -> ClientId {
+        ClientId::of(&self.principal.client)
+    }
+
     /// `None` only if the node is not secure.
     pub async fn of(request: &Parts) -> Answer<Option<Self>> {
         let Some(guard) = request.extensions.get::<Arc<Guard>>() else { return Ok(None) };
@@ -60,14 +65,21 @@ impl Bearer {
     }
 }
 
+/// For a request whose token has been accepted.
+pub(crate) fn mark_busy(request: &Parts) -> Option<Busy> {
+    request.extensions.get::<Arc<Connection>>()?.busy()
+}
+
 /// Proof that the request may see the whole cluster.
-pub(crate) struct Observer;
+pub(crate) struct Observer {
+    _busy: Option<Busy>,
+}
 
 impl<S: Sync> FromRequestParts<S> for Observer {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
         Bearer::of(parts).await?.iter().try_for_each(|bearer| bearer.principal.require_monitor())?;
-        Ok(Self)
+        Ok(Self { _busy: mark_busy(parts) })
     }
 }

@@ -5,6 +5,7 @@
 //! runs on real machines alone, and not in the simulator.
 
 pub mod api;
+mod connections;
 mod failure;
 mod guard;
 pub mod json;

@@ -5,19 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_platform::{Backoff, Env, Listener, Socket};
-use axum::http::StatusCode;
+use axum::http::{Request, StatusCode};
 use axum::{Extension, Router};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::sync::Semaphore;
 use tokio_io_timeout::TimeoutWriter;
 
 use crate::Guard;
+use crate::connections::{Connection, Connections};
 use crate::failure::Failure;
 
-/// Further ones wait to be accepted.
-const MAX_CONNECTIONS: usize = 2048;
 /// Also the most that a request's head may take, with the positions in its address.
 const BUFFER_BYTES: usize = 64 << 10;
 /// How long a client may take to send a head or a body, or go without reading any of an answer.
@@ -40,15 +39,25 @@ pub async fn serve(
             Failure::refusal(StatusCode::METHOD_NOT_ALLOWED, "that path does not take this method")
         });
     let routes = guard.iter().fold(routes, |routes, guard| routes.layer(Extension(guard.clone())));
-    let (places, mut backoff) = (Arc::new(Semaphore::new(MAX_CONNECTIONS)), Backoff::default());
+    let (connections, mut backoff) = (Arc::new(Connections::default()), Backoff::default());
     loop {
-        let place = places.clone().acquire_owned().await;
         match listener.accept().await {
             Ok(socket) => {
                 backoff.reset();
-                let conversation = converse(env.clone(), socket, guard.clone(), routes.clone());
-                env.spawn(async move { (conversation.await, place) }).detach();
+                let connection = connections.admit(&env).await;
+                let conversation =
+                    converse(env.clone(), socket, guard.clone(), routes.clone(), connection.clone());
+                env.spawn(async move {
+                    tokio::select! {
+                        biased;
+                        () = connection.evicted() => {}
+                        () = conversation => {}
+                    }
+                })
+                .detach();
             }
+            // The process may run out of descriptors before it has its most connections.
+            Err(_) if connections.evict_one(&env) => tokio::task::yield_now().await,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
                 backoff.wait(&env).await;
@@ -57,7 +66,13 @@ pub async fn serve(
     }
 }
 
-async fn converse(env: Env, socket: Socket, guard: Option<Arc<Guard>>, routes: Router) {
+async fn converse(
+    env: Env,
+    socket: Socket,
+    guard: Option<Arc<Guard>>,
+    routes: Router,
+    connection: Arc<Connection>,
+) {
     let socket = match guard {
         Some(guard) => env.timeout(PATIENCE, guard.accept(socket)).await,
         None => Some(Ok(socket)),
@@ -65,15 +80,17 @@ async fn converse(env: Env, socket: Socket, guard: Option<Arc<Guard>>, routes: R
     let Some(Ok(Socket { reader, writer, .. })) = socket else { return };
     let mut writer = TimeoutWriter::new(writer);
     writer.set_timeout(Some(PATIENCE));
-    let connection = http1::Builder::new()
+    let routes = TowerToHyperService::new(routes);
+    let service = service_fn(|mut request: Request<_>| {
+        request.extensions_mut().insert(connection.clone());
+        routes.call(request)
+    });
+    let served = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(
-            TokioIo::new(tokio::io::join(reader, Box::pin(writer))),
-            TowerToHyperService::new(routes),
-        );
-    if let Err(error) = connection.await {
+        .serve_connection(TokioIo::new(tokio::io::join(reader, Box::pin(writer))), service);
+    if let Err(error) = served.await {
         tracing::debug!(%error, "an HTTP connection failed");
     }
 }

@@ -17,6 +17,12 @@ use crate::{ClientId, ClientName, Error, Result};
 #[strum(serialize_all = "kebab-case")]
 pub enum Resource {
     Connections,
+    /// Those under way, followers included.
+    HttpRequests,
+    /// Reads and followers.
+    HttpReaders,
+    /// Of requests that have not been answered.
+    HttpBodyBytes,
 
     Streams,
     /// In its streams' latest epochs, or planned for their next.
@@ -71,6 +77,9 @@ impl Resource {
         use {AtQuota::*, Scope::*};
         let (scope, default, at_quota) = match self {
             Self::Connections => (Host, 100_000, Retry),
+            Self::HttpRequests => (Host, 256, Retry),
+            Self::HttpReaders => (Host, 16, Retry),
+            Self::HttpBodyBytes => (Host, 16 << 20, Retry),
 
             Self::Streams => (Cluster, 1_000, Refuse),
             Self::Segments => (Cluster, 50_000, Refuse),

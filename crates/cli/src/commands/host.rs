@@ -92,8 +92,8 @@ pub fn run(settings: &Settings) -> Result<()> {
         let storage = settings.long_term.connect(&env)?;
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
-        let routes = api::routes(&env, node.address.clone()).merge(monitor::routes(&env, None));
         let registry = settings.registry.connect(&env);
+        let routes = api::routes(&env, node.address.clone(), &registry).merge(monitor::routes(&env, None));
         settings.node.serve_http(&env, Some(&registry), routes).await?;
         announce(&listener.address());
         Ok(anabranch_host::run(&env, node, registry, storage, listener, chosen).await?)

@@ -2,6 +2,7 @@
 
 mod api;
 mod browser;
+mod crowding;
 mod curl;
 mod deploy;
 mod documents;

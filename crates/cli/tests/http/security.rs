@@ -13,7 +13,7 @@ use crate::curl::{curl, get};
 use crate::openapi::{Api, TOUR};
 use crate::{address, in_repository, site_with, url, wait_until};
 
-fn secure_site() -> Site {
+pub fn secure_site() -> Site {
     site_with(|plan| Plan { secure: true, ..plan })
 }
 
@@ -23,14 +23,14 @@ pub fn token(site: &Site, client: &str, right: Right, prefix: &str) -> Secret {
     site.run(site.client.create_token(principal)).unwrap()
 }
 
-fn showing(site: &Site, role: Role, token: Option<&str>) -> Api {
+pub fn showing(site: &Site, role: Role, token: Option<&str>) -> Api {
     let ca = site.cluster.certs.as_ref().unwrap().join("ca.pem");
     let mut flags = vec!["--cacert".into(), ca.display().to_string()];
     flags.extend(token.into_iter().flat_map(|token| ["--oauth2-bearer".into(), token.into()]));
     Api { url: format!("https://{}", address(site, role, 0)), flags }
 }
 
-fn status(api: &Api, path: &str) -> u16 {
+pub fn status(api: &Api, path: &str) -> u16 {
     let url = format!("{}{path}", api.url);
     curl(&api.flags.iter().chain([&url]).map(String::as_str).collect::<Vec<_>>(), b"").status
 }

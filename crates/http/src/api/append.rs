@@ -44,7 +44,7 @@ pub async fn event(
     State(gateway): State<Arc<Gateway>>,
     target: Target,
     Parameters(options): Parameters<Options>,
-    Received { bytes, room: _room }: Received,
+    Received { bytes }: Received,
 ) -> Answer {
     let mut batch = Batch::new(options)?;
     batch.push(&gateway, Given { payload: bytes.into(), ..Given::default() })?;
@@ -56,7 +56,7 @@ pub async fn batch(
     State(gateway): State<Arc<Gateway>>,
     target: Target,
     Parameters(options): Parameters<Options>,
-    Received { bytes, room: _room }: Received,
+    Received { bytes }: Received,
 ) -> Answer {
     let mut batch = Batch::new(options)?;
     for (number, line) in (1..).zip(bytes.trim_ascii_end().split(|&byte| byte == b'\n')) {

@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
 use super::Gateway;
+use super::admission::Admitted;
 use crate::failure::{Answer, Failure};
-use crate::guard::Bearer;
 use crate::json::invalid;
 
 const CALLERS: usize = 64;
@@ -57,8 +57,8 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
-        let (Callers(Recent(callers)), bearer) = (&gateway.callers, Bearer::of(parts).await?);
-        let token = bearer.as_ref().map(|bearer| bearer.token.hash());
+        let (Callers(Recent(callers)), bearer) = (&gateway.callers, Admitted::of(parts).bearer());
+        let token = bearer.map(|bearer| bearer.token.hash());
         if let Some(caller) = callers.lock().get(&token) {
             return Ok(caller.clone());
         }
@@ -66,7 +66,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             write_buffer_bytes: WRITE_BUFFER_BYTES,
             write_deadline: Some(DEADLINE),
             call_deadline: Some(DEADLINE),
-            credentials: bearer.map(|bearer| bearer.credentials),
+            credentials: bearer.map(|bearer| bearer.credentials.clone()),
             ..Settings::default()
         };
         assert_eq!(

@@ -1,5 +1,6 @@
 //! The HTTP API: a gateway over the Rust client. It keeps nothing that matters, so any host can take any request.
 
+mod admission;
 mod append;
 mod body;
 mod caller;
@@ -11,13 +12,13 @@ use std::sync::Arc;
 
 use anabranch_model::Address;
 use anabranch_platform::Env;
-use axum::Router;
+use anabranch_registry::{QuotaStore, Registry};
 use axum::extract::{FromRequestParts, Query};
 use axum::http::header;
 use axum::http::request::Parts;
 use axum::routing::{get, post, put};
+use axum::{Router, middleware};
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 
 use crate::failure::{Answer, Failure};
 use crate::json::invalid;
@@ -28,21 +29,19 @@ struct Gateway {
     env: Env,
     host: Address,
     callers: caller::Callers,
-    body_room: Arc<Semaphore>,
-    reader_room: Arc<Semaphore>,
+    limits: Arc<admission::Limits>,
 }
 
 /// `host` is where this host takes clients.
-pub fn routes(env: &Env, host: Address) -> Router {
-    let gateway = Gateway {
+pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
+    let quotas = env.is_shielded().then(|| QuotaStore::follow(env, registry.clone()));
+    let gateway = Arc::new(Gateway {
         env: env.clone(),
         host,
         callers: caller::Callers::default(),
-        body_room: Arc::new(Semaphore::new(body::ROOM_BYTES)),
-        reader_room: Arc::new(Semaphore::new(read::MAX_READERS)),
-    };
+        limits: admission::Limits::new(quotas),
+    });
     Router::new()
-        .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .route("/v1/streams", get(streams::list).post(streams::create))
         .route("/v1/streams/{stream}", get(streams::describe).delete(streams::delete))
         .route("/v1/streams/{stream}/settings", put(streams::configure))
@@ -52,7 +51,9 @@ pub fn routes(env: &Env, host: Address) -> Router {
         .route("/v1/streams/{stream}/batch", post(append::batch))
         .route("/v1/streams/{stream}/follow", get(read::follow))
         .route("/v1/streams/{stream}/writer", post(writers::open).delete(writers::forget))
-        .with_state(Arc::new(gateway))
+        .route_layer(middleware::from_fn_with_state(gateway.clone(), admission::admit))
+        .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
+        .with_state(gateway)
 }
 
 /// A request's query. One that is misspelt is refused, since a lost `writer` would mean duplicates.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{ReadOptions, Reader, Start, Stream};
-use anabranch_model::{Error, Result, Token};
+use anabranch_model::{Error, Resource, Result, Token};
 use anabranch_platform::Env;
 use axum::body::Body;
 use axum::extract::State;
@@ -13,14 +13,13 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
-use tokio::sync::OwnedSemaphorePermit;
 
+use super::admission::Admitted;
 use super::caller::{DEADLINE, Target};
 use super::{Gateway, Parameters};
 use crate::failure::{Answer, Failure};
 use crate::json::{self, invalid};
 
-pub const MAX_READERS: usize = 64;
 const READ_AHEAD_BYTES: u32 = 1 << 20;
 const FULL_PAGE_BYTES: usize = 1 << 20;
 const DEFAULT_PAGE_EVENTS: usize = 1000;
@@ -38,32 +37,35 @@ pub struct Options {
 /// One page, which stops at `until`, or at a cut that is taken now.
 pub async fn page(
     State(gateway): State<Arc<Gateway>>,
+    admitted: Admitted,
     target: Target,
     Parameters(options): Parameters<Options>,
 ) -> Answer<Response> {
     let read = async |stream| {
-        let mut pages = Pages::open(&gateway, &stream, options, false).await?;
+        let mut pages = Pages::open(&gateway, admitted, &stream, options, false).await?;
         match pages.next(DEADLINE).await? {
             page if page.events.is_empty() && !page.done => {
                 Err(Error::Unavailable("no host has answered".into()))
             }
-            page => Ok((pages.render(&page), pages.room)),
+            page => Ok((pages.render(&page), pages.admitted)),
         }
     };
-    let (page, room) = read(target.open().await?).await.map_err(Failure::harmless)?;
+    let (page, admitted) = read(target.open().await?).await.map_err(Failure::harmless)?;
     // The room is held for as long as the page is, however slowly that is taken.
-    let body = bytes::Bytes::from_owner(Held(page, room));
+    let body = bytes::Bytes::from_owner(Held(page, admitted));
     Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }
 
 /// A page on each line, as events come. The first is empty, and tells where the reader starts.
 pub async fn follow(
     State(gateway): State<Arc<Gateway>>,
+    admitted: Admitted,
     target: Target,
     Parameters(options): Parameters<Options>,
 ) -> Answer<Response> {
-    let pages =
-        Pages::open(&gateway, &target.open().await?, options, true).await.map_err(Failure::harmless)?;
+    let pages = Pages::open(&gateway, admitted, &target.open().await?, options, true)
+        .await
+        .map_err(Failure::harmless)?;
     let first = pages.render(&Page::default());
     let rest = stream::unfold(Some(pages), async |pages| {
         let mut pages = pages?;
@@ -76,7 +78,7 @@ pub async fn follow(
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
 }
 
-struct Held(String, #[expect(dead_code, reason = "it is given back when dropped")] OwnedSemaphorePermit);
+struct Held(String, #[expect(dead_code, reason = "it is given back when dropped")] Admitted);
 
 impl AsRef<[u8]> for Held {
     fn as_ref(&self) -> &[u8] {
@@ -94,14 +96,18 @@ struct Pages {
     env: Env,
     reader: Reader,
     limit: usize,
-    room: OwnedSemaphorePermit,
+    admitted: Admitted,
 }
 
 impl Pages {
-    async fn open(gateway: &Gateway, stream: &Stream, options: Options, follows: bool) -> Result<Self> {
-        let room = gateway.reader_room.clone().try_acquire_owned();
-        let room =
-            room.map_err(|_| Error::Unavailable(format!("this host has {MAX_READERS} readers already")))?;
+    async fn open(
+        gateway: &Gateway,
+        admitted: Admitted,
+        stream: &Stream,
+        options: Options,
+        follows: bool,
+    ) -> Result<Self> {
+        admitted.take(Resource::HttpReaders, 1)?;
         let position = |token: Token| token.position_in(stream.id(), stream.name());
         let from = match options.from.as_deref() {
             None | Some("head") => Start::Head,
@@ -117,7 +123,7 @@ impl Pages {
         };
         let wanted = ReadOptions { from, until, buffer_bytes: READ_AHEAD_BYTES, ..ReadOptions::default() };
         let limit = options.limit.map_or(DEFAULT_PAGE_EVENTS, usize::from);
-        Ok(Self { env: gateway.env.clone(), reader: stream.reader(wanted).await?, limit, room })
+        Ok(Self { env: gateway.env.clone(), reader: stream.reader(wanted).await?, limit, admitted })
     }
 
     /// Empty if no event comes in time, which also finds out a follower that has vanished.
