@@ -17,6 +17,9 @@ use super::marks::{MarkUpdate, Marks};
 use super::run::{Extent, ObjectNumber, Run, RunId};
 use super::{Limits, Record, SegmentState, Shadow, State};
 
+/// So many take about as much memory as is allowed for a shadow.
+const EXTENTS_PER_WEIGHT: usize = 32;
+
 pub(crate) struct Verdict {
     /// `None` if the append is not stored.
     pub record: Option<Record>,
@@ -59,11 +62,13 @@ impl State {
         Ok(verdict)
     }
 
-    /// Refuses to begin a shadow beyond the limit. Waiting would not help transactions that each hold a part of the
+    /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions that each hold a part of the
     /// room. Carried pieces count but are never refused, since a commit needs them, and then frees them.
     pub fn require_room_for_shadow(&self, append: &Append, limits: &Limits) -> Result<()> {
-        let Source::Shadow { txn, participant, offset: Offset(0) } = append.source else { return Ok(()) };
-        if self.shadow(ShadowId { txn, origin: append.segment, participant }).is_some() {
+        let Source::Shadow { txn, participant, .. } = append.source else { return Ok(()) };
+        let found =
+            self.shadows.get(&(ShadowId { txn, origin: append.segment, participant }, append.segment));
+        if found.is_some_and(|shadow| weight_once_longer(self.runs.get(shadow.run)) <= shadow.weight) {
             return Ok(());
         }
         let client = append.caller.client;
@@ -205,12 +210,11 @@ impl State {
     fn advance_shadow(&mut self, id: SegmentId, shadow: ShadowId, client: ClientId, mark: Offset) -> RunId {
         let segment = self.segments.get_mut(&id).expect("an append was judged");
         segment.shadow_appends += u64::from(shadow.origin == id);
-        let create = || {
-            self.shadows_held.change(client, 0, 1);
-            Shadow { client, run: self.runs.create(segment.stream, id), mark }
-        };
+        let create = || Shadow { client, weight: 0, run: self.runs.create(segment.stream, id), mark };
         let shadow = self.shadows.entry((shadow, id)).or_insert_with(create);
-        shadow.mark = mark;
+        let weight = weight_once_longer(self.runs.get(shadow.run));
+        self.shadows_held.change(shadow.client, shadow.weight, weight);
+        (shadow.mark, shadow.weight) = (mark, weight);
         shadow.run
     }
 
@@ -226,6 +230,11 @@ impl State {
             .filter(|((shadow, beside), _)| shadow.origin == *beside)
             .map(|((id, _), shadow)| (*id, shadow.mark))
     }
+}
+
+/// How many shadows this one counts as, after one more append. Its index stays in memory until it is merged.
+fn weight_once_longer(run: &Run) -> u64 {
+    (run.tiered.len() + run.logged.len() + 1).div_ceil(EXTENTS_PER_WEIGHT) as u64
 }
 
 /// A bad event would be met by every reader, and could hide those behind it, so none is let in.

@@ -61,6 +61,8 @@ pub(crate) struct State {
 struct Shadow {
     /// Whom it counts against. A carried piece counts only towards the total.
     client: ClientId,
+    /// How many shadows it counts as.
+    weight: u64,
     run: RunId,
     /// How much of the original shadow is accounted for. For the original, that is its length.
     mark: Offset,
@@ -69,7 +71,7 @@ struct Shadow {
 impl Shadow {
     fn discard(self, runs: &mut Runs, held: &mut Holdings) {
         runs.remove(self.run);
-        held.change(self.client, 1, 0);
+        held.change(self.client, self.weight, 0);
     }
 }
 

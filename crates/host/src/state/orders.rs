@@ -62,7 +62,7 @@ impl State {
                     id.txn
                 );
             };
-            self.shadows_held.change(shadow.client, 1, 0);
+            self.shadows_held.change(shadow.client, shadow.weight, 0);
             self.runs.cut_to(shadow.run, piece.length.0);
             self.segments.get_mut(&piece.segment).expect(ORDERED).merge(shadow.run, commit, &mut self.runs);
         }

@@ -96,6 +96,24 @@ fn a_shadow_stops_counting_when_it_is_merged_or_swept_or_its_stream_is_deleted()
 }
 
 #[test]
+fn a_shadow_in_many_small_parts_counts_as_many() {
+    let (mut bench, event) = (Bench::with_segments(1), event(b"hidden"));
+    bench.quotas.set(None, Resource::Shadows, Some(3));
+    let mut append = |part: u64| {
+        let offset = Offset(part * event.len() as u64);
+        bench.by(HOSTILE).append(
+            1,
+            Source::Shadow { txn: TxnId(1), participant: Participant(0), offset },
+            &event,
+        )
+    };
+    assert_eq!((0..1000).find(|part| append(*part).is_err()), Some(96));
+    assert!(append(95).is_ok(), "a repeat is still answered");
+    bench.order(Order::Sweep(Arc::new(OpenTransactions { next: TxnId(2), open: Vec::new() })));
+    assert!(bench.state.usage().is_empty());
+}
+
+#[test]
 fn a_writer_that_keeps_marks_in_many_segments_counts_as_many() {
     let mut bench = Bench::with_segments(80);
     bench.quotas.set(None, Resource::NamedWriters, Some(3));
