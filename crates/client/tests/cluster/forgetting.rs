@@ -1,10 +1,13 @@
 //! Forgetting a named writer, while calls come late, clients crash, and the writer itself is still running.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use anabranch_client::{Error, NamedWriter, Result, ScalePlan, Sequence, Stream};
 use anabranch_wire::calls::orders::GetClientUsage;
 use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_world::Node;
+use futures::FutureExt;
 
 use crate::cluster::{Cluster, run_with};
 use crate::events::{key, payload, read, require_exactly};
@@ -35,55 +38,88 @@ async fn require_nothing_held(cluster: &Cluster, stream: &Stream) {
     }
 }
 
+/// Runs a story for each host and each number of steps that it may take, until the story says that it took fewer.
+fn at_every_step(story: impl AsyncFn(&Cluster, &Node, u64) -> bool) {
+    for host in 0..3 {
+        let (mut steps, was_reached) = (0, Cell::new(true));
+        while was_reached.get() {
+            steps += 1;
+            println!("at step {steps} of host {host}");
+            run_with(false, 3, 1, async |cluster| {
+                was_reached.set(story(&cluster, &cluster.hosts[host], steps).await)
+            });
+        }
+    }
+}
+
 /// The client goes on by another host. The paused one wakes after the writer is forgotten, or in the name's next use.
 #[test]
 fn whatever_a_paused_host_passes_on_late_each_use_of_a_name_is_stored_once() {
-    run_with(false, 3, 60, async |cluster| {
-        let (admin, world, mut rng) =
-            (cluster.stream("events", 1).await, &cluster.world, cluster.world.rng());
-        let stream = cluster.client("till").await.stream("events").await.unwrap();
-        let (host, wakes_early) = (cluster.hosts[rng.usize(..3)].clone(), rng.bool());
-        let wake = async || {
-            host.resume();
-            world.sleep(2 * SECOND).await;
-        };
-        let pause = async {
-            world.sleep(MILLISECOND * rng.u32(..400) / 10).await;
-            host.pause();
-        };
-        let first_use = async {
+    for (segments, wakes_early) in [(1, false), (1, true), (3, false), (3, true)] {
+        at_every_step(async |cluster, host, steps| {
+            let admin = cluster.stream("events", segments).await;
+            let stream = cluster.client("till").await.stream("events").await.unwrap();
+            let wake = async || {
+                host.resume();
+                cluster.world.sleep(2 * SECOND).await;
+            };
+            let paused = host.pause_after(steps);
+            import(&stream, 0..1).await;
             import(&stream, 0..EVENTS).await;
             stream.forget_writer("import").await.unwrap();
-        };
-        futures::join!(pause, first_use);
-        if wakes_early {
+            if paused.now_or_never().is_none() {
+                return false;
+            }
+            if wakes_early {
+                wake().await;
+                require_nothing_held(cluster, &admin).await;
+            }
+            import(&stream, EVENTS..EVENTS + 1).await;
             wake().await;
-            require_nothing_held(&cluster, &admin).await;
-        }
-        import(&stream, EVENTS..EVENTS + 1).await;
-        wake().await;
-        import(&stream, EVENTS..2 * EVENTS).await;
-        require_exactly(&read(&admin).await, 0..2 * EVENTS);
-    });
+            import(&stream, EVENTS..2 * EVENTS).await;
+            require_exactly(&read(&admin).await, 0..2 * EVENTS);
+            true
+        });
+    }
 }
 
 #[test]
-fn a_writer_is_forgotten_everywhere_or_nowhere_if_its_client_crashes_meanwhile() {
-    run_with(false, 3, 40, async |cluster| {
-        let (admin, world) = (cluster.stream("events", 3).await, &cluster.world);
+fn a_writer_is_forgotten_everywhere_or_nowhere_if_its_client_and_a_host_crash_meanwhile() {
+    at_every_step(async |cluster, host, steps| {
+        let (admin, node) = (cluster.stream("events", 3).await, cluster.world.node("till"));
         import(&admin, 0..EVENTS).await;
-        let (stream, node) =
-            (cluster.client("till").await.stream("events").await.unwrap(), world.node("till"));
-        node.env().spawn(async move { stream.forget_writer("import").await.unwrap() }).detach();
-        world.sleep(MILLISECOND * world.rng().u32(..200) / 10).await;
+        let stream = cluster.client("till").await.stream("events").await.unwrap();
+        let paused = host.pause_after(steps);
+        let mut forget = node.env().spawn(async move { stream.forget_writer("import").await.unwrap() });
+        tokio::select! {
+            biased;
+            () = paused => {}
+            () = &mut forget => return false,
+        }
+        cluster.world.sleep(50 * MILLISECOND).await;
         node.crash();
-        world.sleep(SECOND).await;
+        host.crash();
+        cluster.world.sleep(3 * SECOND).await;
 
         import(&admin, 0..EVENTS).await;
         let stored = read(&admin).await.len() as u64;
         assert!([EVENTS, 2 * EVENTS].contains(&stored), "{stored}");
         admin.forget_writer("import").await.unwrap();
-        require_nothing_held(&cluster, &admin).await;
+        require_nothing_held(cluster, &admin).await;
+        true
+    });
+}
+
+#[test]
+fn a_forgotten_writer_cannot_begin_in_a_container_that_has_never_heard_of_it() {
+    run_with(false, 3, 1, async |cluster| {
+        let stream = cluster.stream("events", 3).await;
+        for number in 0..EVENTS {
+            let mut writer = stream.named_writer("import").await.unwrap();
+            stream.forget_writer("import").await.unwrap();
+            assert_eq!(write(&mut writer, number..number + 1).await, Err(Error::WriterForgotten));
+        }
+        require_nothing_held(&cluster, &stream).await;
     });
 }
 
