@@ -81,13 +81,21 @@ What it was, what found it, and why earlier tests had not.
 - A relay that had found an owner silent could go on calling it once a second for ever, after it had been declared down. Nothing was lost or delayed. Found by reading; `a_relay_stops_calling_a_silent_owner_that_has_been_declared_down`. Only an answer or a prompt failure ended those calls, and no test counted them.
 - When three of nine hosts froze, a terminal whose home was one of them could stall for 4 s. A datagram told it of new routes, it asked its frozen home, and being wary it then ignored further hints for eight times the usual pause. Nothing was lost. Found by `appends_resume_within_three_seconds_when_several_hosts_freeze_at_once`, when a change to relays altered a seed's course; before that it failed first at seed 12, and it runs three. `terminals_whose_home_freezes_with_several_owners_soon_get_new_routes_elsewhere` has sixty terminals: 3.96 s before the mend, and 1.34 s after.
 - A retry could be "too old to check" sooner than `--marks-for`, which stopped its writer. Nothing was lost or repeated. A client took the store's time from when an answer came, so its stamps lagged by however long that answer had taken. It now counts from when it asked. Found by the audit (seed 1002), once that delayed datagrams; `a_retry_can_be_checked_for_as_long_as_is_promised_even_if_the_last_answer_was_slow`. The simulator accepts such a stop whenever marks have expired, without asking how old they were.
-- In a secure cluster, two writers stopped making progress after some hosts' clocks had jumped two hours ahead and back. Nothing was lost. By reading: an event that was stamped meanwhile and then left in doubt must keep its stamp, and hosts turned away any over ten minutes ahead. A lower stamp would let a late copy be stored twice, so the limit is now 45 days, and a setting. A century was tried first, and an independent review refused it, since a hostile writer's harm lasts as long. Found by the audit (seed 1103), once that reset connections; `no_one_writes_with_a_far_future_stamp_or_into_a_transaction_yet_to_begin` now requires that such a stamp is taken.
+- In a secure cluster, two writers stopped making progress after some hosts' clocks had jumped two hours ahead and back. Nothing was lost. By reading: an event that was stamped meanwhile and then left in doubt must keep its stamp, and hosts turned away any over ten minutes ahead. A lower stamp would let a late copy be stored twice, so the limit is now 45 days, and a setting. A century was tried first, and an independent review refused it, since a hostile writer's harm lasts as long. Found by the audit (seed 1103), once that reset connections; its test was changed to require that such a stamp is taken. The limit has since been [removed by design](sharing-a-container.md).
 - A cache whose share was smaller than one block kept none, so a host fetched a block again for each event in it, and a pipeline took minutes over a few megabytes. It now keeps four in any case. Found by the `pipeline` scenario (seed 329400); `a_cache_that_is_smaller_than_a_block_keeps_the_last_few_that_were_fetched_and_no_more`. The first guess was that the check had judged an old cut. One taken at the deadline failed too, so the check stayed as it was.
 - `make demo` took minutes to catch a commit under way, and once gave up. It had looked for one that was stuck in verifying, which vouchers did away with, and now takes one that is merging too. Found by running it from a fresh clone. Its test commits far more often, and so still got lucky in time.
 
 ## Calls that arrive late
 
 ## Writers' marks and timestamps
+
+- An append that a paused host passed on after its named writer had been forgotten was stored again, and its mark swallowed the name's next use. A late request to forget dropped the next use's marks,
+  and a forget that was half done left some. [Generations](writer-generations.md) mend all three. Guarded by `whatever_a_paused_host_passes_on_late_each_use_of_a_name_is_stored_once`,
+  `a_writer_is_forgotten_everywhere_or_nowhere_if_its_client_and_a_host_crash_meanwhile` and, for HTTP, `requests_that_come_after_their_writer_was_forgotten_change_nothing`.
+  We had seen the danger for datagrams, and kept named writers off them, believing that a connection cannot deliver a call after its retry. It can, through a relay. Neither the simulator's load nor the audit ever forgot a writer.
+- A hostile writer's stamps could make every other client's too old for 45 days after its token was revoked. We knew: a test's limit of 10 minutes had been widened to cure another fault, and the harm was written down as a trade.
+  That test asked only whether a stamp was turned away, not whom it could harm. [Each token now has its own stamps](sharing-a-container.md), and
+  `a_stamp_from_the_future_does_no_harm_to_another_client_or_to_the_next_token_of_its_own` allows no harm at all, from a minute ahead to the end of time.
 
 ## Destroyed data and mismatched formats
 
@@ -104,6 +112,10 @@ Independent checks found all of these on real processes. [true-answers](true-ans
 ## One client harming the controller
 
 ## One client harming a host
+
+- One token could register all of a container's 400,000 named writers, and so block other clients' for good. It could likewise evict their anonymous writers, take all the shadows, or grow one writer or shadow without limit.
+  [Each now counts against a quota](sharing-a-container.md). Guarded by `a_client_that_opens_all_the_named_writers_that_it_can_leaves_room_for_others` and the tests in `host/src/state/tests/quotas.rs`.
+  Our tests of limits had one client, and asked only whether the limit held. None asked whether a second client still got in, and a container did not know whose a writer was.
 
 ## Stuck without a word
 

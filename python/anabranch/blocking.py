@@ -113,7 +113,7 @@ class Client:
         return NamedWriter(Call.wait(self._open(stream).named_writer(name)))
 
     def forget_writer(self, stream: str, name: str) -> None:
-        """Frees what the store remembers of a named writer. Anything that it then replays is stored again."""
+        """Stops a named writer, and frees its name. What is replayed under that name is stored again."""
         Call.wait(self._open(stream).forget_writer(name))
 
     def reader(

@@ -38,7 +38,7 @@ pub struct Settings {
     pub collect_interval: Duration,
     /// How long an anonymous writer's retries can be checked, unless there are more than `max_writers`.
     pub marks_for: Duration,
-    /// The most anonymous writers that a container remembers, and the most named ones that it accepts.
+    /// The most anonymous writers that a container remembers, and the most named ones that it accepts, for all clients.
     pub max_writers: usize,
     /// With this many shadows and carried pieces, a container refuses appends that would begin another shadow.
     pub max_shadows: usize,
