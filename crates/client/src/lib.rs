@@ -25,11 +25,11 @@
 
 mod append;
 mod client;
+mod clients;
 mod doubt;
 mod hosts;
 mod nodes;
 mod position;
-mod quotas;
 mod reader;
 mod settings;
 mod stream;
@@ -47,8 +47,8 @@ pub use anabranch_model::{
 };
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{
-    GroupDescription, NodeRole, ScalePlan, SegmentDescription, Status, StreamDescription, StreamSummary,
-    TxnStatus, TxnSummary,
+    ClusterUsage, GroupDescription, NodeRole, ScalePlan, SegmentDescription, Status, StreamDescription,
+    StreamSummary, TxnStatus, TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
 pub use anabranch_wire::calls::tokens::TokenDescription;

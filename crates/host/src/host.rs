@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anabranch_ledger::{LogClient, Node};
-use anabranch_model::{BootId, NodeName, Result};
+use anabranch_model::{BootId, ClientId, NodeName, Resource, Result};
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
@@ -99,10 +99,12 @@ pub async fn run(
     env.vitals()
         .examine_with(move || examined.upgrade().map(|host| checkup(&host.host_report(), host.is_drained())));
     let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
-    let server = Server::new(env, Some(cluster))
-        .with_limits(ServerLimits::for_memory(host.settings.memory_bytes))
+    let server =
+        Server::new(env, Some(cluster)).with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
+    let connections = server.connection_counter();
+    let server = server
         .serve(move |call| for_events.take_events_call(call))
-        .serve(move |call| for_orders.take_orders_call(call))
+        .serve(move |call| for_orders.take_orders_call(call, &connections))
         .serve_unparsed::<ControlCall>(move |call| {
             let host = for_control.clone();
             for_control.env.spawn(async move { host.forwarder.forward(call).await }).detach();
@@ -158,7 +160,11 @@ impl Host {
         }
     }
 
-    fn take_orders_call(self: &Arc<Self>, call: OrdersCall) {
+    fn take_orders_call(
+        self: &Arc<Self>,
+        call: OrdersCall,
+        connections: impl Fn() -> Vec<(ClientId, usize)>,
+    ) {
         match call {
             OrdersCall::Assign(Inbound { request, responder, .. }) => {
                 self.assign(request);
@@ -177,7 +183,13 @@ impl Host {
                 });
             }
             OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {
-                responder.finish(self.container(request.container).map(|it| it.inspect(State::usage)));
+                responder.finish(self.container(request.container).map(|container| {
+                    let mut usage = container.inspect(State::usage);
+                    for (client, count) in connections() {
+                        usage.entry(client).or_default().0.insert(Resource::Connections, count as u64);
+                    }
+                    usage
+                }));
             }
             OrdersCall::Carry(Inbound { request, responder, .. }) => {
                 self.answer(responder, |host| async move {

@@ -98,6 +98,11 @@ impl Resource {
         };
         ResourceInfo { scope, default, at_quota }
     }
+
+    /// Whether it adds up to a [`Usage`]. The others are lengths of time, or come and go with each call.
+    pub fn is_held(self) -> bool {
+        !matches!(self, Self::TransactionSeconds | Self::MemberTimeoutSeconds | Self::WaitingCallBytes)
+    }
 }
 
 impl ClientId {

@@ -74,8 +74,8 @@ impl Tokens {
         }
     }
 
-    pub async fn list(&self) -> Result<Vec<TokenDescription>> {
-        let listing = self.known.registry.list::<TokenRecord>().await?;
+    pub async fn list(registry: &Registry) -> Result<Vec<TokenDescription>> {
+        let listing = registry.list::<TokenRecord>().await?;
         Ok(listing.entries.into_iter().map(|(_, record)| record.value.description).collect())
     }
 

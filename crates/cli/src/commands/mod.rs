@@ -1,6 +1,7 @@
 //! One module for each subcommand.
 
 mod certs;
+mod client;
 mod controller;
 mod cut;
 mod file_store;
@@ -44,6 +45,8 @@ pub enum Command {
     Node(node::Settings),
     /// Creates, lists and revokes the tokens of a secure cluster's clients
     Token(token::Settings),
+    /// Shows what a secure cluster's clients hold, sets their quotas, and frees what one has left
+    Client(client::Settings),
     /// Makes the certificates of a secure cluster
     Certs(certs::Settings),
     /// Runs the embedded registry, which stands in for etcd in a small cluster
@@ -71,6 +74,7 @@ impl Command {
             Self::Status(client) => status::run(&client),
             Self::Node(settings) => node::run(&settings),
             Self::Token(settings) => token::run(&settings),
+            Self::Client(settings) => client::run(&settings),
             Self::Certs(settings) => certs::run(&settings),
             Self::Registry(settings) => registry::run(&settings),
             Self::Host(settings) => host::run(&settings),

@@ -277,7 +277,7 @@ fn connections_beyond_the_bound_are_closed_and_silent_strangers_keep_no_one_out(
                 let closed = if secure { silent.first_mut() } else { silent.last_mut() };
                 let mut said = Vec::new();
                 closed.unwrap().reader.read_to_end(&mut said).await.ok();
-                assert_eq!(said, [], "it was let in");
+                assert_eq!(said, b"", "it was let in");
                 assert!(fs::read_dir(&files)?.count() < limit + 500);
                 silent.truncate(if secure { usize::MAX } else { 0 });
                 assert_serving(rig, &address).await

@@ -214,6 +214,16 @@ impl Scene {
             (Request::of(CreateToken { hash, principal: Principal { client, grants: Vec::new() } }), &[Root]),
             (Request::of(ListTokens), &[Root]),
             (Request::of(GetQuotas), &[Root]),
+            (Request::of(GetUsage), &[Root]),
+            (
+                Request::of(FreeClient {
+                    request_id: self.request_id,
+                    client: "gone".parse().unwrap(),
+                    tokens: 0,
+                    deletes_groups: false,
+                }),
+                &[Root],
+            ),
             (Request::of(SetQuotas { table: QuotaTable::default(), replaces: None }), &[Root]),
             (Request::of(RevokeToken { id: hash.id() }), &[Root]),
             (Request::of(Identify::Segment(self.segment.id)), &[]),

@@ -2,6 +2,7 @@
 
 mod abuse;
 mod cases;
+mod clients;
 mod containers;
 mod datagrams;
 mod every_call;

@@ -8,6 +8,7 @@ mod access;
 mod autoscaling;
 mod backlog;
 mod chores;
+mod clients;
 mod commits;
 mod couriers;
 mod groups;
@@ -32,10 +33,10 @@ use anabranch_model::{ContainerId, Error, Machine, NodeName, Result, StreamId, T
 use anabranch_platform::Env;
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
-use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
+use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
 use anabranch_wire::calls::orders::{Carry, FalseReceipt, HostReport, Obeyed, Piece, Verify};
 use anabranch_wire::calls::standby::Standing;
-use anabranch_wire::rpc::Peers;
+use anabranch_wire::rpc::{Inbound, Peers};
 use tokio::sync::{Mutex, mpsc, watch};
 
 use self::journal::Journal;
@@ -75,6 +76,7 @@ enum Event {
     Missed(NodeName, Instant),
     /// Another host answered after that.
     Witnessed(NodeName),
+    TokensChecked(Box<Inbound<FreeClient>>, Result<()>),
     Obeyed(ContainerId, Sortie, Obeyed),
     Verified(Arc<Verify>, Sortie, Vec<TxnId>),
     Carried(TxnId, Arc<Carry>, Result<Result<Vec<Piece>, FalseReceipt>>),
@@ -112,6 +114,7 @@ struct Leader {
     autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
     chores: chores::Chores,
+    freeing: clients::Freeing,
 }
 
 /// Serves `calls` until the log has another owner. Each connection bounds how many of its calls are unanswered.
@@ -179,6 +182,7 @@ impl Leader {
             scales: scales::Scales::new(),
             autoscaling: autoscaling::Autoscaling::default(),
             attendance: groups::Attendance::default(),
+            freeing: Vec::new(),
             chores: chores::Chores::new(state, now),
             journal: Journal::new(replicated, around.settings.log_writes_per_s, now),
             events,
@@ -226,6 +230,7 @@ impl Leader {
     fn drop_callers(&mut self) {
         self.journal.drop_answers();
         self.backlog.drop_woken();
+        self.freeing.clear();
         self.waits.drop_callers();
         self.commits.drop_callers();
         self.attendance.drop_callers();
@@ -260,11 +265,13 @@ impl Leader {
             Event::Broke(host) => self.hosts.roster.note_break(&host, self.now),
             Event::Missed(host, asked) => self.call_witnesses(host, asked),
             Event::Witnessed(host) => self.condemn(host),
+            Event::TokensChecked(call, has_no_token) => self.admit_free_client(*call, has_no_token),
             Event::Obeyed(container, sortie, answer) => {
                 let (progress, sent) =
                     self.couriers.note_obeyed(self.journal.state(), container, sortie, &answer);
                 self.note_answer_time(container, self.now - sent);
                 self.propose_any(progress.map(Record::Progress));
+                self.answer_freed();
             }
             Event::Verified(request, sortie, false_receipts) => {
                 self.couriers.note_verified(request.container, sortie);
@@ -327,6 +334,8 @@ impl Leader {
             ControlCall::GetStatus(call) => self.get_status(call),
             ControlCall::ChangeNode(call) => self.change_node(call),
             ControlCall::GetPending(call) => self.get_pending(call),
+            ControlCall::GetUsage(call) => self.get_usage(call),
+            ControlCall::FreeClient(call) => self.free_client(call),
             ControlCall::Identify(call) => self.identify(call),
             ControlCall::GetOwner(call) => self.get_owner(call),
         }

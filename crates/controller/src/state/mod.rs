@@ -24,7 +24,8 @@ mod transactions;
 use std::collections::BTreeMap;
 
 use anabranch_model::{
-    AbortReason, ClientName, ContainerId, Cut, GroupName, KeyRange, StreamId, StreamSettings, TxnId, Usage,
+    AbortReason, ClientId, ClientName, ContainerId, Cut, GroupName, KeyRange, StreamId, StreamSettings,
+    TxnId, Usage,
 };
 use anabranch_wire::calls::control::{
     Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt, Renew, RequestId,
@@ -98,7 +99,8 @@ pub enum Record {
     LeaveGroup(Membership),
     DeleteGroup(GroupName),
 
-    /// Aborts the client's undecided transactions, and removes its groups' members. Its streams stay, and so do its
+    /// Aborts the client's undecided transactions, removes its groups' members, and has containers forget its writers.
+    /// Its streams stay, and so do its
     /// groups' positions unless it says otherwise. What it is still charged for outcomes goes as those are forgotten.
     FreeClient {
         client: ClientName,
@@ -173,6 +175,9 @@ impl State {
             Record::DeleteGroup(group) => self.delete_group(&group),
 
             Record::FreeClient { client, deletes_groups } => {
+                for &container in self.placement.seats.keys() {
+                    self.queues.push(container, Order::FreeClient(ClientId::of(&client)));
+                }
                 let owner = Some(client);
                 self.abort_all_of(&owner);
                 self.free_groups_of(&owner, deletes_groups);
@@ -181,7 +186,6 @@ impl State {
     }
 
     /// What each client holds here, if it holds anything.
-    #[cfg_attr(not(test), allow(dead_code))]
     pub fn usage(&self) -> BTreeMap<ClientName, Usage> {
         self.accounts.clients().map(|(client, usage)| (client.clone(), usage.clone())).collect()
     }

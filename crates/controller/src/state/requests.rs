@@ -7,7 +7,9 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{Error, ErrorKind, GroupName, MemberName, NodeName, RequestNumber, Result, StreamName};
+use anabranch_model::{
+    ClientName, Error, ErrorKind, GroupName, MemberName, NodeName, RequestNumber, Result, StreamName,
+};
 use anabranch_wire::calls::control::{NodeRole, RequestId};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,7 @@ pub enum Subject {
     Stream(StreamName, Option<StreamPart>),
     Group(GroupName, Option<MemberName>),
     Node(NodeRole, NodeName),
+    Client(ClientName),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -24,6 +24,7 @@ use crate::forward::Forwarder;
 
 pub(crate) struct Access {
     env: Env,
+    registry: Registry,
     tokens: Tokens,
     quotas: QuotaStore,
     directory: Directory,
@@ -43,8 +44,13 @@ impl Access {
             return server.serve(move |call: TokensCall| call.fail(&error));
         };
         let tokens = Tokens::follow(env, registry.clone());
-        let access =
-            Arc::new(Self { env: env.clone(), tokens, quotas, directory: Directory::new(forwarder) });
+        let access = Arc::new(Self {
+            env: env.clone(),
+            registry: registry.clone(),
+            tokens,
+            quotas,
+            directory: Directory::new(forwarder),
+        });
         server
             .with_gate(access.clone())
             .serve(move |call| access.env.spawn(access.clone().take_tokens_call(call)).detach())
@@ -56,7 +62,9 @@ impl Access {
                 tracing::info!(token = %request.hash.id(), principal = ?request.principal, "creating a token");
                 responder.finish(self.tokens.create(request.hash, request.principal).await);
             }
-            TokensCall::ListTokens(Inbound { responder, .. }) => responder.finish(self.tokens.list().await),
+            TokensCall::ListTokens(Inbound { responder, .. }) => {
+                responder.finish(Tokens::list(&self.registry).await)
+            }
             TokensCall::RevokeToken(Inbound { request, responder, .. }) => {
                 tracing::info!(token = %request.id, "revoking a token");
                 responder.finish(self.tokens.revoke(request.id).await);

@@ -211,7 +211,7 @@ pub struct CarryAhead {
     pub map: Arc<StreamMap>,
 }
 
-/// What each client holds in a container. Clients that hold nothing are left out.
+/// What each client holds in a container, and its connections to the host. Clients that hold nothing are left out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetClientUsage {
     pub container: ContainerId,

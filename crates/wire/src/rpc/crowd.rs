@@ -133,8 +133,8 @@ impl Crowd {
         Some(seat)
     }
 
-    pub fn connections_of(&self, client: ClientId) -> usize {
-        self.seats.lock().count(Some(client))
+    pub fn connections(&self) -> Vec<(ClientId, usize)> {
+        self.seats.lock().by_client.iter().filter_map(|(client, own)| Some(((*client)?, own.len()))).collect()
     }
 
     fn tick(&self) -> u64 {

@@ -65,10 +65,10 @@ impl Server {
         Self { gate: Some(gate), ..self }
     }
 
-    /// Tells how many connections a client has, whenever it is asked. Take it after [`Server::with_limits`].
-    pub fn connection_counter(&self) -> impl Fn(ClientId) -> usize + Send + Sync + use<> {
+    /// Tells how many connections each client has, whenever it is asked. Take it after [`Server::with_limits`].
+    pub fn connection_counter(&self) -> impl Fn() -> Vec<(ClientId, usize)> + Send + Sync + use<> {
         let crowd = self.crowd.clone();
-        move |client| crowd.connections_of(client)
+        move || crowd.connections()
     }
 
     /// `handle` runs on the connection's own task, in the order of the calls. It must not block: it keeps the

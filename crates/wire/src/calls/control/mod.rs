@@ -4,6 +4,7 @@
 //! request alone cannot make that harmless, it carries a [`RequestId`]. Beginning or joining a transaction cannot
 //! afford the round trip for one, and carries an [`Attempt`] instead.
 
+mod clients;
 mod groups;
 mod nodes;
 mod owners;
@@ -15,6 +16,7 @@ mod transactions;
 use anabranch_model::{ClientName, CommitNumber, Cut, Position, Principal, Quotas, Segment, StreamMap};
 use serde::{Deserialize, Serialize};
 
+pub use clients::*;
 pub use groups::*;
 pub use nodes::*;
 pub use owners::*;
@@ -57,6 +59,8 @@ crate::service! {
         60: GetStatus -> Status,
         61: ChangeNode -> Pending,
         62: GetPending -> Pending,
+        63: GetUsage -> ClusterUsage,
+        64: FreeClient -> (),
 
         80: Identify -> Identified,
         81: GetOwner -> Option<ClientName>,

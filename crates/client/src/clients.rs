@@ -1,12 +1,29 @@
-//! For operators: clients' quotas. It takes admin rights to the whole cluster.
+//! For operators: what clients hold, and their quotas. It takes admin rights to the whole cluster.
 
-use anabranch_model::{ClientId, QuotaTable, Resource, Result};
+use anabranch_model::{ClientId, ClientName, QuotaTable, Resource, Result};
+use anabranch_wire::calls::control::{ClusterUsage, FreeClient, GetUsage};
 use anabranch_wire::calls::tokens::{GetQuotas, SetQuotas, StoredQuotas};
 
 use crate::Client;
 use crate::doubt::Doubt;
 
 impl Client {
+    pub async fn usage(&self) -> Result<ClusterUsage> {
+        self.hosts.query(&GetUsage).await
+    }
+
+    /// Aborts a client's open transactions, removes its groups' members and forgets its writers. With
+    /// `deletes_groups` its groups go too, with their positions. Refused until all its tokens have been revoked.
+    ///
+    /// Give the client no new token until this has succeeded, or its new writers may be forgotten too.
+    pub async fn free_client(&self, client: &str, deletes_groups: bool) -> Result<()> {
+        let client: ClientName = client.parse()?;
+        let tokens =
+            self.tokens().await?.iter().filter(|token| token.principal.client == client).count() as u64;
+        let request = |request_id| FreeClient { request_id, client: client.clone(), tokens, deletes_groups };
+        self.hosts.change(request).await
+    }
+
     pub async fn quotas(&self) -> Result<QuotaTable> {
         Ok(self.hosts.query(&GetQuotas).await?.table)
     }

@@ -1,0 +1,109 @@
+//! An operator sees what a client holds, bounds it, and frees it.
+
+use std::process::Command;
+
+use anabranch_client::{AbortReason, Error, Resource, Right, Sequence, TxnStatus};
+use anabranch_platform::Backoff;
+use anabranch_wire::calls::control::FreeClient;
+use anyhow::{Result, ensure};
+use serde_json::Value;
+
+use crate::raw::Request;
+use crate::rig::{AN_HOUR, BINARY, Rig, connect, contents};
+
+const RIGHTS: &[(Right, &str)] = &[(Right::Admin, "s")];
+
+/// Runs `anabranch client` as a node. Returns its output, or else what it complained of.
+fn client_command(rig: &Rig, words: &str) -> Result<String> {
+    let mut command = Command::new(BINARY);
+    command.arg("client").args(words.split(' ')).args(["--connect", rig.hosts()[0].as_str(), "--certs"]);
+    let output = command.arg(rig.cluster.certs.as_ref().expect("the cluster is secure")).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+fn shown(rig: &Rig, client: &str, resource: Resource, column: &str) -> Result<u64> {
+    let lines = client_command(rig, &format!("show {client} --json"))?;
+    let rows = lines.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
+    let row = rows.iter().find(|row| row["resource"] == resource.to_string()).expect("each has a row");
+    Ok(row[column].as_u64().expect("it is a number"))
+}
+
+#[test]
+fn a_quota_that_an_operator_sets_binds_one_client_and_shows_beside_what_it_holds() -> Result<()> {
+    Rig::secure(async |rig| {
+        let (ann, bob) = (rig.client("ann", RIGHTS).await?, rig.client("bob", RIGHTS).await?);
+        client_command(rig, "quota streams=500 transaction-bytes=16MB")?;
+        client_command(rig, "quota --for ann streams=1")?;
+        let (mut created, mut backoff) = (0, Backoff::default());
+        // Hosts hear of a quota a moment after it is set.
+        let error = loop {
+            match ann.create_stream(&format!("s{created}"), 1, Default::default()).await {
+                Ok(_) => created += 1,
+                Err(error) => break error,
+            }
+            backoff.wait(&rig.env).await;
+        };
+        assert_eq!(error, Error::OverQuota { resource: Resource::Streams, limit: 1 });
+        bob.create_stream("s-bob", 1, Default::default()).await?;
+
+        assert_eq!(shown(rig, "ann", Resource::Streams, "held")?, created);
+        assert!(shown(rig, "ann", Resource::Connections, "held")? > 0);
+        assert_eq!(shown(rig, "ann", Resource::TransactionBytes, "quota")?, 16_000_000);
+        assert!(client_command(rig, "list")?.contains(&format!("streams: {created} of 1\n")));
+        client_command(rig, "quota --for ann streams=default")?;
+        assert_eq!(shown(rig, "ann", Resource::Streams, "quota")?, 500);
+        assert!(client_command(rig, "quota colours=3").unwrap_err().to_string().contains("named-writers"));
+        Ok(())
+    })
+}
+
+#[test]
+fn one_command_frees_what_a_revoked_client_held_and_leaves_its_events_and_other_clients() -> Result<()> {
+    Rig::secure(async |rig| {
+        rig.stream("s").await?;
+        let mut holdings = Vec::new();
+        for name in ["ann", "bob"] {
+            let token = rig.token(name, RIGHTS).await?;
+            let client = connect(&rig.bearing(&token), &rig.hosts()).await?;
+            let (stream, txn) = (client.stream("s").await?, client.begin(AN_HOUR).await?);
+            stream.named_writer("till").await?.write(Sequence(1), "k", name).await?.await?;
+            holdings.push((token.hash().id(), txn, stream.worker(name, Default::default()).await?));
+        }
+        let held = |client| -> Result<Vec<_>> {
+            let resources = [Resource::OpenTransactions, Resource::NamedWriters, Resource::Groups];
+            resources.into_iter().map(|resource| shown(rig, client, resource, "held")).collect()
+        };
+        assert!(client_command(rig, "free ann").unwrap_err().to_string().contains("revoke it first"));
+        assert_eq!(held("ann")?, [1, 1, 1]);
+
+        rig.root.revoke_token(holdings[0].0).await?;
+        client_command(rig, "free ann")?;
+        assert_eq!(held("ann")?, [0, 0, 1]);
+        assert_eq!(rig.root.outcome(holdings[0].1.id()).await?, TxnStatus::Aborted(AbortReason::ClientFreed));
+        client_command(rig, "free ann --groups")?;
+        assert_eq!((held("ann")?, held("bob")?), (vec![0, 0, 0], vec![1, 1, 1]));
+        assert_eq!(contents(&rig.root, "s").await?, ["ann", "bob"]);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_late_call_to_free_a_client_leaves_what_it_has_done_with_a_later_token() -> Result<()> {
+    Rig::secure(async |rig| {
+        rig.stream("s").await?;
+        rig.root.revoke_token(rig.token("ann", RIGHTS).await?.hash().id()).await?;
+        let (request_id, client) = (rig.root.request_id().await?, "ann".parse()?);
+        let late = Request::of(FreeClient { request_id, client, tokens: 1, deletes_groups: true });
+
+        let token = rig.token("ann", RIGHTS).await?;
+        let stream = connect(&rig.bearing(&token), &rig.hosts()).await?.stream("s").await?;
+        stream.named_writer("till").await?.write(Sequence(1), "k", "v").await?.await?;
+        rig.root.revoke_token(token.hash().id()).await?;
+
+        let answer = late.ask(&rig.env.with_shield(rig.certs.clone()), &rig.hosts()[0]).await?;
+        assert!(matches!(answer, Some(Error::Invalid(_))), "{answer:?}");
+        assert_eq!(shown(rig, "ann", Resource::NamedWriters, "held")?, 1);
+        Ok(())
+    })
+}
