@@ -14,6 +14,8 @@ use crate::{site, url};
 static DOCUMENT: LazyLock<Value> =
     LazyLock::new(|| serde_json::from_str(include_str!("../../../http/openapi.json")).unwrap());
 
+const NEW_REQUEST_ID: &str = "/paths/~1v1~1request-ids/post";
+
 pub struct Api {
     pub url: String,
     /// More arguments for curl.
@@ -40,6 +42,15 @@ impl Api {
             None => validate("/components/responses/Failure", &reply.content_type, &reply.text),
         }
         reply
+    }
+
+    #[track_caller]
+    pub fn request_id(&self) -> String {
+        let url = format!("{}/v1/request-ids", self.url);
+        let flags = self.flags.iter().map(String::as_str);
+        let reply = curl(&flags.chain(["-X", "POST", &url]).collect::<Vec<_>>(), b"");
+        validate(&format!("{NEW_REQUEST_ID}/responses/200"), &reply.content_type, &reply.text);
+        reply.json()["request_id"].as_str().unwrap().into()
     }
 
     #[track_caller]
@@ -113,7 +124,8 @@ fn the_server_does_all_that_the_document_describes_and_says_only_what_it_allows(
     let site = site();
     let api = Api::at(&site, 0);
     assert_eq!(get(&format!("{}/openapi.json", api.url)).json(), *DOCUMENT);
-    let mut called = BTreeSet::new();
+    api.request_id();
+    let mut called = BTreeSet::from([NEW_REQUEST_ID.into()]);
     let mut generation = String::new();
     for (request, body) in TOUR {
         let request = &request.replace("0-0", &generation);

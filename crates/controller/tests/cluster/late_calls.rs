@@ -1,10 +1,11 @@
 //! A copy of each changing call arrives after its sender has gone on to something else.
 
 use anabranch_client::{CommitMode, ReadOptions, Stream, WorkerOptions};
-use anabranch_model::{Error, ErrorKind, Result, Retention, StreamSettings};
+use anabranch_model::{Error, ErrorKind, Result, Retention, Right, StreamSettings};
 use anabranch_wire::calls::control::*;
 use futures::future::{join_all, try_join_all};
 
+use crate::callers::Caller;
 use crate::cluster::*;
 use crate::gateway::{Fate, Gateway};
 
@@ -183,6 +184,23 @@ fn a_late_join_does_not_bring_back_a_deleted_group() {
         gateway.client.delete_group("scoring").await.unwrap();
         gateway.deliver(&copy).await.unwrap_err();
         assert_eq!(cluster.client.groups().await.unwrap(), []);
+    });
+}
+
+#[test]
+fn a_client_that_may_read_nothing_can_neither_supersede_a_join_nor_answer_for_it() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap().id();
+        let ann = Caller::new(cluster, "ann", &[(Right::Read, "payments")]).await;
+        let mallory = Caller::new(cluster, "mallory", &[(Right::Write, "own")]).await;
+        let (request_id, group, member) =
+            (ann.request_id().await, "scoring".parse().unwrap(), "ann".parse().unwrap());
+        let join = JoinGroup { request_id, group, stream, member, start: None, timeout: 60 * SECOND };
+        let later = mallory.request_id().await;
+        for request_id in [later, RequestId { number: request_id.number, ..later }] {
+            mallory.call(&DeleteGroup { request_id, group: join.group.clone() }).await.unwrap();
+        }
+        ann.call(&join).await.unwrap();
     });
 }
 

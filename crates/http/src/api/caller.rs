@@ -87,7 +87,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
 
 /// The caller, and the stream that the path names.
 pub struct Target {
-    caller: Caller,
+    pub caller: Caller,
     name: StreamName,
 }
 

@@ -5,6 +5,7 @@ mod append;
 mod body;
 mod caller;
 mod read;
+mod request_id;
 mod streams;
 mod writers;
 
@@ -42,6 +43,7 @@ pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
         limits: admission::Limits::new(quotas),
     });
     Router::new()
+        .route("/v1/request-ids", post(request_id::issue))
         .route("/v1/streams", get(streams::list).post(streams::create))
         .route("/v1/streams/{stream}", get(streams::describe).delete(streams::delete))
         .route("/v1/streams/{stream}/settings", put(streams::configure))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anabranch_client::ScalePlan;
 use anabranch_model::{Autoscale, Result, Retention, StreamName, StreamSettings, Token};
+use anabranch_wire::calls::control::{self, ConfigureStream, CreateStream, DeleteStream};
 use axum::Json;
 use axum::http::StatusCode;
 use serde::Deserialize;
@@ -11,6 +12,7 @@ use serde_json::{Value, json};
 
 use super::body::Received;
 use super::caller::{Caller, Target};
+use super::request_id::GivenId;
 use crate::failure::Answer;
 use crate::json::{self, invalid};
 
@@ -54,10 +56,13 @@ pub async fn list(caller: Caller) -> Answer {
     Ok(Json(json!({ "streams": streams.iter().map(json::summary).collect::<Value>() })))
 }
 
-pub async fn create(caller: Caller, body: Received) -> Answer<(StatusCode, Json<Value>)> {
+pub async fn create(caller: Caller, id: GivenId, body: Received) -> Answer<(StatusCode, Json<Value>)> {
+    let id = id.bound_to(&body.bytes);
     let Creation { name, segments, settings } = body.json()?;
     let segments = segments.or(settings.autoscale.map(|it| it.min_segments)).unwrap_or(DEFAULT_SEGMENTS);
-    caller.client.create_stream(name.as_str(), segments, settings.get()?).await?;
+    let settings = settings.get()?;
+    let request = |request_id| CreateStream { request_id, name: name.clone(), segments, settings };
+    caller.client.change(id, request).await?;
     Ok((StatusCode::CREATED, Json(json!({ "name": name, "segments": segments }))))
 }
 
@@ -66,15 +71,20 @@ pub async fn describe(target: Target) -> Answer {
     Ok(Json(json::description(&description)))
 }
 
-pub async fn configure(target: Target, body: Received) -> Answer<StatusCode> {
+pub async fn configure(target: Target, id: GivenId, body: Received) -> Answer<StatusCode> {
+    let id = id.bound_to(&body.bytes);
     let settings = body.json::<Settings>()?.get()?;
-    target.open().await?.configure(settings).await?;
+    let stream = target.open().await?.id();
+    target.caller.client.change(id, |request_id| ConfigureStream { request_id, stream, settings }).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub async fn scale(target: Target, body: Received) -> Answer {
+pub async fn scale(target: Target, id: GivenId, body: Received) -> Answer {
+    let id = id.bound_to(&body.bytes);
     let Scale { segments } = body.json()?;
-    let map = target.open().await?.scale(ScalePlan::To(segments)).await?;
+    let stream = target.open().await?.id();
+    let request = |request_id| control::Scale { request_id, stream, plan: ScalePlan::To(segments) };
+    let map = target.caller.client.change(id, request).await?;
     Ok(Json(json!({ "epoch": map.epoch, "segments": map.segments.len() })))
 }
 
@@ -83,7 +93,8 @@ pub async fn cut(target: Target) -> Answer {
     Ok(Json(json!({ "cut": Token::from(tail).to_string() })))
 }
 
-pub async fn delete(target: Target) -> Answer<StatusCode> {
-    target.open().await?.delete().await?;
+pub async fn delete(target: Target, id: GivenId) -> Answer<StatusCode> {
+    let stream = target.open().await?.id();
+    target.caller.client.change(id.bound_to(&[]), |request_id| DeleteStream { request_id, stream }).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -1,0 +1,50 @@
+//! Request ids for administrative calls. A caller that retries through another host must bring its own, since a
+//! host that was paused cannot tell how old the request in its hands is.
+
+use std::sync::Arc;
+
+use anabranch_model::{Checksum, Result};
+use anabranch_wire::calls::control::RequestId;
+use axum::Json;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::caller::Caller;
+use super::{Gateway, Parameters};
+use crate::failure::{Answer, Failure};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Options {
+    request_id: Option<String>,
+}
+
+/// The id that a request has brought, if any.
+pub struct GivenId {
+    id: Option<RequestId>,
+    method_and_path: String,
+}
+
+impl FromRequestParts<Arc<Gateway>> for GivenId {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
+        let Parameters(Options { request_id }) = Parameters::from_request_parts(parts, gateway).await?;
+        let id: Result<_> = request_id.map(|text| text.parse()).transpose();
+        Ok(Self { id: id?, method_and_path: format!("{} {}", parts.method, parts.uri.path()) })
+    }
+}
+
+impl GivenId {
+    /// Ties the id to this request, so that another one that reuses it by mistake is not answered as a repeat.
+    pub fn bound_to(&self, body: &[u8]) -> Option<RequestId> {
+        let [target, body] = [self.method_and_path.as_bytes(), body].map(|it| u64::from(Checksum::of(it).0));
+        self.id.map(|id| RequestId { nonce: id.nonce ^ (target << 32 | body), ..id })
+    }
+}
+
+pub async fn issue(caller: Caller) -> Answer {
+    Ok(Json(json!({ "request_id": caller.client.request_id().await?.to_string() })))
+}
