@@ -29,6 +29,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [carrying-ahead](carrying-ahead.md): keeping commits and terminals from waiting for a scale or a burst.
 - [commit-model](commit-model.md): what a model of commit, scale, carry and cut found.
 - [sharing-keys](sharing-keys.md): sharing a stream's keys among a group's members.
+- [request-ids](request-ids.md): making a copy of an administrative call harmless however late it arrives.
 - [autoscaling](autoscaling.md): following the load without flapping.
 - [old-segments](old-segments.md): what it costs never to forget a sealed segment, and why that stays.
 

@@ -87,6 +87,17 @@ What it was, what found it, and why earlier tests had not.
 
 ## Calls that arrive late
 
+An independent check found the first three. Our tests had repeated a call at once, to the same state, and had never delivered a copy after a later call. The simulator's
+operator only scaled, so nothing there was configured, or deleted and made again, under load. [Request ids](request-ids.md) are the cure for all but the third.
+
+- A late copy of a configuration brought back a retention of 1 s, and acknowledged events were deleted. `a_late_configuration_does_not_bring_back_a_short_retention`.
+- A late deletion of a group hit the group's next life, so a stage read its input twice. `a_late_deletion_of_a_group_spares_its_next_life`.
+- A stream's deletion was answered once the controller had logged it, before the containers had heard, so a later write could be acknowledged and be nowhere. The gap was a few milliseconds, and
+  our tests of deletion never wrote into it. The answer, and the name, now wait for every container. `no_write_is_acknowledged_after_a_deletion_or_its_repeat_was_answered`, and `a_name_is_not_created_again_while_its_old_stream_can_be_written`.
+- Found by reading every other call for the same fault, each with a test in `controller/tests/cluster/late_calls.rs`: a creation brought back a deleted stream, even one that had been refused; a scale undid a later one; a join
+  replaced a live member, or brought back a deleted group; a renewal shortened a later one; a begin put a silent participant in a shared round; a drain undid an undrain, and a removal hit a node that had joined again.
+- A retry of a configuration or a scale that had taken effect was called refused if the stream had been deleted meanwhile. `the_retry_of_a_change_that_took_effect_is_not_refused_because_its_stream_is_gone`.
+
 ## Writers' marks and timestamps
 
 - An append that a paused host passed on after its named writer had been forgotten was stored again, and its mark swallowed the name's next use. A late request to forget dropped the next use's marks,
