@@ -38,6 +38,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [python](python.md): waiting without the GIL, when a stage commits, and fork.
 - [http-and-metrics](http-and-metrics.md): why the HTTP API is a client, and how metrics are gathered.
 - [true-answers](true-answers.md): one rule for an error's kind, counting skipped events, and what a timeout promises.
+- [stuck-without-a-word](stuck-without-a-word.md): batches for a slow stage, large events on a small log, saying why a client waits, and idle HTTP sockets.
 - [security](security.md): where rights are checked, and what TLS costs.
 - [tls](tls.md): a storm of slow handshakes, and where the rest of the cost goes.
 - [draining](draining.md): restarting and replacing machines under load.

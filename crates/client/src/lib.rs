@@ -22,6 +22,7 @@
 //! ```
 //!
 //! [`Error::kind`] tells whether a request that failed was not applied, refused for good, or may have taken effect.
+//! A request that is kept waiting for over five seconds is reported, with the cause, as a warning through `tracing`.
 
 mod append;
 mod client;

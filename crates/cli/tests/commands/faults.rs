@@ -82,3 +82,16 @@ fn the_exit_code_says_whether_a_command_may_have_taken_effect() {
     assert_eq!(code(&shell, "", "stream list --wait 1s"), 3);
     assert_eq!(code(&shell, "", &format!("txn commit {txn} --wait 1s")), 4);
 }
+
+#[test]
+fn a_command_says_why_it_waits_and_when_that_has_ended() {
+    let mut shell = Shell::with_streams(&["s"]);
+    (0..3).for_each(|index| shell.node(Role::LogServer, index).process.kill().unwrap());
+    let mut command = shell.start("stream create other");
+    let mut said = command.complaints();
+    let first = said.next().unwrap();
+    assert!(first.contains("waiting for the controller") && first.contains("quorum"), "{first}");
+    (0..3).for_each(|index| shell.node(Role::LogServer, index).restart().unwrap());
+    assert!(said.any(|line| line.contains("no longer waiting for the controller")));
+    assert!(command.0.wait().unwrap().success());
+}

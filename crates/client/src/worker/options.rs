@@ -34,7 +34,8 @@ pub struct WorkerOptions {
     /// The store aborts a transaction that is open for this long, unless the stage is late with a batch and is still
     /// writing. Keep it well above `commit_every`, and above twice the longest that one event can take.
     pub transaction_timeout: Duration,
-    /// A worker that the store has not heard from for this long loses its keys.
+    /// A worker that the store has not heard from for this long loses its keys. Its heartbeats are tasks of the client's
+    /// runtime, so no one event may block all of that runtime's threads for so long.
     pub member_timeout: Duration,
     /// How often to commit a position that has moved only past other workers' events, or past sealed segments.
     /// Otherwise retention might overtake it.
