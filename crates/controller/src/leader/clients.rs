@@ -49,12 +49,17 @@ impl Leader {
         let FreeClient { request_id, client, deletes_groups, .. } = call.request;
         let subject = Subject::Client(client.clone());
         let record = has_no_token.map(|()| Some(Record::FreeClient { client, deletes_groups }));
-        if let Err(error) = self.require_log().and_then(|()| self.once(request_id, subject, |_| record)) {
-            return self.journal.answer(call.responder, Err(error));
+        match self.require_quorum().and_then(|()| self.once(request_id, subject, |_| record)) {
+            Ok(()) => {
+                let orders = self.state().queues.iter().map(|(container, queue)| (container, queue.last()));
+                self.freeing.push((call.responder, orders.collect()));
+                self.answer_freed();
+                // Containers hear of the record only once it is durable.
+                self.journal.when_confirmed(|| ());
+            }
+            Err(error) => self.journal.answer(call.responder, Err(error)),
         }
-        let orders = self.state().queues.iter().map(|(container, queue)| (container, queue.last())).collect();
-        self.freeing.push((call.responder, orders));
-        self.answer_freed();
+        self.journal.allow_reserve();
     }
 
     pub(super) fn answer_freed(&mut self) {

@@ -6,7 +6,8 @@ use anabranch_model::{
     ContainerId, Error, ErrorKind, LogId, OwnerEpoch, Participant, Position, Resource, TxnId,
 };
 use anabranch_wire::calls::control::{
-    Abort, Advance, Begin, Commit, CreateStream, DescribeStream, HandIn, ListTxns, Receipt, Scale, ScalePlan,
+    Abort, Advance, Begin, Commit, CreateStream, DescribeStream, FreeClient, HandIn, ListTxns, NewRequestId,
+    Receipt, Scale, ScalePlan,
 };
 use anabranch_wire::calls::log_server::Urgency;
 use futures::future::join_all;
@@ -148,5 +149,10 @@ fn an_administrator_gets_through_when_only_the_log_servers_reserve_is_left() {
         let (listed, aborted) = env.timeout(5 * SECOND, calls).await.expect("the administrator is answered");
         assert_eq!((listed[0].txn, aborted), (txn, Ok(())));
         assert!(world.count("administrator_used_reserve") > 0);
+
+        let (request_id, client) = (root.call(&NewRequestId).await.unwrap(), "ann".parse().unwrap());
+        let free = FreeClient { request_id, client, tokens: 0, deletes_groups: false };
+        env.timeout(5 * SECOND, root.call(&free)).await.expect("a client is freed").unwrap();
+        assert_eq!(root.call(&ListTxns).await, Ok(Vec::new()));
     });
 }
