@@ -66,7 +66,10 @@ impl Leader {
         let queues = &self.journal.state().queues;
         let is_obeyed = |&(container, order): &(_, _)| queues.obeyed(container) >= order;
         let freed: Vec<_> = self.freeing.extract_if(.., |(_, orders)| orders.iter().all(is_obeyed)).collect();
-        freed.into_iter().for_each(|(responder, _)| self.journal.answer(responder, Ok(())));
+        for (responder, _) in freed {
+            self.journal.answer(responder, Ok(()));
+            self.journal.allow_reserve();
+        }
     }
 }
 

@@ -60,7 +60,8 @@ fn carry_out(core: &mut Core, order: Order) {
         _ => Vec::new(),
     };
     let ends_segments = matches!(order, Order::Seal { .. } | Order::Delete { .. });
-    let lsn = core.propose(Record::Order(order), Urgency::Control);
+    let frees_room = matches!(order, Order::Delete { .. } | Order::FreeClient(_));
+    let lsn = core.propose(Record::Order(order), if frees_room { Urgency::Relief } else { Urgency::Control });
     grown.dedup();
     grown.into_iter().for_each(|segment| core.reveal(segment, lsn));
     if ends_segments {
