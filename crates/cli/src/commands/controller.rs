@@ -26,6 +26,11 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     retire_time: Option<Duration>,
 
+    /// The most that all clients' metadata-bytes, and again their transaction-bytes, may come to. A twelfth of the log
+    /// servers' budget is a limit too. Raise --patience with it, for the snapshots. By default, 96MiB
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
+    max_state: Option<u64>,
+
     #[command(flatten)]
     logs: LogArgs,
 
@@ -42,6 +47,11 @@ pub fn run(settings: &Settings) -> Result<()> {
         patience: settings.patience.unwrap_or(defaults.patience),
         outcome_memory: settings.outcome_memory.unwrap_or(defaults.outcome_memory),
         retire_time: settings.retire_time.unwrap_or(defaults.retire_time),
+        limits: anabranch_controller::Limits {
+            metadata_bytes: settings.max_state.unwrap_or(defaults.limits.metadata_bytes),
+            transaction_bytes: settings.max_state.unwrap_or(defaults.limits.transaction_bytes),
+            ..defaults.limits
+        },
         log: settings.logs.settings(),
         ..defaults
     };

@@ -41,6 +41,7 @@ pub struct Streams {
 struct Deleting {
     id: StreamId,
     containers_left: usize,
+    /// Unchanged, or a client could pile up orders for a slow container by creating and deleting streams.
     bill: Bill,
 }
 
@@ -278,16 +279,13 @@ impl State {
     }
 
     pub(super) fn delete_stream(&mut self, id: StreamId) {
-        let mut stream = self.streams.streams.remove(&id).expect("only a stream that exists is deleted");
-        self.accounts.clear(&mut stream.bill);
+        let stream = self.streams.streams.remove(&id).expect("only a stream that exists is deleted");
         self.streams.names.remove(&stream.name);
         let lives = stream.segments.iter().filter_map(|segment| self.streams.segments.remove(segment));
         let planned = stream.plan.into_iter().flat_map(|plan| plan.successors);
         let segments = lives.map(|life| life.segment).chain(planned);
         let containers: BTreeSet<_> = segments.map(|segment| segment.container).collect();
-        let (mut bill, containers_left) = (stream.bill, containers.len());
-        let bytes = stream_bytes(&stream.name, &bill.owner);
-        self.accounts.set(&mut bill, MetadataBytes, bytes);
+        let (bill, containers_left) = (stream.bill, containers.len());
         self.streams.deleting.insert(stream.name, Deleting { id, containers_left, bill });
         for container in containers {
             self.queues.push(container, Order::Delete { stream: id });

@@ -258,3 +258,37 @@ fn freeing_a_client_ends_its_transactions_and_members_and_keeps_its_data_and_eve
     story.apply(Record::FreeClient { client: "ann".parse().unwrap(), deletes_groups: true });
     assert_eq!(counts(&story), [1, 0, 0, 0]);
 }
+
+#[test]
+fn a_deleted_stream_counts_until_every_container_has_dropped_it() {
+    let mut story = Story::default();
+    story.call_as("ann", &[]);
+    let stream = story.create("payments", 8);
+    story.enact(story.state.streams.admit_delete(stream)).unwrap();
+    story.obey(CONTAINERS[0]);
+    assert_eq!(story.usage("ann").get(Segments), 8);
+    story.obey(CONTAINERS[1]);
+    assert_eq!(story.usage("ann"), Usage::default());
+}
+
+#[test]
+fn ten_minutes_of_a_large_pipeline_fit_one_clients_default_quotas() {
+    let mut story = Story { skips_takeovers: true, ..Story::default() };
+    story.call_as("fraud-pipeline", &[]);
+    let stream = story.create("payments", 300);
+    for _ in 0..180_000 {
+        let writer = story.begin();
+        story.commit(writer, &[], &[]).unwrap();
+    }
+    let shadows = Vec::from_iter(story.segments(stream).into_iter().map(|segment| (segment, 40_000)));
+    for _ in 0..3 {
+        let txn = story.begin().txn;
+        for _ in 0..1000 {
+            let writer = story.join(txn).unwrap();
+            story.hand_in(writer, &shadows, &[]).unwrap();
+        }
+    }
+    (0..3000).for_each(|_| _ = story.begin());
+    story.assert_all_is_charged();
+    println!("{:?} for {} bytes", story.usage("fraud-pipeline"), codec::encoded_bytes(&story.state));
+}
