@@ -27,6 +27,8 @@ const FIRST_RESTRAINT: u32 = 2;
 const LONGEST_RESTRAINT: u32 = 128;
 /// In patiences: how long a leader may lack log servers that a standby can reach.
 const QUORUM_GRACE: u32 = 3;
+/// In patiences: the longest that a leader with a large state may be silent.
+const MAX_TIMEOUT_FACTOR: u64 = 16;
 const FOLLOW_WINDOW_BYTES: u32 = 4096;
 
 /// From when a controller claims the log until it finds that it has lost it.
@@ -170,6 +172,7 @@ impl Candidate {
         let Some(found) = self.around.registry.get_patiently::<LogRecord>(&LogId::Controller).await? else {
             return Ok(OwnerEpoch(0));
         };
+        allow_for_snapshots(&self.around, &found.value);
         let (around, mut owner) = (self.around.clone(), found.value.owner);
         loop {
             let epoch = owner.epoch;
@@ -210,7 +213,7 @@ impl Candidate {
     /// Returns when the owner has missed a chance to answer, or has long lacked log servers that answer here.
     async fn follow(&mut self, owner: &Owner) {
         let Surroundings { env, peers, settings, .. } = &self.around;
-        let mut chance = settings.patience;
+        let mut chance = peers.get(&owner.address).timeout();
         loop {
             let mut standings =
                 peers.get(&owner.address).subscribe(&Follow { epoch: owner.epoch }, FOLLOW_WINDOW_BYTES);
@@ -233,12 +236,19 @@ impl Candidate {
     }
 }
 
+/// A snapshot is written, and read, in one go. If that could outlast the timeout, each leader would be deposed in turn.
+fn allow_for_snapshots(around: &Surroundings, log: &LogRecord) {
+    let timeouts = 1 + log.snapshot_bytes / around.settings.snapshot_bytes_per_timeout;
+    around.peers.get(&log.owner.address).stretch_patience(timeouts.min(MAX_TIMEOUT_FACTOR) as u32);
+}
+
 /// Waits until the registry shows an owner later than `epoch`.
 async fn owner_after(around: &Surroundings, epoch: OwnerEpoch) -> Result<Owner> {
     let (registry, mut backoff) = (&around.registry, Backoff::default());
     loop {
         let found = registry.get_patiently::<LogRecord>(&LogId::Controller).await?;
         let revision = found.as_ref().map(|found| found.revision).unwrap_or_default();
+        found.iter().for_each(|found| allow_for_snapshots(around, &found.value));
         if let Some(later) = found.filter(|found| found.value.owner.epoch > epoch) {
             return Ok(later.value.owner);
         }

@@ -15,6 +15,8 @@ const MIN_STATE_BYTES: u64 = 512 << 10;
 pub struct Settings {
     /// How long a host or the leader may be silent before it gets a last chance of a quarter as long again.
     pub patience: Duration,
+    /// The leader may be silent for one more `patience` for each this many bytes that servers keep for its snapshot.
+    pub snapshot_bytes_per_timeout: u64,
     /// The grain of timeouts, and of sharing out a group's keys.
     pub tick: Duration,
     /// How long the leader works at one kind of thing before it turns to the next, and lets its heartbeats out.
@@ -118,6 +120,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             patience: Duration::from_millis(800),
+            snapshot_bytes_per_timeout: 64 << 20,
             tick: Duration::from_millis(100),
             time_slice: Duration::from_millis(10),
             report_interval: Duration::from_millis(500),

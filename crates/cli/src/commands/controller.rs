@@ -27,7 +27,7 @@ pub struct Settings {
     retire_time: Option<Duration>,
 
     /// The most that all clients' metadata-bytes, and again their transaction-bytes, may come to. A twelfth of the log
-    /// servers' budget is a limit too. Raise --patience with it, for the snapshots. By default, 96MiB
+    /// servers' budget is a limit too. By default, 96MiB
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     max_state: Option<u64>,
 

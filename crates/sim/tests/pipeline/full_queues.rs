@@ -11,7 +11,7 @@ use anabranch_world::World;
 use futures::FutureExt;
 use futures::future::{join_all, select};
 
-use crate::rig::{AGES, Rig};
+use crate::rig::{AGES, Rig, SECOND};
 
 #[test]
 fn a_carry_finishes_though_the_relay_takes_only_part_of_each_step() {
@@ -110,4 +110,23 @@ fn a_log_that_is_far_behind_turns_away_new_transactions_but_not_aborts() {
         rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.resume());
         assert_eq!(abort.await, Ok(()));
     });
+}
+
+#[test]
+fn a_leader_is_given_time_for_its_snapshot_only_if_that_is_large() {
+    let is_deposed_by_a_pause = |segments| {
+        World::run(0, async |world| {
+            let mut tuning = Tuning::default();
+            tuning.controller.snapshot_bytes_per_timeout = 4 << 10;
+            let rig = Rig::start(&world, tuning, segments).await;
+            world.sleep(3 * SECOND).await;
+            let leader = rig.leader().await;
+            leader.node.pause();
+            world.sleep(2 * SECOND).await;
+            leader.node.resume();
+            rig.commit(&mut rig.begin_filled(AGES, 1).await).await.unwrap();
+            world.count("controller_deposed") > 0
+        })
+    };
+    assert_eq!([1, 1000].map(is_deposed_by_a_pause), [true, false]);
 }

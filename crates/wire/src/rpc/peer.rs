@@ -52,6 +52,11 @@ impl Peer {
         self.0.stretch.store(times.max(1), Relaxed);
     }
 
+    /// As it has been stretched.
+    pub fn timeout(&self) -> Duration {
+        self.0.settings.patience * self.0.stretch.load(Relaxed)
+    }
+
     pub fn address(&self) -> &Address {
         &self.0.address
     }
