@@ -287,7 +287,7 @@ impl Leader {
     }
 
     fn require_quorum(&self) -> Result<()> {
-        let error = || Error::Unavailable("too few log servers answer the controller".into());
+        let error = || Error::Unavailable("too few log servers answer the controller for a quorum".into());
         self.has_quorum.then_some(()).ok_or_else(error)
     }
 
