@@ -4,6 +4,7 @@
 //! record. The README lists each promise and how it is judged.
 #![expect(clippy::disallowed_methods, reason = "real processes take real time")]
 
+mod admin;
 mod check;
 mod chore;
 mod cluster;

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::admin::{Period, Setting};
 use crate::event::{Author, EventId, Key, Topic};
 use crate::rights::{Deed, Guise};
 
@@ -78,6 +79,40 @@ pub enum Fact {
         began: Time,
     },
     Remained(Remains),
+    /// An administrator looked at what it sets.
+    Observed {
+        setting: Setting,
+        value: u64,
+        at: Time,
+    },
+    /// What a stream held at the end of the period in which `author` wrote, less what has been listed before.
+    Listed {
+        period: Period,
+        author: Author,
+        asked: Time,
+        events: Vec<EventId>,
+    },
+    /// What a named writer, or an HTTP request, said had become of all its events.
+    Counted {
+        events: Vec<EventId>,
+        asked: Time,
+        stored: u64,
+        skipped: u64,
+    },
+    /// By this time, the deletion of the stream that `author` writes to had been answered, or its name reported unknown.
+    Deleted {
+        author: Author,
+        at: Time,
+    },
+    /// A copy of a call was sent to a host `at` this time. Every failure of a native call counts as a refusal.
+    Redelivered {
+        call: String,
+        /// No copy had reached a host when its sender was cut off.
+        was_held: bool,
+        sent: Time,
+        at: Time,
+        answer: Answer,
+    },
     /// A reader was given bytes that nobody wrote, or was refused for good.
     Unreadable {
         why: String,
@@ -161,6 +196,11 @@ pub enum Request {
     Abort(TxnId),
     Outcome(TxnId),
     Scale(Topic),
+    /// A write to whichever stream has some name.
+    WriteByName(EventId),
+    Change(Setting, u64),
+    /// Of a writer's name.
+    Forget,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -148,6 +148,9 @@ impl Run {
         drop((cluster, data));
 
         let verdict = check::judge(&record::read(&evidence)?);
+        for aim in verdict.untested(is_secure) {
+            println!("seed {seed}: NOT TESTED: {aim}.");
+        }
         println!("seed {seed}\nfaults: {counts:?}\n{verdict}");
         if verdict.passed() {
             std::fs::remove_dir_all(evidence)?;

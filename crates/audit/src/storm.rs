@@ -37,6 +37,9 @@ impl Storm<'_> {
             if number % COPY_EVERY_ROUNDS == 0 {
                 schedule.frail.iter().try_for_each(|&node| keep_copy(&mut self.cluster.nodes[node]))?;
             }
+            if !self.shares_nodes(round)? {
+                return Ok(counts);
+            }
             self.change_weather(schedule.weathers[number])?;
             if schedule.resets[number] { self.run_round_with_resets(round) } else { self.run_round(round) }?;
             round.iter().for_each(|fault| *counts.entry(fault.kind).or_default() += 1);
@@ -44,9 +47,20 @@ impl Storm<'_> {
                 return Ok(counts);
             }
         }
-        self.chore = Some(Chore::new(&[Step::Wait]));
-        self.finishes_chore()?;
+        if self.load.forbid_drains()? {
+            self.chore = Some(Chore::new(&[Step::Wait]));
+            self.finishes_chore()?;
+        }
         Ok(counts)
+    }
+
+    /// The load drains hosts only in rounds that have no operator, so that each flag has one master.
+    fn shares_nodes(&self, round: &[Fault]) -> Result<bool> {
+        if round.iter().any(|fault| matches!(fault.harm, Harm::Chore(_) | Harm::DiskChore(_))) {
+            return self.load.forbid_drains();
+        }
+        self.load.allow_drains();
+        Ok(true)
     }
 
     /// It is not healed with the round's faults, since progress must not need datagrams.

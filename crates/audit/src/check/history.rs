@@ -80,7 +80,7 @@ impl History {
                         Some(call.answered.min(transaction.acknowledged.unwrap_or(Time::NEVER)));
                 }
             }
-            Request::Scale(_) => {}
+            Request::Scale(_) | Request::WriteByName(_) | Request::Change(..) | Request::Forget => {}
         }
     }
 

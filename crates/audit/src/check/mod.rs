@@ -1,9 +1,13 @@
 //! Judges a record against each promise. What the store holds is what the record's final read saw.
 
+#[cfg(test)]
+mod admin_tests;
 mod events;
 mod history;
+mod periods;
 mod readers;
 mod retention;
+mod settings;
 mod stages;
 #[cfg(test)]
 mod tests;
@@ -12,10 +16,38 @@ mod transactions;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use strum::VariantArray;
+
 use self::history::History;
+use crate::admin::{Period, Property};
 use crate::record::{Answer, Fact, Request};
 
 const EXAMPLES: usize = 3;
+/// The calls that change something. A run should deliver each late.
+const CHANGING_CALLS: [&str; 21] = [
+    "Write",
+    "ChangeWriter",
+    "CreateStream",
+    "ConfigureStream",
+    "DeleteStream",
+    "Scale",
+    "Begin",
+    "JoinTxn",
+    "HandIn",
+    "Commit",
+    "Abort",
+    "JoinGroup",
+    "LeaveGroup",
+    "DeleteGroup",
+    "ChangeNode",
+    "HTTP append",
+    "HTTP forget",
+    "HTTP create",
+    "HTTP configure",
+    "HTTP delete",
+    "HTTP scale",
+];
+const SECURE_CALLS: [&str; 3] = ["CreateToken", "RevokeToken", "SetQuotas"];
 
 /// The crate's README says what each means, and how it is judged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +75,10 @@ pub enum Promise {
     WithinBudget,
     KeptToTheLimit,
     ExpiresInOrder,
+    SettingsStay(Property),
+    EachOnce(Period),
+    DeletedMeansClosed,
+    CountsAreExact,
     NothingWithoutRight,
     RightsWork,
     NoDatagramsIfSecure,
@@ -60,6 +96,32 @@ pub struct Verdict {
 impl Verdict {
     pub fn passed(&self) -> bool {
         self.broken.is_empty()
+    }
+
+    /// What the load aims at, and the record has no case of.
+    pub fn untested(&self, is_secure: bool) -> Vec<String> {
+        let calls = CHANGING_CALLS.iter().chain(SECURE_CALLS.iter().filter(|_| is_secure));
+        let properties = Property::VARIANTS
+            .iter()
+            .filter(|&&it| is_secure || !matches!(it, Property::Revoked | Property::Quota));
+        let aims = calls
+            .map(|call| ("late copies answered", call.to_string()))
+            .chain(properties.map(|property| ("settings seen", format!("{property:?}"))))
+            .chain(Period::VARIANTS.iter().map(|period| ("periods read back", format!("{period:?}"))))
+            .chain(
+                [
+                    ("late copies", "of held calls"),
+                    ("administrative calls", "unknown"),
+                    ("writes", "unknown"),
+                    ("counts", "with skipped events"),
+                    ("writes after a deletion", "refused"),
+                    ("commits asked again", "after unknown"),
+                ]
+                .map(|(what, how)| (what, how.into())),
+            );
+        let is_missed =
+            |(what, how): &(_, String)| self.tally.get(what).is_none_or(|it| !it.contains_key(how));
+        aims.filter(is_missed).map(|(what, how)| format!("{what}: {how}")).collect()
     }
 
     fn require(&mut self, holds: bool, promise: Promise, evidence: impl FnOnce() -> String) {
@@ -110,6 +172,16 @@ impl Verdict {
                 let holds = !is_secure || seen.to_nodes + seen.to_clients == 0;
                 self.require(holds, Promise::NoDatagramsIfSecure, || format!("{seen:?}"));
             }
+            Fact::Redelivered { call, was_held, answer, .. } => {
+                self.count(
+                    "late copies",
+                    if *was_held { "of held calls" } else { "of calls that had arrived" },
+                    1,
+                );
+                if *answer != Answer::Unknown {
+                    self.count("late copies answered", call, 1);
+                }
+            }
             Fact::Reached { .. } => self.count("reads", "cuts", 1),
             Fact::Began { .. }
             | Fact::Gave(_)
@@ -117,6 +189,10 @@ impl Verdict {
             | Fact::Opened { .. }
             | Fact::Stocked { .. }
             | Fact::Remained(_)
+            | Fact::Observed { .. }
+            | Fact::Listed { .. }
+            | Fact::Counted { .. }
+            | Fact::Deleted { .. }
             | Fact::Note { .. } => {}
         }
     }
@@ -126,6 +202,8 @@ pub fn judge(facts: &[Fact]) -> Verdict {
     let mut verdict = Verdict::default();
     facts.iter().for_each(|fact| verdict.note(fact));
     retention::judge(facts, &mut verdict);
+    settings::judge(facts, &mut verdict);
+    periods::judge(facts, &mut verdict);
     let Some(history) = History::gather(facts) else {
         verdict.fail(Promise::Progress, || "the record has no final read, so nothing else was judged".into());
         return verdict;
@@ -140,7 +218,8 @@ pub fn judge(facts: &[Fact]) -> Verdict {
 
 fn describe_request(request: Request) -> &'static str {
     match request {
-        Request::Write(_) => "writes",
+        Request::Write(_) | Request::WriteByName(_) => "writes",
+        Request::Change(..) | Request::Forget => "administrative calls",
         Request::Commit(_) => "commits",
         Request::Abort(_) => "aborts",
         Request::Outcome(_) => "outcomes asked",

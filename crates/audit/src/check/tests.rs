@@ -406,3 +406,15 @@ fn a_datagram_is_caught_only_on_a_secure_cluster() {
     tapped(true, 1, 0).breaks(&[NoDatagramsIfSecure]);
     tapped(true, 0, 1).breaks(&[NoDatagramsIfSecure]);
 }
+
+#[test]
+fn a_commit_that_is_asked_for_again_answers_for_the_first_request_too() {
+    let twice = |second| {
+        Story::sound().answer(Request::Commit(T), Answer::Unknown).call(Request::Commit(T), 30, second)
+    };
+    twice(Answer::Unknown).breaks(&[]);
+    twice(Answer::NotApplied).breaks(&[ErrorsAreTrue]);
+    twice(Answer::Refused).breaks(&[ErrorsAreTrue]);
+    twice(Answer::NotApplied).call(Request::Commit(T), 50, committed(T)).breaks(&[]);
+    twice(Answer::NotApplied).store(&[A1, B1, A2, S1, S2]).breaks(&[]);
+}

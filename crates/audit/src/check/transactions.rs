@@ -27,6 +27,7 @@ pub fn judge(history: &History, verdict: &mut Verdict) {
             },
         );
         judge_outcome(txn, transaction, &stored, verdict);
+        judge_repeats(history, txn, transaction, !stored.is_empty(), verdict);
         judge_memory(history, txn, transaction, verdict);
         if let Some(number) = stored.first().and_then(|stored| stored.event.commit) {
             let other = numbered.insert(number, txn);
@@ -74,6 +75,30 @@ fn judge_outcome(txn: TxnId, transaction: &Transaction, stored: &[&Stored], verd
     verdict.require(!transaction.doomed && !commits.is_empty(), Promise::OnlyRightfulCommits, evidence);
     let denied = !commits.is_empty() && commits.iter().all(|&answer| answer == Answer::NotApplied);
     verdict.require(!denied && !commits.contains(&Answer::Refused), Promise::ErrorsAreTrue, evidence);
+}
+
+/// A commit that is asked for again answers for the earlier requests too. So if the last is "not applied", none was.
+fn judge_repeats(
+    history: &History,
+    txn: TxnId,
+    transaction: &Transaction,
+    is_stored: bool,
+    verdict: &mut Verdict,
+) {
+    // Several workers may commit one transaction, and each knows only of its own requests.
+    if transaction.events.iter().any(|id| history.given[id].source.is_some()) {
+        return;
+    }
+    let mut commits: Vec<_> =
+        transaction.calls.iter().filter(|call| call.request == Request::Commit(txn)).collect();
+    commits.sort_by_key(|call| call.asked);
+    if let [.., earlier, last] = commits[..] {
+        let how = format!("after {}", super::describe_answer(earlier.answer));
+        verdict.count("commits asked again", &how, 1);
+        verdict.require(!is_stored || last.answer != Answer::NotApplied, Promise::ErrorsAreTrue, || {
+            format!("{txn:?} is in the store after {commits:?}")
+        });
+    }
 }
 
 /// Once told, an outcome is told again, for as long as is promised.

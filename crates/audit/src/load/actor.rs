@@ -19,6 +19,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use super::access::Access;
+use super::admin::Drains;
+use super::late::{self, Picker, Redelivery};
 use super::retention::LIMITS;
 use crate::event::{Author, EventId, Key, Topic};
 use crate::record::{Answer, Call, Fact, Given, Recorder, Request, Time};
@@ -40,6 +42,9 @@ impl Temper {
 }
 
 pub trait Actor: Send + 'static {
+    /// Whether its calls are so few that they need a [`Picker`] of their own.
+    const IS_ADMINISTRATOR: bool = false;
+
     fn name(&self) -> String;
 
     /// A token to use in place of the load's own.
@@ -53,7 +58,9 @@ pub trait Actor: Send + 'static {
 
 /// What all of a load's actors have in common.
 pub struct Shared {
-    pub recorder: Recorder,
+    pub recorder: Arc<Recorder>,
+    pub redelivery: Arc<Redelivery>,
+    pub drains: Drains,
     pub prefix: String,
     /// For asking outcomes again.
     pub transactions: Mutex<VecDeque<TxnId>>,
@@ -67,6 +74,8 @@ pub struct Shared {
     /// One client's. Each connection takes any of them, so that names and transactions pass between tokens.
     pub tokens: Vec<Secret>,
     administrator: Option<Secret>,
+    /// For all actors but the administrators.
+    picker: Arc<Picker>,
     rng: Mutex<Rng>,
     authors: AtomicU32,
     pulses: Mutex<BTreeMap<String, Pulse>>,
@@ -81,12 +90,17 @@ struct Pulse {
 
 impl Shared {
     pub fn new(access: Access, prefix: String, recorder: Recorder, seed: u64) -> Result<Self> {
-        let rng = Mutex::new(Rng::with_seed(seed));
+        let (rng, recorder) = (Mutex::new(Rng::with_seed(seed)), Arc::new(recorder));
+        let redelivery = Redelivery::start(recorder.clone());
+        let picker = Picker::new(&redelivery, Rng::with_seed(!seed));
         let administrator = access.token_file.as_deref().map(Credentials::read_token).transpose()?;
         let tokens = Vec::from_iter(administrator.clone());
-        let (transactions, followed, expired, revoked, authors, pulses) = Default::default();
+        let (transactions, followed, expired, revoked, authors, pulses, drains) = Default::default();
         Ok(Self {
             recorder,
+            redelivery,
+            drains,
+            picker,
             prefix,
             transactions,
             followed,
@@ -123,14 +137,29 @@ impl Shared {
         self.connect_as(temper, &self.access.hosts, self.token().as_ref()).await
     }
 
+    /// Half of these clients have calls that arrive late. The others have nothing in their way.
     pub async fn connect_as(
         &self,
         temper: Temper,
         hosts: &[Address],
         token: Option<&Secret>,
     ) -> Result<Client> {
+        self.connect_through(fastrand::bool().then_some(&self.picker), temper, hosts, token).await
+    }
+
+    async fn connect_through(
+        &self,
+        picker: Option<&Arc<Picker>>,
+        temper: Temper,
+        hosts: &[Address],
+        token: Option<&Secret>,
+    ) -> Result<Client> {
         let credentials = self.access.ca.as_ref().zip(token.cloned());
         let credentials = credentials.map(|(ca, token)| Credentials::new(ca, token)).transpose()?;
+        let (env, credentials) = match picker {
+            Some(picker) => (late::intercept(picker.clone(), hosts, credentials), None),
+            None => (Env::real(), credentials),
+        };
         let deadline = self.deadline(temper);
         let settings = Settings {
             credentials,
@@ -138,7 +167,7 @@ impl Shared {
             call_deadline: deadline,
             ..Settings::default()
         };
-        Client::connect_with(&Env::real(), hosts, settings).await
+        Client::connect_with(&env, hosts, settings).await
     }
 
     pub async fn administrator(&self) -> Result<Client> {
@@ -179,12 +208,21 @@ pub struct Life {
     pub client: Client,
     pub streams: Vec<Stream>,
     pub rng: Rng,
+    pub picker: Arc<Picker>,
     name: Arc<str>,
 }
 
 impl Life {
     pub fn stream(&self, topic: Topic) -> Stream {
         self.streams[topic as usize].clone()
+    }
+
+    /// A client of the same temper, that may manage nodes and tokens.
+    pub async fn administrator(&self) -> Result<Client> {
+        let Shared { access, administrator, .. } = &*self.shared;
+        self.shared
+            .connect_through(Some(&self.picker), self.temper, &access.hosts, administrator.as_ref())
+            .await
     }
 
     pub fn now(&self) -> Time {
@@ -265,24 +303,29 @@ pub fn runtime() -> Runtime {
     Builder::new_current_thread().enable_all().build().expect("a runtime needs only a few descriptors")
 }
 
-pub fn start(
+pub fn start<A: Actor>(
     shared: Arc<Shared>,
     temper: Temper,
-    mut actor: impl Actor,
+    mut actor: A,
     mut stop: watch::Receiver<bool>,
 ) -> JoinHandle<()> {
     let name = format!("{temper:?} {}", actor.name());
     shared.pulses.lock().insert(name.clone(), Pulse::default());
     let mut rng = shared.rng.lock().fork();
+    let picker =
+        if A::IS_ADMINISTRATOR { Picker::new(&shared.redelivery, rng.fork()) } else { shared.picker.clone() };
     thread::spawn(move || {
         loop {
             // Now and then a life is long, so that even a slow machine gets something done in one.
             let lifespan = Duration::from_millis(rng.u64(200..4000) * if rng.u8(..8) == 0 { 4 } else { 1 });
             let live = async {
                 let token = actor.token().or(shared.token());
-                let client = shared.connect_as(temper, &shared.access.hosts, token.as_ref()).await?;
+                let through = (A::IS_ADMINISTRATOR || fastrand::bool()).then_some(&picker);
+                let client =
+                    shared.connect_through(through, temper, &shared.access.hosts, token.as_ref()).await?;
                 let (streams, rng, name) = (shared.streams(&client).await?, rng.fork(), name.as_str().into());
-                actor.live(&mut Life { shared: shared.clone(), temper, client, streams, rng, name }).await
+                let (shared, picker) = (shared.clone(), picker.clone());
+                actor.live(&mut Life { shared, temper, client, streams, rng, picker, name }).await
             };
             let ended = runtime().block_on(async {
                 tokio::select! {

@@ -1,107 +1,15 @@
 //! A writer and a reader that use only the HTTP API, and send each request to any host.
 
-use std::fmt::Write as _;
-use std::time::Duration;
-
-use anabranch_client::{CommitNumber, Error, KeyRange, Offset, Result, Secret, SegmentId};
+use anabranch_client::{CommitNumber, Error, KeyRange, Offset, Result, SegmentId};
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use reqwest::{Certificate, Method, Response};
+use reqwest::Response;
 use serde::Deserialize;
-use serde_json::json;
 
-use super::actor::{Actor, Life, Shared, Temper};
+use super::actor::{Actor, Life};
+use super::api::{Api, unknown};
 use super::readers::open;
 use crate::event::{Author, EventId, Topic};
 use crate::record::{Answer, Fact, ReaderId, Request, Sighting};
-
-/// Twice as long as a host holds a request, or leaves a follower without a page.
-const LONGEST_SILENCE: Duration = Duration::from_secs(30);
-
-/// One stream's part of the API. Its errors are of the kinds that the statuses stand for.
-pub struct Api {
-    client: reqwest::Client,
-    urls: Vec<String>,
-    token: Option<Secret>,
-}
-
-impl Api {
-    pub fn new(shared: &Shared, topic: Topic, token: Option<Secret>, patience: Duration) -> Self {
-        #[expect(
-            deprecated,
-            reason = "the provider with post-quantum key exchange needs more than a C compiler"
-        )]
-        rustls::crypto::ring::default_provider().install_default().ok();
-        let ca = shared.access.ca.as_ref().map(|ca| std::fs::read(ca).expect("it has been read before"));
-        let scheme = if ca.is_some() { "https" } else { "http" };
-        let client = reqwest::Client::builder()
-            .no_proxy()
-            .read_timeout(patience)
-            .connect_timeout(patience.min(Duration::from_secs(1)))
-            .tls_certs_only(ca.map(|pem| Certificate::from_pem(&pem).expect("it has been used before")));
-        let url = |host| format!("{scheme}://{host}/v1/streams/{}", topic.name(&shared.prefix));
-        let urls = shared.access.http.iter().map(url).collect();
-        Self { client: client.build().expect("the settings are sound"), urls, token }
-    }
-
-    fn of(life: &mut Life, topic: Topic) -> Self {
-        let hasty = (life.temper == Temper::Hasty).then(|| Duration::from_millis(life.rng.u64(10..1500)));
-        Self::new(&life.shared, topic, life.shared.token(), hasty.unwrap_or(LONGEST_SILENCE))
-    }
-
-    pub async fn get(&self, host: usize, path: &str) -> Result<Response> {
-        self.send(host, Method::GET, path, Vec::new()).await
-    }
-
-    /// One event goes as a body, and more as a batch. A spoiled batch ends in a bad line.
-    pub async fn append(&self, host: usize, ids: &[EventId], query: &str, is_spoiled: bool) -> Result<()> {
-        let (path, body) = if let ([id], false) = (ids, is_spoiled) {
-            (format!("events?key=k%{:02x}&{query}", id.key().0), id.payload())
-        } else {
-            let mut lines = String::new();
-            for id in ids {
-                let (key, data) = (BASE64.encode(id.key().bytes()), BASE64.encode(id.payload()));
-                writeln!(lines, "{}", json!({"key_base64": key, "data_base64": data})).ok();
-            }
-            (format!("batch?{query}"), (lines + if is_spoiled { "{" } else { "" }).into())
-        };
-        self.send(host, Method::POST, &path, body).await.map(drop)
-    }
-
-    /// Returns the part of a query that names the writer.
-    async fn open_writer(&self, host: usize, author: Author) -> Result<String> {
-        let writer = format!("writer=author-{}", author.0);
-        let opened = self.send(host, Method::POST, &format!("writer?{writer}"), Vec::new()).await?;
-        let opened: Opened =
-            serde_json::from_slice(&opened.bytes().await.map_err(unknown)?).map_err(unknown)?;
-        Ok(format!("{writer}&generation={}", opened.generation))
-    }
-
-    async fn send(&self, host: usize, method: Method, path: &str, body: Vec<u8>) -> Result<Response> {
-        let url = self.urls.get(host).ok_or(Error::Unavailable("no HTTP address was given".into()))?;
-        let mut request = self.client.request(method, format!("{url}/{path}")).body(body);
-        if let Some(token) = &self.token {
-            request = request.bearer_auth(token.reveal());
-        }
-        let response = request.send().await.map_err(unknown)?;
-        let error = match response.status().as_u16() {
-            200 => return Ok(response),
-            503 => Error::Unavailable,
-            504 => Error::Interrupted,
-            401 | 403 => Error::Denied,
-            _ => Error::Invalid,
-        };
-        Err(error(response.text().await.unwrap_or_default()))
-    }
-}
-
-#[derive(Deserialize)]
-struct Opened {
-    generation: String,
-}
-
-fn unknown(error: impl std::fmt::Debug) -> Error {
-    Error::Interrupted(format!("{error:?}"))
-}
 
 /// Repeats each numbered request until it gets a 200. In between it sends some that have no writer, just once.
 pub struct HttpWriter {
@@ -119,7 +27,7 @@ impl HttpWriter {
         let is_spoiled = query.is_empty() && life.one_in(8);
         let askings: Vec<_> = ids.iter().map(|&id| life.ask(Request::Write(id))).collect();
         ids.iter().for_each(|&id| life.give(id, self.topic, None));
-        let result = api.append(life.rng.usize(..api.urls.len()), ids, query, is_spoiled).await;
+        let result = api.append(api.any_host(), ids, query, is_spoiled).await.map(drop);
         for asking in askings {
             // Whatever the answer to a spoiled batch, none of it may be stored.
             let answer = if is_spoiled { Err(Error::Invalid(String::new())) } else { result.clone() };
@@ -135,12 +43,12 @@ impl Actor for HttpWriter {
     }
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
-        let api = Api::of(life, self.topic);
+        let api = Api::of(life, self.topic.name(&life.shared.prefix));
+        let writer = api.open_writer(&format!("author-{}", self.ids[0].author.0)).await?;
         let some = |life: &mut Life, first: EventId| {
             let count = if life.rng.bool() { 1 } else { life.rng.usize(2..20) };
             first.onwards().take(count).collect::<Vec<_>>()
         };
-        let writer = api.open_writer(life.rng.usize(..api.urls.len()), self.ids[0].author).await?;
         loop {
             life.pause(10..100).await;
             let (began, first) = (life.now(), self.ids[0]);
@@ -250,15 +158,15 @@ impl Actor for HttpReader {
     }
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
-        let api = Api::of(life, self.topic);
+        let api = Api::of(life, self.topic.name(&life.shared.prefix));
         let reader =
             *self.reader.get_or_insert_with(|| open(&life.shared, Some(self.topic), KeyRange::ALL, None));
         loop {
-            let [host, other] = [(); 2].map(|()| life.rng.usize(..api.urls.len()));
+            let [host, other] = [(); 2].map(|()| api.any_host());
             let query = format!("from={}&limit={}", self.position, life.rng.u32(1..3000));
             let asked = life.now();
             let (path, cut_given) = if life.rng.bool() {
-                let response = api.send(other, Method::POST, "cut", Vec::new()).await?;
+                let response = api.cut(other).await?;
                 let TakenCut { cut } =
                     serde_json::from_slice(&response.bytes().await.map_err(unknown)?).map_err(unknown)?;
                 (format!("follow?{query}&until={cut}"), Some(life.now()))

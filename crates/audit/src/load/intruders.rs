@@ -10,7 +10,7 @@ use anabranch_client::{
 use strum::VariantArray;
 
 use super::actor::{Actor, Life, Temper};
-use super::http::Api;
+use super::api::Api;
 use crate::event::{EventId, Topic};
 use crate::record::{Answer, Fact};
 use crate::rights::{Deed, Guise};
@@ -75,6 +75,15 @@ impl Actor for Revoker {
                 life.pause(50..100).await;
             }
         }
+        // A client that has connected may go to any host, so only a refusal to connect is known to be this host's own.
+        for host in shared.access.hosts.chunks(1) {
+            while !matches!(
+                shared.connect_as(Temper::Patient, host, Some(&token)).await,
+                Err(Error::Denied(_))
+            ) {
+                life.pause(50..100).await;
+            }
+        }
         shared.revoked.lock().push(token);
         let id = EventId::first_of(shared.new_author());
         let write = async { stream.writer().write(id.key().bytes(), id.payload()).await?.await };
@@ -95,9 +104,9 @@ fn tried(life: &Life, guise: Guise, deed: Deed, result: &Result<()>) -> bool {
 async fn attempt(life: &Life, host: usize, token: Option<&Secret>, deed: Deed) -> Result<()> {
     let shared = &life.shared;
     let id = EventId::first_of(shared.new_author());
-    let api = || Api::new(shared, PREY, token.cloned(), LONGEST_TRY);
+    let api = || Api::new(shared, PREY.name(&shared.prefix), token.cloned(), LONGEST_TRY);
     match deed {
-        Deed::WriteOverHttp => api().append(host, &[id], "", false).await,
+        Deed::WriteOverHttp => api().append(host, &[id], "", false).await.map(drop),
         Deed::ReadOverHttp => api().get(host, "events?limit=1").await.map(drop),
         _ => {
             let client = shared.connect_as(Temper::Patient, &shared.access.hosts[host..=host], token).await?;

@@ -2,8 +2,11 @@
 
 mod access;
 mod actor;
+mod admin;
+mod api;
 mod http;
 mod intruders;
+mod late;
 mod onlooker;
 mod python;
 mod readers;
@@ -92,6 +95,7 @@ impl Load {
             load.add_other_clients()?;
         }
         load.add_terminals();
+        load.add_administrators();
         Ok(load)
     }
 
@@ -102,6 +106,25 @@ impl Load {
                     self.producers.add(temper, writers::Anonymous { topic, pace });
                 }
             }
+        }
+    }
+
+    fn add_administrators(&mut self) {
+        let (shared, crew) = (&self.shared, &mut self.producers);
+        let subject = || admin::Subject(shared.new_author());
+        for temper in [Temper::Patient, Temper::Hasty] {
+            for over_http in [false].into_iter().chain((!shared.access.http.is_empty()).then_some(true)) {
+                crew.add(temper, admin::Configurer::new(subject(), over_http));
+                crew.add(temper, admin::StreamRecreator::new(subject(), over_http));
+                crew.add(temper, admin::NameReuser::new(subject(), over_http));
+            }
+            crew.add(temper, admin::GroupRecreator(subject()));
+        }
+        crew.add(Temper::Hasty, transactions::Recommitter);
+        crew.add(Temper::Hasty, admin::Drainer::default());
+        if shared.access.ca.is_some() {
+            crew.add(Temper::Hasty, admin::TokenCycler::default());
+            crew.add(Temper::Hasty, admin::QuotaSetter(subject()));
         }
     }
 
@@ -145,6 +168,16 @@ impl Load {
         &self.shared.recorder
     }
 
+    /// From now on, the load drains a host now and then. It never does unless it is told that it may.
+    pub fn allow_drains(&self) {
+        self.shared.drains.allow(true);
+    }
+
+    /// Waits until no host is drained by the load, or records that one still is.
+    pub fn forbid_drains(&self) -> Result<bool> {
+        self.require(|| Ok(Vec::from_iter((!self.shared.drains.allow(false)).then(|| "an undrain".into()))))
+    }
+
     /// Waits until every actor has done something that it began after this call, or records those that have not.
     /// `meanwhile` is told who they are.
     pub fn require_progress(&self, mut meanwhile: impl FnMut(&[String]) -> Result<()>) -> Result<bool> {
@@ -157,6 +190,8 @@ impl Load {
 
     /// Stops writing, lets the stages catch up, stops everything, and reads all that the store holds.
     pub fn finish(mut self) -> Result<()> {
+        // A late write may rightly be stored, so none may come once the stages are catching up.
+        self.shared.redelivery.stop();
         self.producers.stop()?;
         for (first, last) in [(Topic::Payments, Topic::Settled), (Topic::Transfers, Topic::Archived)] {
             if let Ok(written) = finish_in_time("count the input", readers::count(&self.shared, first)) {

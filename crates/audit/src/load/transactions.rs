@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Client, CommitNumber, Result, Transaction, TxnId, TxnStatus};
+use anabranch_client::{Client, CommitNumber, ErrorKind, Result, Transaction, TxnId, TxnStatus};
 
 use super::actor::{Actor, Life, Temper};
 use crate::event::{EventId, Topic};
@@ -78,10 +78,9 @@ async fn transact(life: &mut Life, partner: &Client, ending: Ending) -> Result<(
                 life.pause(0..600).await;
             }
             // Giving up after an error puts the error's kind to the test. Asking again tests the one outcome.
-            if commit(life, txn, own.commit()).await.is_ok() {
-                life.progressed(began);
-            }
-            if life.one_in(3) {
+            let first = commit(life, txn, own.commit()).await.inspect(|_| life.progressed(began));
+            let is_in_doubt = first.is_err_and(|error| error.kind() == ErrorKind::Unknown);
+            if life.one_in(3) || is_in_doubt && life.rng.bool() {
                 commit(life, txn, own.commit()).await?;
             }
         }
@@ -150,6 +149,36 @@ pub async fn commit(
 pub async fn abort(life: &Life, txn: TxnId, call: impl Future<Output = Result<()>>) -> Result<()> {
     let asking = life.ask(Request::Abort(txn));
     asking.answer(call.await, |()| Answer::Aborted)
+}
+
+/// Goes off the network just as it commits, and asks again while it is still off. It needs deadlines.
+pub struct Recommitter;
+
+impl Actor for Recommitter {
+    fn name(&self) -> String {
+        "recommitter".into()
+    }
+
+    async fn live(&mut self, life: &mut Life) -> Result<()> {
+        let (began, client) = (life.now(), life.client.clone());
+        let mut own = client.begin(Duration::from_secs(5)).await?;
+        let (txn, topic, id) = (own.id(), Topic::Payments, EventId::first_of(life.shared.new_author()));
+        life.shared.remember(txn);
+        life.give(id, topic, Some(txn));
+        own.write(&life.stream(topic), id.key().bytes(), id.payload()).await?;
+        own.flush().await?;
+        life.progressed(began);
+        let delay = tokio::time::sleep(Duration::from_millis(life.rng.u64(..10)));
+        let go_off = async {
+            delay.await;
+            client.disconnect_for(AMPLE_TIMEOUT);
+        };
+        // Both answers are in the record.
+        let _ = tokio::join!(commit(life, txn, own.commit()), go_off);
+        commit(life, txn, own.commit()).await.ok();
+        life.pause(100..500).await;
+        Ok(())
+    }
 }
 
 /// Asks again what became of other actors' transactions.
