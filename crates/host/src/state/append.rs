@@ -2,7 +2,7 @@
 //!
 //! | source | stored if | the answer |
 //! | --- | --- | --- |
-//! | a writer | the segment is open, and `previous <= mark < first` | the mark, or stale |
+//! | a writer | the segment is open, and `previous <= mark < first` | the mark, stale, or forgotten |
 //! | a shadow | the transaction is open, and the offset is the shadow's length | that length |
 //! | a carried piece | the transaction is open, and `from` is as far as the piece has come | how far that is |
 
@@ -62,8 +62,8 @@ impl State {
         Ok(verdict)
     }
 
-    /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions that each hold a part of the
-    /// room. Carried pieces count but are never refused, since a commit needs them, and then frees them.
+    /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions that
+    /// each hold a part of the room. Carried pieces count but are never refused, since a commit needs them, and frees them.
     pub fn require_room_for_shadow(&self, append: &Append, limits: &Limits) -> Result<()> {
         let Source::Shadow { txn, participant, .. } = append.source else { return Ok(()) };
         let found =
