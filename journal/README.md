@@ -41,6 +41,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [stuck-without-a-word](stuck-without-a-word.md): batches for a slow stage, large events on a small log, saying why a client waits, and idle HTTP sockets.
 - [security](security.md): where rights are checked, and what TLS costs.
 - [quotas](quotas.md): where quotas are kept, sharing connections by client, and freeing a client safely.
+- [controller-bounds](controller-bounds.md): bounding the bytes and the time that one client can take of the controller.
 - [tls](tls.md): a storm of slow handshakes, and where the rest of the cost goes.
 - [draining](draining.md): restarting and replacing machines under load.
 

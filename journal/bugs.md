@@ -122,6 +122,14 @@ Independent checks found all of these on real processes. [true-answers](true-ans
 
 ## One client harming the controller
 
+All but the last two were found by an independent check. [controller-bounds](controller-bounds.md) has the design.
+
+- A token with no grants could stop the cluster for good, with 49 receipts of 10 MB. Receipts were limited in pieces and not in bytes, nothing limited all transactions together, and a timeout could be for ever. Once the log was full, an administrator's abort waited behind it. Guarded by `receipts_of_twice_the_log_servers_budget_stop_no_one_else_even_after_a_restart`, `an_administrator_gets_through_when_only_the_log_servers_reserve_is_left`, and a check in every test of the state that the snapshot is no larger than what is charged. Each limit had been tested alone and made tiny, so no test multiplied them. The tests of abuse measured only memory for connections, and the fuzzer's calls are small.
+- A token with no grants could move another client's group position, by handing in a receipt for a member that had yet to join and committing later. Guarded by `a_receipt_for_a_member_that_is_yet_to_join_moves_no_position`. The test of rights tried every call with every token, but only on things that existed, and one call at a time. The same bug had been mended for planned segments, without looking for its siblings.
+- Valid autoscaling settings on eight idle streams made the leader change every 4 s. The autoscaler's work grew with the square of its window, and a turn had no limit in time. Guarded by `the_longest_window_costs_no_more_than_a_short_one_and_is_followed`, the tests in `state/tests/work.rs` and `a_call_does_not_wait_behind_another_clients_flood`. The simulator charges no time for computing, and no test on real processes had used the largest valid settings.
+- A client that named another's attempt was told that client's transaction. And a stream's administrator could begin a group's round first, so that the group's workers joined a transaction that they could not use. Found by looking for siblings; `naming_another_clients_attempt_or_round_does_not_lead_into_its_transaction`. The test of rights asked only whether a call was denied, and not what it returned.
+- Any reader of a stream could remove members from a group that had no owner, or move its position, without joining it. Found the same way; `a_group_without_an_owner_is_closed_to_a_reader_until_it_joins`. Every group in the test of rights had an owner.
+
 ## One client harming a host
 
 - One token could register all of a container's 400,000 named writers, and so block other clients' for good. It could likewise evict their anonymous writers, take all the shadows, or grow one writer or shadow without limit.

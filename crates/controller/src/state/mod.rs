@@ -101,7 +101,7 @@ pub enum Record {
 
     /// Aborts the client's undecided transactions, removes its groups' members, and has containers forget its writers.
     /// Its streams stay, and so do its
-    /// groups' positions unless it says otherwise. What it is still charged for outcomes goes as those are forgotten.
+    /// groups' positions unless it says otherwise. Its outcomes stay charged to it until they are forgotten.
     FreeClient {
         client: ClientName,
         deletes_groups: bool,
