@@ -1,22 +1,28 @@
 //! A container that meets a broken invariant stops, and takes nothing else with it.
 
 use anabranch_client::NodeRole;
-use anabranch_model::{ContainerId, KeyHash, Offset, Participant, Segment, ShadowId};
+use anabranch_model::{
+    CommitNumber, ContainerId, KeyHash, Offset, OrderNumber, Participant, Segment, ShadowId, TxnId,
+};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::control::{Commit, Receipt};
-use anabranch_wire::calls::orders::{ContainerReport, Phase, Report};
+use anabranch_wire::calls::orders::{ContainerReport, Obey, Order, Phase, Piece, Report};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 use futures::{FutureExt, StreamExt};
 
 use crate::rig::{AGES, Rig, SECOND};
 
+async fn owner_of(rig: &Rig, container: ContainerId) -> Peer {
+    let routes = rig.client.routes().await.unwrap();
+    let (address, _) = routes.hosts.iter().find(|it| it.1.contains(&container)).unwrap();
+    Peer::new(&rig.world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES })
+}
+
 /// Has the controller decide to merge a shadow that was never written, as a bug in it might. The proof of the
 /// shadow's length is forged with the owner's own key.
 async fn commit_a_missing_shadow(rig: &Rig, segment: Segment) -> impl Future<Output = ()> + use<> {
-    let routes = rig.client.routes().await.unwrap();
-    let (address, _) = routes.hosts.iter().find(|it| it.1.contains(&segment.container)).unwrap();
-    let owner = Peer::new(&rig.world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES });
+    let owner = owner_of(rig, segment.container).await;
     let (report, _) = owner.subscribe(&Report { interval_ms: 1000 }, 1).next().await.unwrap().unwrap();
     let transaction = rig.begin_filled(AGES, 0).await;
     let (txn, participant, length) = (transaction.id(), Participant(0), Offset(40));
@@ -79,4 +85,50 @@ fn a_merge_whose_shadow_is_missing_halts_its_container_where_it_is_and_no_other(
         assert!(again.epoch > report.epoch && again.phase == report.phase, "{again:?}");
         assert_eq!(world.count("container_halted"), 2);
     });
+}
+
+/// The order does not come from the controller, so it is not sent again, as after a fault in the host's memory.
+#[test]
+fn a_container_that_halts_half_way_through_an_order_under_load_loses_and_repeats_nothing() {
+    for seed in 0..10 {
+        World::run(seed, async |world| {
+            world.confine_panics();
+            let mut tuning = Tuning::default();
+            (tuning.host.tier_after, tuning.host.collect_interval) = (SECOND / 2, SECOND / 10);
+            (tuning.host.log.replay_bytes, tuning.host.log.truncate_bytes) = (4 << 10, 4 << 10);
+            let rig = Rig::start(&world, tuning, 3).await;
+            let write = async {
+                for _ in 0..100 {
+                    rig.write(20, 100).await.unwrap();
+                    world.sleep(SECOND / 50).await;
+                }
+            };
+            let commit = async {
+                for _ in 0..50 {
+                    rig.commit(&mut rig.begin_filled(AGES, 20).await).await.unwrap();
+                    world.sleep(SECOND / 25).await;
+                }
+            };
+            let halt = async {
+                world.sleep(SECOND + SECOND * world.rng().u32(..1000) / 1000).await;
+                let Segment { id: segment, container, .. } = rig.stream.map().await.unwrap().segments[0];
+                let shadow = ShadowId { txn: TxnId(u64::MAX), origin: segment, participant: Participant(0) };
+                let pieces = vec![Piece { shadow, segment, length: Offset(1) }];
+                let (owner, mut first) = (owner_of(&rig, container).await, OrderNumber(0));
+                let orders = vec![Order::Merge { commit: CommitNumber(1), pieces }];
+                let obey = |first| Obey { container, first, orders: orders.clone(), logged: OrderNumber(0) };
+                // The controller's own next order may get in between.
+                while let Ok(obeyed) = owner.call(&obey(first)).await {
+                    first = obeyed.through.next();
+                }
+                halted(&rig, container).await;
+                world.sleep(10 * SECOND).await;
+                let at = rig.deployment.host_addresses().iter().position(|it| it == owner.address()).unwrap();
+                rig.deployment.hosts()[at].crash();
+                rig.deployment.hosts()[at].start();
+            };
+            futures::join!(write, commit, halt);
+            assert_eq!((rig.audit().await, world.count("container_halted")), (3000, 1));
+        });
+    }
 }
