@@ -54,6 +54,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.log_server }} does not answer the leader."
+      - alert: AnabranchMixedBuilds
+        expr: increase(anabranch_occurrences_total{what="wrong_version"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has called a node whose build has another protocol. Its log says which."
       - alert: AnabranchLeaderChanging
         expr: sum(increase(anabranch_occurrences_total{what="controller_took_over"}[10m])) > 3
         labels: { severity: ticket }

@@ -68,6 +68,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [eighty-machines](eighty-machines.md): why Fenwick's evening first missed its limits at full size, and each step from there.
 - [wide-commits](wide-commits.md): what workers and commits sent at 80 hosts, and vouchers in place of verifying.
 - [large-clusters](large-clusters.md): what broke down with 80 hosts on one machine, and what was changed.
+- [halting](halting.md): stopping one container for a broken invariant, and keeping clusters apart in shared storage.
+- [formats](formats.md): making a test fail when a format changes without its version.
 
 ## Checking it
 

@@ -9,6 +9,8 @@
 
 mod duty;
 mod election;
+#[cfg(test)]
+mod fingerprint;
 mod leader;
 mod policy;
 mod settings;

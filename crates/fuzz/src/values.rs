@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 
+use anabranch_model::formats::REGISTRY;
 use anabranch_model::*;
 use anabranch_registry::records::{HostRecord, Ledger, LogRecord, LogServerRecord, Member, Owner};
 use anabranch_wire::calls::log_server::Identity;
@@ -64,8 +65,8 @@ fn records(dice: &mut Dice) -> Result<()> {
 }
 
 fn record<T: Serialize + DeserializeOwned + PartialEq + Debug>(dice: &mut Dice, valid: &T) {
-    let bent = dice.bend_bytes(&codec::encode_versioned(1, valid));
-    if let Ok(value) = codec::decode_versioned::<T>(1, &bent) {
+    let bent = dice.bend_bytes(&codec::encode_versioned(REGISTRY.version, valid));
+    if let Ok(value) = codec::decode_versioned::<T>(REGISTRY, &bent) {
         assert_eq!(codec::decode(&codec::encode(&value)), Ok(value));
     }
 }

@@ -15,11 +15,14 @@ pub(crate) enum Contents {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Label {
+pub(crate) struct Label {
     contents: Contents,
     is_first: bool,
     is_last: bool,
 }
+
+/// A record, behind the length of its body.
+pub(crate) type Framed<R> = (u32, R);
 
 pub(crate) fn part_count(batch_bytes: usize, part_bytes: usize) -> usize {
     batch_bytes.div_ceil(part_bytes).max(1)

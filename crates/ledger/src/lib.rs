@@ -10,6 +10,8 @@ mod census;
 mod client;
 mod copier;
 mod feed;
+#[cfg(test)]
+mod fingerprint;
 mod heads;
 mod log;
 mod ownership;

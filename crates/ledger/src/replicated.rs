@@ -11,7 +11,7 @@ use anabranch_wire::calls::log_server::{Entry, Urgency};
 use bytes::{Bytes, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::batch::{self, Assembler, Contents};
+use crate::batch::{self, Assembler, Contents, Framed};
 use crate::selection::is_cramped;
 use crate::{Log, Stopped, heads};
 
@@ -124,7 +124,7 @@ impl<M: Machine> Replicated<M> {
             Contents::Records => {
                 let mut offset = 0_u32;
                 while !batch.is_empty() {
-                    let (bytes, record): (u32, M::Record) = codec::decode_next(&mut batch)?;
+                    let (bytes, record): Framed<M::Record> = codec::decode_next(&mut batch)?;
                     self.state.apply(record, BodyPlace { lsn, offset, bytes });
                     offset = offset
                         .checked_add(bytes)
@@ -156,7 +156,7 @@ impl<M: Machine> Replicated<M> {
     pub fn propose_with(&mut self, record: M::Record, body: &[u8], urgency: Urgency) -> Lsn {
         let bytes = body.len() as u32;
         self.scratch.clear();
-        codec::encode_into(&(bytes, &record), &mut self.scratch);
+        codec::encode_into::<Framed<_>>(&(bytes, &record), &mut self.scratch);
         let overflows = self.open_bytes() + self.scratch.len() + body.len() > self.entry_bytes;
         let needs_buffer = self.bodies.capacity() - self.bodies.len() < body.len();
         if (overflows && !self.records.is_empty()) || (needs_buffer && !self.bodies.is_empty()) {

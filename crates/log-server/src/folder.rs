@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::journal::{Manifest, Slot};
 
-const MANIFEST_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
+pub const MANIFEST_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
 const JOURNAL_PREFIX: &str = "journal-";
 
 /// After a failed write nobody knows what the disk holds, so the only way on is to start again.
@@ -65,7 +65,7 @@ impl Folder {
     }
 }
 
-fn file_name(slot: Slot) -> String {
+pub fn file_name(slot: Slot) -> String {
     format!("{JOURNAL_PREFIX}{:05}", slot.0)
 }
 

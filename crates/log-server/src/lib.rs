@@ -11,6 +11,8 @@
 mod boot;
 mod budget;
 mod company;
+#[cfg(test)]
+mod fingerprint;
 mod folder;
 mod index;
 mod journal;

@@ -13,7 +13,7 @@ use bytes::Buf;
 
 use crate::journal::{Manifest, Position};
 
-const FILE_NAME: &str = "mark";
+pub const FILE_NAME: &str = "mark";
 
 /// Whether the mark is about this disk. Positions in another history cannot be compared with it.
 pub fn is_about(mark: &JournalMark, manifest: &Manifest) -> bool {
@@ -65,7 +65,7 @@ impl MarkFile {
         self.0.write_synced(0, AlignedBuffer::padded(&Self::encode(number), self.1)).await.map(drop)
     }
 
-    fn encode(number: MarkNumber) -> Vec<u8> {
+    pub fn encode(number: MarkNumber) -> Vec<u8> {
         let number = number.0.to_le_bytes();
         [&number[..], &Checksum::of(&number).0.to_le_bytes()].concat()
     }

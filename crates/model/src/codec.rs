@@ -1,12 +1,13 @@
 //! How structured values become bytes, on the wire and on disk.
 //!
-//! The encoding names no fields, so a type may only gain enum variants at its end. Any other change
-//! needs a new version of the format that holds it.
+//! The encoding names no fields, so any change to a type needs a new version of each of the [formats](crate::formats)
+//! that hold it.
 
 use std::any::type_name;
 
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::formats::Format;
 use crate::{Error, Result};
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
@@ -47,14 +48,9 @@ pub fn encode_versioned<T: Serialize + ?Sized>(version: u8, value: &T) -> Vec<u8
     bytes
 }
 
-pub fn decode_versioned<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T> {
+pub fn decode_versioned<T: DeserializeOwned>(format: Format, bytes: &[u8]) -> Result<T> {
     match bytes.split_first() {
-        Some((&found, rest)) if found == version => decode(rest),
-        Some((&found, _)) => Err(Error::WrongVersion {
-            what: type_name::<T>().into(),
-            found: found.into(),
-            supported: version.into(),
-        }),
+        Some((&found, rest)) => format.require(found).and_then(|()| decode(rest)),
         None => Err(Error::Malformed("an empty value".into())),
     }
 }

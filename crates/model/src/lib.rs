@@ -5,6 +5,7 @@ mod checksum;
 pub mod codec;
 mod error;
 mod event;
+pub mod formats;
 mod ids;
 mod keys;
 mod latencies;

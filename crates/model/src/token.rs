@@ -7,9 +7,8 @@ use std::str::FromStr;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 
+use crate::formats::CUT;
 use crate::{Checksum, Cut, Error, Position, Result, StreamId, StreamName, codec};
-
-const VERSION: u8 = 1;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Token(pub Cut);
@@ -31,7 +30,7 @@ impl From<Position> for Token {
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = codec::encode_versioned(VERSION, &self.0);
+        let mut bytes = codec::encode_versioned(CUT.version, &self.0);
         bytes.extend(Checksum::of(&bytes).0.to_le_bytes());
         f.write_str(&BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -45,7 +44,7 @@ impl FromStr for Token {
         let intact = bytes.split_last_chunk().filter(|(cut, sum)| Checksum::of(cut).0.to_le_bytes() == **sum);
         let broken = "this is not a whole cut or position, such as `anabranch cut` prints";
         let (cut, _) = intact.ok_or_else(|| Error::Invalid(broken.into()))?;
-        Ok(Self(codec::decode_versioned(VERSION, cut)?))
+        Ok(Self(codec::decode_versioned(CUT, cut)?))
     }
 }
 

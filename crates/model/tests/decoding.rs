@@ -1,6 +1,7 @@
 //! Bytes from outside become a valid value or an error: never a panic, and never an invalid value.
 
 use anabranch_model::codec::{decode, decode_versioned, encode, encode_versioned};
+use anabranch_model::formats::Format;
 use anabranch_model::{Address, Cut, Error, KeyRange, StreamName, StreamSettings};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -37,11 +38,15 @@ fn decoding_checks_what_constructors_check() {
 
 #[test]
 fn another_version_or_a_longer_value_is_not_misread() {
+    let version = |version| Format { name: "it", version, fingerprint: 0 };
     let bytes = encode_versioned(2, &(1u8, 2u8));
-    assert_eq!(decode_versioned(2, &bytes), Ok((1u8, 2u8)));
-    assert!(matches!(decode_versioned::<(u8, u8)>(1, &bytes), Err(Error::WrongVersion { found: 2, .. })));
-    assert!(matches!(decode_versioned::<u8>(2, &bytes), Err(Error::Malformed(_))));
-    assert!(matches!(decode_versioned::<()>(2, &[]), Err(Error::Malformed(_))));
+    assert_eq!(decode_versioned(version(2), &bytes), Ok((1u8, 2u8)));
+    assert!(matches!(
+        decode_versioned::<(u8, u8)>(version(1), &bytes),
+        Err(Error::WrongVersion { found: 2, .. })
+    ));
+    assert!(matches!(decode_versioned::<u8>(version(2), &bytes), Err(Error::Malformed(_))));
+    assert!(matches!(decode_versioned::<()>(version(2), &[]), Err(Error::Malformed(_))));
 }
 
 #[test]

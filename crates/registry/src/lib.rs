@@ -5,6 +5,8 @@
 mod backend;
 pub mod embedded;
 mod etcd;
+#[cfg(test)]
+mod fingerprint;
 mod location;
 mod quotas;
 pub mod records;

@@ -13,7 +13,6 @@ const KEY: &str = "table";
 
 impl Record for QuotaTable {
     const FOLDER: &str = "quotas/";
-    const VERSION: u8 = 1;
     type Key = str;
 }
 

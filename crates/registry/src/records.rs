@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use anabranch_model::formats::STORED;
 use anabranch_model::{
     Address, BootId, ClusterId, Error, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch,
 };
@@ -13,6 +14,8 @@ use crate::Record;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cluster {
     pub id: ClusterId,
+    /// Of the formats in which the cluster stores its data.
+    pub versions: [u8; STORED.len()],
 }
 
 impl Cluster {
@@ -21,7 +24,6 @@ impl Cluster {
 
 impl Record for Cluster {
     const FOLDER: &str = "cluster/";
-    const VERSION: u8 = 1;
     type Key = str;
 }
 
@@ -35,7 +37,6 @@ impl Badge {
 
 impl Record for Badge {
     const FOLDER: &str = "long-term/";
-    const VERSION: u8 = 2;
     type Key = str;
 }
 
@@ -51,7 +52,6 @@ pub struct LogServerRecord {
 
 impl Record for LogServerRecord {
     const FOLDER: &str = "log-servers/";
-    const VERSION: u8 = 1;
     type Key = NodeName;
 }
 
@@ -79,7 +79,6 @@ impl JournalMark {
 
 impl Record for JournalMark {
     const FOLDER: &str = "journal-marks/";
-    const VERSION: u8 = 2;
     type Key = NodeName;
 }
 
@@ -105,7 +104,6 @@ pub struct HostRecord {
 
 impl Record for HostRecord {
     const FOLDER: &str = "hosts/";
-    const VERSION: u8 = 1;
     type Key = NodeName;
 }
 
@@ -161,7 +159,6 @@ impl LogRecord {
 
 impl Record for LogRecord {
     const FOLDER: &str = "logs/";
-    const VERSION: u8 = 2;
     type Key = LogId;
 }
 

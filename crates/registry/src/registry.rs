@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
+use anabranch_model::formats::{REGISTRY, STORED};
 use anabranch_model::{ClusterId, NodeName, Result, codec};
 use anabranch_platform::{Backoff, Env};
 use bytes::Bytes;
@@ -14,7 +15,6 @@ use crate::{Backend, Listing, Revision, Swap, Versioned};
 /// A kind of value, kept under `FOLDER` by its key.
 pub trait Record: Serialize + DeserializeOwned + Send + Sync + 'static {
     const FOLDER: &str;
-    const VERSION: u8;
     type Key: Display + Sync + ?Sized;
 }
 
@@ -30,12 +30,17 @@ impl Registry {
     }
 
     /// The cluster's id, which the first caller draws. Waits for the registry for as long as it takes.
+    ///
+    /// Every node asks this first, so it fails if the cluster's data is in any format that this build cannot read.
     pub async fn cluster(&self) -> Result<ClusterId> {
-        let drawn = Cluster { id: ClusterId(self.env.random().max(1)) };
-        Ok(match self.swap(Cluster::KEY, None, &drawn).await? {
-            Swap::Conflict(Some(existing)) => existing.value.id,
-            Swap::Written(_) | Swap::Conflict(None) => drawn.id,
-        })
+        let versions = STORED.map(|format| format.version);
+        let drawn = Cluster { id: ClusterId(self.env.random().max(1)), versions };
+        let cluster = match self.swap(Cluster::KEY, None, &drawn).await? {
+            Swap::Conflict(Some(existing)) => existing.value,
+            Swap::Written(_) | Swap::Conflict(None) => drawn,
+        };
+        STORED.iter().zip(cluster.versions).try_for_each(|(format, found)| format.require(found))?;
+        Ok(cluster.id)
     }
 
     pub async fn get<R: Record>(&self, key: &R::Key) -> Result<Option<Versioned<R>>> {
@@ -71,7 +76,7 @@ impl Registry {
         expected: Option<Revision>,
         value: &R,
     ) -> Result<Swap<R>> {
-        let (path, bytes) = (path::<R>(key), Bytes::from(codec::encode_versioned(R::VERSION, value)));
+        let (path, bytes) = (path::<R>(key), Bytes::from(codec::encode_versioned(REGISTRY.version, value)));
         Ok(match self.persevere(|| self.backend.swap(&path, expected, Some(bytes.clone()))).await? {
             Swap::Written(revision) => Swap::Written(revision),
             Swap::Conflict(Some(found)) if found.value == bytes => {
@@ -131,5 +136,5 @@ fn path<R: Record>(key: &R::Key) -> String {
 }
 
 fn decode<R: Record>(stored: Versioned<Bytes>) -> Result<Versioned<R>> {
-    Ok(Versioned { value: codec::decode_versioned(R::VERSION, &stored.value)?, revision: stored.revision })
+    Ok(Versioned { value: codec::decode_versioned(REGISTRY, &stored.value)?, revision: stored.revision })
 }

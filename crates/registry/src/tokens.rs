@@ -16,14 +16,13 @@ use tokio::sync::{Mutex, watch};
 use crate::{Record, Registry, Revision, Swap};
 
 #[derive(Serialize, Deserialize)]
-struct TokenRecord {
+pub(crate) struct TokenRecord {
     hash: TokenHash,
     description: TokenDescription,
 }
 
 impl Record for TokenRecord {
     const FOLDER: &str = "tokens/";
-    const VERSION: u8 = 1;
     type Key = TokenId;
 }
 

@@ -30,7 +30,6 @@ struct Count(u32);
 
 impl Record for Count {
     const FOLDER: &str = "counts/";
-    const VERSION: u8 = 1;
     type Key = u32;
 }
 

@@ -7,6 +7,8 @@
 //! checksum of the rest u32 | protocol version u8 | head | events
 //! ```
 //!
+//! One of another version is ignored, and the connection that its sender then tries says why.
+//!
 //! The network may deliver a copy twice, and at any time. Marks make that harmless, given three rules:
 //!
 //! - Only anonymous writers use datagrams. A named writer replays its events after a restart, so the last rule would not
@@ -17,12 +19,12 @@
 
 use std::time::Duration;
 
+use anabranch_model::formats::PROTOCOL;
 use anabranch_model::{Checksum, ClusterId, Error, Result, WriterId, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::calls::events::{Append, Outcome, Sequenced, Source, Written};
-use crate::rpc::PROTOCOL_VERSION;
 
 /// What nearly every network carries in one piece.
 pub const MAX_DATAGRAM_BYTES: usize = 1400;
@@ -84,7 +86,7 @@ impl Datagram {
     pub fn encode(&self, events: &[Bytes]) -> Option<Vec<u8>> {
         let mut bytes = Vec::with_capacity(MAX_DATAGRAM_BYTES);
         bytes.extend([0; CHECKSUM_BYTES]);
-        bytes.push(PROTOCOL_VERSION as u8);
+        bytes.push(PROTOCOL.version);
         codec::encode_into(self, &mut bytes);
         if bytes.len() + events.iter().map(Bytes::len).sum::<usize>() > MAX_DATAGRAM_BYTES {
             return None;
@@ -100,10 +102,11 @@ impl Datagram {
         let whole =
             bytes.split_first_chunk().filter(|(sum, rest)| Checksum::of(rest).0.to_le_bytes() == **sum);
         match whole.and_then(|(_, rest)| rest.split_first()) {
-            Some((&version, mut rest)) if u32::from(version) == PROTOCOL_VERSION => {
+            Some((&version, mut rest)) => {
+                PROTOCOL.require(version)?;
                 Ok((codec::decode_next(&mut rest)?, rest))
             }
-            _ => Err(Error::Malformed("a datagram is damaged, or of another protocol".into())),
+            None => Err(Error::Malformed("a datagram is damaged".into())),
         }
     }
 }
@@ -111,6 +114,15 @@ impl Datagram {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_intact_datagram_of_another_version_is_rejected_as_that() {
+        let mut bytes = Datagram::Probe(DatagramId(7)).encode(&[]).unwrap();
+        let (checksum, rest) = bytes.split_at_mut(CHECKSUM_BYTES);
+        rest[0] -= 1;
+        checksum.copy_from_slice(&Checksum::of(rest).0.to_le_bytes());
+        assert!(matches!(Datagram::decode(&bytes), Err(Error::WrongVersion { .. })));
+    }
 
     #[test]
     fn a_datagram_with_any_bit_flipped_or_any_end_cut_off_is_rejected() {

@@ -8,3 +8,4 @@ mod shell;
 mod streams;
 mod transactions;
 mod up;
+mod versions;

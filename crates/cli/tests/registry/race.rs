@@ -17,7 +17,6 @@ pub struct Roll(pub Vec<(usize, usize)>);
 
 impl Record for Roll {
     const FOLDER: &str = "rolls/";
-    const VERSION: u8 = 1;
     type Key = str;
 }
 

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{BodyPlace, Machine, Replicated, Urgency};
+use anabranch_model::formats::CONTROLLER_LOG;
 use anabranch_model::{Error, Lsn, Result, codec};
 use anabranch_wire::rpc::{Call, Responder};
 
@@ -14,7 +15,7 @@ use crate::policy::Pace;
 use crate::state::{Change, Record, State};
 
 impl Machine for State {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = CONTROLLER_LOG.version;
     type Record = Record;
 
     fn apply(&mut self, record: Record, _: BodyPlace) {

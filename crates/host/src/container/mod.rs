@@ -26,6 +26,8 @@ mod window;
 mod writers;
 
 #[cfg(test)]
+mod fingerprint;
+#[cfg(test)]
 mod tests;
 
 use std::convert::Infallible;

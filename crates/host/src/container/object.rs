@@ -10,7 +10,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use anabranch_model::{Checksum, ContainerId, Error, OwnerEpoch, Result, StreamId};
+use anabranch_model::{Checksum, ContainerId, Error, OwnerEpoch, Result, StreamId, formats};
 use bytes::{BufMut, Bytes, BytesMut};
 
 use crate::state::ObjectNumber;
@@ -18,7 +18,7 @@ use crate::state::ObjectNumber;
 pub(super) const BLOCK_BYTES: u64 = 256 << 10;
 const TRAILER_BYTES: usize = 5;
 const CONTENT_BYTES: u64 = BLOCK_BYTES - TRAILER_BYTES as u64;
-const VERSION: u8 = 1;
+const VERSION: u8 = formats::OBJECTS.version;
 
 /// It carries its maker's epoch, so an owner that has been replaced can overwrite nothing that counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +47,7 @@ impl ObjectName {
         })
     }
 
-    fn checksum(&self, index: u64, block: &[u8]) -> Checksum {
+    pub fn checksum(&self, index: u64, block: &[u8]) -> Checksum {
         let place = [self.container.0.into(), self.stream.0, self.number.0, self.maker.0, index]
             .map(u64::to_le_bytes);
         Checksum::of_parts([place.as_flattened(), block])

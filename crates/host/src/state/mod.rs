@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use anabranch_ledger::{BodyPlace, Machine};
+use anabranch_model::formats::CONTAINER_LOG;
 use anabranch_model::{
     ClientId, Error, Offset, OrderNumber, Resource, Result, SegmentId, ShadowId, StreamId, Timestamp, Usage,
     WriterName,
@@ -114,7 +115,7 @@ pub(crate) enum Record {
 }
 
 impl Machine for State {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = CONTAINER_LOG.version;
     type Record = Record;
 
     fn apply(&mut self, record: Record, body: BodyPlace) {

@@ -6,6 +6,7 @@
 //!
 //! The version is that of the whole folder, and every version keeps this header.
 
+use anabranch_model::formats::JOURNAL;
 use anabranch_model::{BootId, Checksum, ClusterId, Error, Lineage, NodeName, Result, codec};
 use anabranch_platform::AlignedBuffer;
 use bytes::{Buf, BufMut};
@@ -13,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Geometry, Slot, Turn};
 
-const VERSION: u32 = 1;
 /// A boot that dies before it has written its mark is remembered too, so this allows for a loop of crashes.
 const REMEMBERED_BOOTS: usize = 32;
 /// The longest encodings of a listed file, and of everything else.
@@ -84,7 +84,7 @@ impl Manifest {
         self.edition += 1;
         let body = codec::encode(self);
         let mut covered = Vec::new();
-        covered.put_u32_le(VERSION);
+        covered.put_u32_le(JOURNAL.version.into());
         covered.put_u32_le(body.len() as u32);
         covered.put_slice(&body);
         let bytes = [&Checksum::of(&covered).0.to_le_bytes()[..], &covered].concat();
@@ -95,10 +95,7 @@ impl Manifest {
     pub fn decode(bytes: &[u8]) -> Result<Option<Self>> {
         match open_envelope(bytes) {
             None => Ok(None),
-            Some((VERSION, body)) => codec::decode(body).map(Some),
-            Some((found, _)) => {
-                Err(Error::WrongVersion { what: "the journal".into(), found, supported: VERSION })
-            }
+            Some((found, body)) => JOURNAL.require(found).and_then(|()| codec::decode(body).map(Some)),
         }
     }
 

@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use anabranch_model::formats::REGISTRY_FILE;
 use anabranch_model::{Error, Result, codec};
 use async_trait::async_trait;
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
@@ -14,7 +15,6 @@ use super::{Rows, Store};
 
 const FILE: &str = "registry.redb";
 const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("rows");
-const ROW_VERSION: u8 = 1;
 const CACHE_BYTES: usize = 16 << 20;
 
 pub struct DiskStore {
@@ -55,7 +55,7 @@ impl DiskStore {
 impl Store for DiskStore {
     async fn load(&self) -> Result<Rows> {
         let rows = self.off_thread(read).await?;
-        rows.into_iter().map(|(key, row)| Ok((key, codec::decode_versioned(ROW_VERSION, &row)?))).collect()
+        rows.into_iter().map(|(key, row)| Ok((key, codec::decode_versioned(REGISTRY_FILE, &row)?))).collect()
     }
 
     async fn save(&self, changes: Rows) -> Result<()> {
@@ -72,7 +72,7 @@ fn write(database: &Database, changes: &Rows) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     let mut table = transaction.open_table(TABLE)?;
     for (key, row) in changes {
-        table.insert(key.as_str(), codec::encode_versioned(ROW_VERSION, row).as_slice())?;
+        table.insert(key.as_str(), codec::encode_versioned(REGISTRY_FILE.version, row).as_slice())?;
     }
     drop(table);
     Ok(transaction.commit()?)

@@ -112,7 +112,14 @@ impl Connection {
             biased;
             Err(broken) = self.converse(&env, &address, settings, &connected) => match broken {
                 Broken::Io(error) => error.to_string(),
-                Broken::Protocol(error) => return self.close(&error),
+                Broken::Protocol(error) => {
+                    // Nodes go on calling each other whatever the error, and only an operator can mend this one.
+                    if matches!(error, Error::WrongVersion { .. }) {
+                        tracing::warn!(%error, "cannot talk to a node of another build");
+                        env.count("wrong_version");
+                    }
+                    return self.close(&error);
+                }
             },
             span = self.fall_silent(&env, settings.patience) => format!("silent for {span:?}"),
         };
@@ -134,7 +141,7 @@ impl Connection {
         connected.store(true, Relaxed);
         let mut inbox = Inbox::new(socket.reader, None);
         let read = async {
-            Hello::accept(&inbox.take(Hello::BYTES).await?, settings.cluster)?;
+            Hello::accept(&inbox.take(Hello::BYTES).await?, address, settings.cluster)?;
             self.read_replies(&mut inbox).await.map_err(|broken| match broken {
                 Broken::Protocol(error) => Broken::Io(std::io::Error::other(error)),
                 io @ Broken::Io(_) => io,

@@ -42,7 +42,7 @@ pub(super) enum Kind {
 }
 
 impl Kind {
-    const ALL: [Self; 8] = [
+    pub const ALL: [Self; 8] = [
         Self::Request,
         Self::Credit,
         Self::Cancel,

@@ -4,14 +4,17 @@
 //! "anabrnch" | version u32 | heartbeat interval in ms u32 | cluster u64, or 0 for any
 //! ```
 //!
+//! The layout up to the version must never change, so that any two builds can tell each other that they differ.
+//!
 //! A server that will not talk to the caller sends a [`Denial`] instead, having read none of its calls.
 
+use std::fmt::Display;
 use std::time::Duration;
 
-use anabranch_model::{ClusterId, Error, Result};
+use anabranch_model::{ClusterId, Error, Result, formats};
 use bytes::{Buf, BufMut};
 
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = formats::PROTOCOL.version as u32;
 const MAGIC: &[u8; 8] = b"anabrnch";
 
 #[derive(Clone, Copy)]
@@ -23,7 +26,8 @@ pub(super) enum Denial {
 }
 
 impl Denial {
-    const ALL: [Self; 4] = [Self::NoCredentials, Self::BadToken, Self::NodesOnly, Self::TooManyConnections];
+    pub const ALL: [Self; 4] =
+        [Self::NoCredentials, Self::BadToken, Self::NodesOnly, Self::TooManyConnections];
 
     pub fn encode(self) -> [u8; Hello::BYTES] {
         let mut bytes = *b"anabranch denies access_";
@@ -65,23 +69,23 @@ impl Hello {
     }
 
     /// Decodes the other side's hello, and checks that a node of `our_cluster` may talk to it.
-    pub fn accept(bytes: &[u8], our_cluster: Option<ClusterId>) -> Result<Self> {
+    pub fn accept(bytes: &[u8], sender: &dyn Display, our_cluster: Option<ClusterId>) -> Result<Self> {
         if let Some(denial) = Denial::ALL.into_iter().find(|denial| denial.encode() == bytes) {
             return Err(denial.error());
         }
-        let what = || "the other end of the connection".into();
         let mut bytes = bytes
             .strip_prefix(MAGIC)
             .ok_or_else(|| Error::Malformed("the other end does not speak Anabranch's protocol".into()))?;
         let version = bytes.get_u32_le();
         if version != PROTOCOL_VERSION {
-            return Err(Error::WrongVersion { what: what(), found: version, supported: PROTOCOL_VERSION });
+            let what = format!("the protocol of {sender}");
+            return Err(Error::WrongVersion { what, found: version, supported: PROTOCOL_VERSION });
         }
         let heartbeat = Duration::from_millis(bytes.get_u32_le().into());
         let cluster = Some(ClusterId(bytes.get_u64_le())).filter(|cluster| cluster.0 != 0);
         match (cluster, our_cluster) {
             (Some(found), Some(expected)) if found != expected => {
-                Err(Error::WrongCluster { what: what(), found, expected })
+                Err(Error::WrongCluster { what: sender.to_string(), found, expected })
             }
             _ => Ok(Self { heartbeat, cluster }),
         }

@@ -10,6 +10,8 @@
 mod branch;
 mod connection;
 mod crowd;
+#[cfg(test)]
+mod fingerprint;
 mod frame;
 mod gate;
 mod hello;
@@ -30,4 +32,4 @@ pub use peer::{Peer, PeerSettings, Peers};
 pub use replies::{Replies, Reply};
 pub use responder::{Inbound, Responder, Unparsed};
 pub use server::Server;
-pub use service::{Call, Method, Service};
+pub use service::{Call, CallVisitor, Method, Service};

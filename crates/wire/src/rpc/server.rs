@@ -227,7 +227,11 @@ impl Server {
         inbox: &mut Inbox,
     ) -> Result<Infallible, Broken> {
         let hello = self.env.timeout(HELLO_WITHIN, inbox.take(Hello::BYTES)).await;
-        let hello = Hello::accept(&hello.ok_or(Error::Malformed("no hello arrived".into()))??, self.cluster)?;
+        let hello = Hello::accept(
+            &hello.ok_or(Error::Malformed("no hello arrived".into()))??,
+            &"the caller",
+            self.cluster,
+        )?;
         let heartbeat = hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL);
         session.note_heard();
         tokio::select! {

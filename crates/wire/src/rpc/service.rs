@@ -22,6 +22,13 @@ pub trait Service: Sized + 'static {
 
     /// Gives `None`, having told the caller why, if the call is unknown or malformed.
     fn parse(call: Unparsed) -> Option<Self>;
+
+    fn visit_calls(visitor: &mut impl CallVisitor);
+}
+
+/// Is shown the type of each of a service's calls.
+pub trait CallVisitor {
+    fn visit<C: Call>(&mut self);
 }
 
 /// Declares a service. Numbers are part of the protocol: never change one, or use one again.
@@ -62,6 +69,10 @@ macro_rules! service {
         impl $crate::rpc::Service for $service {
             const NUMBER: u8 = $number;
             const CALLS: &[($crate::rpc::Method, &str)] = &[$((<$call as $crate::rpc::Call>::METHOD, stringify!($call)),)*];
+
+            fn visit_calls(visitor: &mut impl $crate::rpc::CallVisitor) {
+                $(visitor.visit::<$call>();)*
+            }
 
             fn parse(call: $crate::rpc::Unparsed) -> Option<Self> {
                 match call.method().call {

@@ -1,0 +1,36 @@
+//! Ties the files in a log server's folder to their version.
+
+use anabranch_fingerprint::{Layout, check};
+use anabranch_model::{Checksum, ClusterId, codec, formats};
+use anabranch_platform::AlignedBuffer;
+use anabranch_wire::calls::log_server::MarkNumber;
+
+use crate::folder::{MANIFEST_NAMES, file_name};
+use crate::journal::{Batch, Geometry, Manifest, Position, Record, Slot};
+use crate::mark::{FILE_NAME, MarkFile};
+
+#[test]
+fn formats_have_not_changed_without_their_versions() {
+    let mut journal = Layout::default();
+    journal.shape::<Manifest>().shape::<Vec<Record>>();
+    journal.sample((MANIFEST_NAMES, file_name(Slot(1)), FILE_NAME)).sample(MarkFile::encode(MarkNumber(1)));
+
+    let geometry = Geometry { block_bytes: 64, file_bytes: 1024 };
+    let mut batch = Batch::begin(Position(1), AlignedBuffer::with_capacity(1024));
+    batch.buffer.extend_from_slice(b"payload");
+    batch.records.push(codec::decode_next(&mut &[0; 64][..]).unwrap());
+    batch.seal(geometry, 2);
+    journal.sample(&batch.buffer[..]);
+
+    let manifest = Manifest::empty(ClusterId(1), "name".parse().unwrap(), geometry).next_edition();
+    let (checksum, covered) = manifest.split_first_chunk().unwrap();
+    let (version, rest) = covered.split_first_chunk().unwrap();
+    assert_eq!(
+        u32::from_le_bytes(*version),
+        formats::JOURNAL.version.into(),
+        "every build looks for it there"
+    );
+    let covered = &covered[..8 + usize::from(rest[0])];
+    journal.sample((Checksum::of(covered).0.to_le_bytes() == *checksum, rest));
+    check(env!("CARGO_MANIFEST_DIR"), &[(formats::JOURNAL, &journal)]);
+}

@@ -1,0 +1,46 @@
+//! The version of everything that one build writes and another may read.
+//!
+//! A build reads only its own versions. Each stands beside a fingerprint of the format's layout, and the tests named
+//! `formats_have_not_changed_without_their_versions` fail when the two no longer match, saying what to write here.
+
+use crate::{Error, Result};
+
+/// Every call and reply, the hello, frames, datagrams and events.
+pub const PROTOCOL: Format = Format::new("the protocol", 2, 0x271033365f626ad7);
+/// How records and snapshots lie in entries.
+pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
+pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 2, 0xe0a2b4f8fd576bb3);
+pub const CONTAINER_LOG: Format = Format::new("a container's log", 2, 0xc5598f87f3c6cb0e);
+/// Their names, blocks, events and index pages.
+pub const OBJECTS: Format = Format::new("long-term objects", 2, 0xde2b79dd0bc56b8b);
+/// Every file in a log server's folder.
+pub const JOURNAL: Format = Format::new("a log server's journal", 1, 0x0b1041daacd85460);
+pub const REGISTRY: Format = Format::new("the registry's records", 3, 0x760dc2485445f324);
+pub const REGISTRY_FILE: Format = Format::new("the embedded registry's file", 1, 0x7c7230c1916d536e);
+pub const CUT: Format = Format::new("a cut or a position", 1, 0x3fe29cb714b0d901);
+
+/// What a cluster keeps beside its registry, which notes these versions when it is first used. So a node of another
+/// build stops before it has taken over a log, or changed anything else.
+pub const STORED: [Format; 5] = [LOG_ENTRIES, CONTROLLER_LOG, CONTAINER_LOG, OBJECTS, JOURNAL];
+
+#[derive(Clone, Copy, Debug)]
+pub struct Format {
+    pub name: &'static str,
+    pub version: u8,
+    pub fingerprint: u64,
+}
+
+impl Format {
+    const fn new(name: &'static str, version: u8, fingerprint: u64) -> Self {
+        Self { name, version, fingerprint }
+    }
+
+    pub fn require(self, found: impl Into<u32>) -> Result<()> {
+        match (found.into(), self.version.into()) {
+            (found, supported) if found == supported => Ok(()),
+            (found, supported) => {
+                Err(Error::WrongVersion { what: format!("the format of {}", self.name), found, supported })
+            }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Ties what the registry holds to its versions.
+
+use anabranch_fingerprint::{Layout, check};
+use anabranch_model::{ContainerId, LogId, QuotaTable, Secret, codec, formats};
+
+use crate::Record;
+use crate::embedded::Rows;
+use crate::records::*;
+use crate::tokens::TokenRecord;
+
+fn add<R: Record>(layout: &mut Layout) {
+    layout.sample(R::FOLDER).shape::<R>();
+}
+
+#[test]
+fn formats_have_not_changed_without_their_versions() {
+    let (mut records, mut file) = (Layout::default(), Layout::default());
+    add::<Cluster>(&mut records);
+    add::<Badge>(&mut records);
+    add::<LogServerRecord>(&mut records);
+    add::<JournalMark>(&mut records);
+    add::<HostRecord>(&mut records);
+    add::<LogRecord>(&mut records);
+    add::<TokenRecord>(&mut records);
+    add::<QuotaTable>(&mut records);
+    records.sample([Cluster::KEY, Badge::KEY]).sample(codec::encode(&Secret([1; 32]).hash()));
+    records.sample([LogId::Controller, LogId::Container(ContainerId(1))].map(|log| log.to_string()));
+    file.shape::<Rows>();
+    check(env!("CARGO_MANIFEST_DIR"), &[(formats::REGISTRY, &records), (formats::REGISTRY_FILE, &file)]);
+}

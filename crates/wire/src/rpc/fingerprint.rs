@@ -1,0 +1,55 @@
+//! Ties everything on the wire to the protocol's version.
+
+use std::time::Duration;
+
+use anabranch_fingerprint::{Layout, check};
+use anabranch_model::{
+    Checksum, ClusterId, Error, Offset, Participant, SegmentId, ShadowId, TxnId, codec, formats,
+};
+
+use super::frame::{HEADER_BYTES, Header, Kind};
+use super::hello::{Denial, Hello};
+use super::{Call, CallVisitor, Method, Service};
+use crate::calls::*;
+use crate::datagram::{Datagram, DatagramId};
+use crate::voucher::VoucherKey;
+
+impl CallVisitor for Layout {
+    fn visit<C: Call>(&mut self) {
+        self.sample((C::METHOD.service, C::METHOD.call)).shape::<C>().shape::<C::Reply>();
+    }
+}
+
+#[test]
+fn formats_have_not_changed_without_their_versions() {
+    let mut protocol = Layout::default();
+    registry::RegistryCall::visit_calls(&mut protocol);
+    log_server::LogServerCall::visit_calls(&mut protocol);
+    file_store::FileStoreCall::visit_calls(&mut protocol);
+    events::EventsCall::visit_calls(&mut protocol);
+    control::ControlCall::visit_calls(&mut protocol);
+    orders::OrdersCall::visit_calls(&mut protocol);
+    standby::StandbyCall::visit_calls(&mut protocol);
+    tokens::TokensCall::visit_calls(&mut protocol);
+    protocol.shape::<Error>().shape::<control::OnBehalfOf>().shape::<Datagram>().event();
+
+    let mut hello = Hello { heartbeat: Duration::from_millis(1), cluster: Some(ClusterId(2)) }.encode();
+    let version = Vec::from_iter(hello.drain(8..12));
+    assert_eq!(version, u32::from(formats::PROTOCOL.version).to_le_bytes(), "every build looks for it there");
+    protocol.sample(hello).sample(Denial::ALL.map(Denial::encode));
+    for kind in Kind::ALL {
+        let (method, mut frame) = (Method { service: 1, call: 2 }, [3; HEADER_BYTES + 4]);
+        Header { kind, method, id: 5, credit_bytes: 6, is_at_leisure: true }.write(&mut frame, 7);
+        protocol.sample((kind, frame));
+    }
+
+    let datagram = Datagram::Probe(DatagramId(1)).encode(&["events".into()]).unwrap();
+    let (checksum, covered) = datagram.split_first_chunk().unwrap();
+    assert_eq!(covered[0], formats::PROTOCOL.version, "every build looks for it there");
+    protocol.sample((Checksum::of(covered).0.to_le_bytes() == *checksum, &covered[1..]));
+
+    let key: VoucherKey = codec::decode(&[1, 2]).unwrap();
+    let shadow = ShadowId { txn: TxnId(3), origin: SegmentId(4), participant: Participant(5) };
+    protocol.sample(codec::encode(&key.vouch(shadow, Offset(6))));
+    check(env!("CARGO_MANIFEST_DIR"), &[(formats::PROTOCOL, &protocol)]);
+}
