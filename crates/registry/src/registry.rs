@@ -135,6 +135,9 @@ fn path<R: Record>(key: &R::Key) -> String {
     format!("{}{key}", R::FOLDER)
 }
 
+/// It warns, since those who follow the registry try again after any error, and this one will not pass.
 fn decode<R: Record>(stored: Versioned<Bytes>) -> Result<Versioned<R>> {
-    Ok(Versioned { value: codec::decode_versioned(REGISTRY, &stored.value)?, revision: stored.revision })
+    let warn = |error: &_| tracing::warn!(%error, folder = R::FOLDER, "cannot read a record in the registry");
+    let value = codec::decode_versioned(REGISTRY, &stored.value).inspect_err(warn)?;
+    Ok(Versioned { value, revision: stored.revision })
 }
