@@ -29,9 +29,11 @@ mod network;
 mod node;
 mod socket;
 mod state;
+mod wiretap;
 mod world;
 
 pub use disk::{DiskCopy, SimulatedDisk};
 pub use network::Conditions;
 pub use node::Node;
+pub use wiretap::{Direction, Verdict, Wiretap};
 pub use world::World;

@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::clock::{Clock, Micros, Timer, micros};
 use crate::mailbox::{Mail, Tap};
 use crate::state::{NodeId, State};
+use crate::wiretap::{Direction, MakeWiretap, SharedWiretap, Verdict};
 
 /// When the kernel's keep-alive probes give up on a silent peer.
 const KEEPALIVE_GIVES_UP: Micros = 600_000_000;
@@ -70,6 +71,10 @@ impl EndId {
     fn other(self) -> Self {
         Self(self.0 ^ 1)
     }
+
+    fn sends(self) -> Direction {
+        if self.0 & 1 == 0 { Direction::ToServer } else { Direction::ToCaller }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -91,6 +96,7 @@ struct End {
     reader_timer: Option<Timer>,
     /// This end's own writer, waiting for room at the other.
     writer: Option<Waker>,
+    wiretap: Option<SharedWiretap>,
 }
 
 struct Packet {
@@ -100,7 +106,7 @@ struct Packet {
 }
 
 impl End {
-    fn new(node: NodeId, peer: NodeId) -> Self {
+    fn new(node: NodeId, peer: NodeId, wiretap: Option<SharedWiretap>) -> Self {
         Self {
             node,
             peer,
@@ -111,6 +117,7 @@ impl End {
             reader: None,
             reader_timer: None,
             writer: None,
+            wiretap,
         }
     }
 
@@ -170,24 +177,9 @@ pub(crate) struct Network {
     pub ports: BTreeMap<(NodeId, u16), Port>,
     pub mail: BTreeMap<(NodeId, u16), Mail>,
     pub tap: Option<Tap>,
+    pub make_wiretap: Option<MakeWiretap>,
     ends: FxHashMap<EndId, End>,
     connections_made: u64,
-}
-
-impl Network {
-    /// Gives the caller's end, or nothing if no one listens there.
-    pub fn connect(&mut self, from: NodeId, to: NodeId, port: u16) -> Option<EndId> {
-        let port = self.ports.get_mut(&(to, port))?;
-        self.connections_made += 1;
-        let id = EndId(2 * self.connections_made);
-        self.ends.insert(id, End::new(from, to));
-        self.ends.insert(id.other(), End::new(to, from));
-        port.backlog.push_back(id.other());
-        if let Some(acceptor) = port.acceptor.take() {
-            acceptor.wake();
-        }
-        Some(id)
-    }
 }
 
 fn reset<T>() -> Poll<io::Result<T>> {
@@ -195,6 +187,23 @@ fn reset<T>() -> Poll<io::Result<T>> {
 }
 
 impl State {
+    /// Gives the caller's end, or nothing if no one listens there.
+    pub(crate) fn connect(&mut self, from: NodeId, to: NodeId, port: u16) -> Option<EndId> {
+        let Self { network: Network { ports, ends, connections_made, make_wiretap, .. }, nodes, .. } = self;
+        let port = ports.get_mut(&(to, port))?;
+        *connections_made += 1;
+        let id = EndId(2 * *connections_made);
+        let wiretap = make_wiretap.as_mut().and_then(|make| make(&nodes[from.0].name, &nodes[to.0].name));
+        let wiretap = wiretap.map(|wiretap| SharedWiretap::new(wiretap.into()));
+        ends.insert(id, End::new(from, to, wiretap.clone()));
+        ends.insert(id.other(), End::new(to, from, wiretap));
+        port.backlog.push_back(id.other());
+        if let Some(acceptor) = port.acceptor.take() {
+            acceptor.wake();
+        }
+        Some(id)
+    }
+
     pub(crate) fn read(&mut self, id: EndId, waker: &Waker, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let Self { network: Network { ends, cuts, conditions, .. }, clock, rng, .. } = self;
         let Some(end) = ends.get_mut(&id) else { return reset() };
@@ -245,6 +254,17 @@ impl State {
         let mut bytes = Vec::with_capacity(sent_bytes);
         for part in parts {
             bytes.extend_from_slice(&part[..part.len().min(sent_bytes - bytes.len())]);
+        }
+        let now = Duration::from_micros(clock.now);
+        if end
+            .wiretap
+            .as_ref()
+            .is_some_and(|it| it.lock().overhear(now, id.sends(), &bytes) == Verdict::Reset)
+        {
+            for end in [end, other] {
+                end.finish_at(clock.now + conditions.delay(rng), Finish::Reset, clock);
+            }
+            return Poll::Ready(Ok(sent_bytes));
         }
         let hash = xxh3_64(&bytes);
         other.packets.push_back(Packet { arrives: clock.now + conditions.delay(rng), bytes, read_bytes: 0 });

@@ -38,9 +38,11 @@ impl Node {
     /// The machine as its present process sees it. After a crash that `Env` is dead, and this gives the next
     /// process's. It switches the machine on if it was off.
     pub fn env(&self) -> Env {
-        let node = &mut self.world.state().nodes[self.id.0];
-        node.powered = true;
-        Env::new(Simulated { world: self.world.clone(), process: Process { node: self.id, life: node.life } })
+        let State { nodes, shield, .. } = &mut *self.world.state();
+        nodes[self.id.0].powered = true;
+        let process = Process { node: self.id, life: nodes[self.id.0].life };
+        let env = Env::new(Simulated { world: self.world.clone(), process });
+        shield.as_ref().map(|add| add(&env)).unwrap_or(env)
     }
 
     pub fn disk(&self) -> SimulatedDisk {

@@ -56,7 +56,7 @@ pub(crate) async fn connect(world: &World, process: Process, address: &Address) 
             let to = state.find(host).ok_or(io::ErrorKind::ConnectionRefused)?;
             let cuts = &state.network.cuts;
             if state.nodes[to.0].powered && !cuts.contains(&(from, to)) && !cuts.contains(&(to, from)) {
-                let end = state.network.connect(from, to, port).ok_or(io::ErrorKind::ConnectionRefused)?;
+                let end = state.connect(from, to, port).ok_or(io::ErrorKind::ConnectionRefused)?;
                 return Ok(socket(world, end));
             }
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anabranch_platform::Env;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -14,6 +15,8 @@ use crate::network::Network;
 /// No honest work runs this long without every task waiting at once.
 const MAX_POLLS_WITHOUT_REST: u64 = 5_000_000;
 const DEFAULT_TIME_LIMIT: Micros = 24 * 3600 * 1_000_000;
+
+pub(crate) type AddShield = Box<dyn Fn(&Env) -> Env + Send>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct NodeId(pub usize);
@@ -58,6 +61,7 @@ pub(crate) struct State {
     pub clock: Clock,
     pub executor: Executor,
     pub network: Network,
+    pub shield: Option<AddShield>,
     pub nodes: Vec<NodeState>,
     pub counts: FxHashMap<&'static str, u64>,
     pub awaiting_count: Vec<oneshot::Sender<(NodeId, &'static str)>>,
@@ -77,6 +81,7 @@ impl State {
             clock: Clock::default(),
             executor: Executor::default(),
             network: Network::default(),
+            shield: None,
             nodes: Vec::new(),
             counts: FxHashMap::default(),
             awaiting_count: Vec::new(),

@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use anabranch_platform::Env;
+use anabranch_platform::{Env, Shield};
 use fastrand::Rng;
 use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
@@ -20,9 +20,6 @@ use crate::clock::{Sleep, micros};
 use crate::state::{NodeId, NodeState, State};
 use crate::{Conditions, Node};
 
-/// The node on which the scenario itself runs.
-const SCENARIO_NODE: &str = "world";
-
 #[derive(Clone)]
 pub struct World {
     state: Arc<Mutex<State>>,
@@ -31,6 +28,9 @@ pub struct World {
 }
 
 impl World {
+    /// The node on which the scenario itself runs.
+    pub const SCENARIO_NODE: &str = "world";
+
     /// Runs `scenario` to its end, then drops every task. A panic in any task ends the run, and so does a
     /// scenario that is stuck or a task that spins.
     pub fn run<F: Future>(seed: u64, scenario: impl FnOnce(World) -> F) -> F::Output {
@@ -39,7 +39,7 @@ impl World {
             reason = "an Instant cannot be made up; only differences are used"
         )]
         let world = Self { state: Arc::new(Mutex::new(State::new(seed))), began: Instant::now(), seed };
-        let node = world.node(SCENARIO_NODE).id;
+        let node = world.node(Self::SCENARIO_NODE).id;
         let _logging = world.log_if_asked();
         let _ending = Ending(world.clone());
         let mut scenario = pin!(scenario(world.clone()));
@@ -81,7 +81,7 @@ impl World {
 
     /// The scenario's own machine.
     pub fn env(&self) -> Env {
-        self.node(SCENARIO_NODE).env()
+        self.node(Self::SCENARIO_NODE).env()
     }
 
     pub fn seed(&self) -> u64 {
@@ -115,6 +115,11 @@ impl World {
     /// Has `Env::confine` catch panics, as it does in production. Otherwise every broken invariant ends the run.
     pub fn confine_panics(&self) {
         self.state().confines_panics = true;
+    }
+
+    /// Puts every `Env` that is given out from now on behind `shield`, as in a secure cluster.
+    pub fn set_shield(&self, shield: impl Shield + Clone) {
+        self.state().shield = Some(Box::new(move |env| env.with_shield(Some(shield.clone()))));
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use anabranch_platform::Socket;
-use anabranch_world::{Conditions, Node, World};
+use anabranch_world::{Conditions, Direction, Node, Verdict, Wiretap, World};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -102,5 +102,35 @@ fn power_loss_is_silent_until_the_machine_is_back_and_is_sent_to() {
         at_b.writer.write_u8(1).await.unwrap();
         let read = world.env().timeout(MINUTE, at_b.reader.read_u8()).await;
         assert_eq!(read.unwrap().unwrap_err().kind(), ErrorKind::ConnectionReset);
+    });
+}
+
+struct ResetsAtAnswer;
+
+impl Wiretap for ResetsAtAnswer {
+    fn overhear(&mut self, _: Duration, direction: Direction, bytes: &[u8]) -> Verdict {
+        if (direction, bytes) == (Direction::ToCaller, b"!") { Verdict::Reset } else { Verdict::Deliver }
+    }
+}
+
+#[test]
+fn a_tap_that_resets_loses_those_bytes_and_none_before_them() {
+    World::run(0, |world| async move {
+        world.tap_connections(|caller, server| {
+            ((caller, server) == ("a", "b")).then(|| Box::new(ResetsAtAnswer) as _)
+        });
+        let (_, mut at_a, _, mut at_b) = connected(&world).await;
+        at_a.writer.write_all(b"!").await.unwrap();
+        for byte in [b"1", b"!", b"2"] {
+            at_b.writer.write_all(byte).await.unwrap();
+        }
+        for (end, expected) in [(&mut at_a, b"1"), (&mut at_b, b"!")] {
+            let mut received = Vec::new();
+            assert_eq!(
+                end.reader.read_to_end(&mut received).await.unwrap_err().kind(),
+                ErrorKind::ConnectionReset
+            );
+            assert_eq!(received, expected);
+        }
     });
 }
