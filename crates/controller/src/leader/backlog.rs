@@ -97,7 +97,10 @@ impl Leader {
                     Ok(()) => self.handle_call(call, caller),
                     Err(error) => call.fail(&error),
                 },
-                Work::Woken(call, caller) => self.handle_call(call, caller),
+                Work::Woken(call, caller) => match self.require_remembered(&call) {
+                    Ok(()) => self.handle_call(call, caller),
+                    Err(error) => call.fail(&error),
+                },
                 Work::Job(job) => self.do_job(job),
             }
             self.follow_changes();

@@ -1,7 +1,7 @@
 //! The way by which every administrative call changes the state. `state::requests` says what that guarantees.
 
 use anabranch_model::{Error, Result, StreamId};
-use anabranch_wire::calls::control::{NewRequestId, RequestId};
+use anabranch_wire::calls::control::{ControlCall, NewRequestId, RequestId};
 use anabranch_wire::rpc::Inbound;
 
 use super::Leader;
@@ -44,6 +44,19 @@ impl Leader {
             Ok(stream) => self.once(id, Subject::Stream(stream.name.clone(), part), admit),
             Err(gone) => self.refuse_for_good(id, gone),
         }
+    }
+
+    /// A sender takes "forgotten" to mean that the copy so answered did nothing, and may then make a new request. One
+    /// that has been waiting may have taken effect first, so it is told that instead.
+    pub(super) fn require_remembered(&self, woken: &ControlCall) -> Result<()> {
+        let id = match woken {
+            ControlCall::CreateStream(call) => call.request.request_id,
+            ControlCall::Scale(call) => call.request.request_id,
+            _ => return Ok(()),
+        };
+        let Some(Err(Error::Forgotten(_))) = self.state().requests.outcome(id) else { return Ok(()) };
+        self.around.env.count("request_forgotten_while_waiting");
+        Err(Error::Interrupted("the request has waited for longer than its outcome is kept".into()))
     }
 
     /// For a refusal that no later change can lift, such as that a stream's id is gone. It need not be remembered.

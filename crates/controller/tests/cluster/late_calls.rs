@@ -1,9 +1,10 @@
 //! A copy of each changing call arrives after its sender has gone on to something else.
 
-use anabranch_client::{CommitMode, ReadOptions, Stream, WorkerOptions};
+use anabranch_client::{Client, CommitMode, ReadOptions, Settings, Stream, WorkerOptions};
 use anabranch_model::{Error, ErrorKind, Result, Retention, Right, StreamSettings};
 use anabranch_wire::calls::control::*;
-use futures::future::{join_all, try_join_all};
+use futures::FutureExt;
+use futures::future::{join, join_all, try_join_all};
 
 use crate::callers::Caller;
 use crate::cluster::*;
@@ -132,6 +133,25 @@ fn a_creation_that_was_refused_stays_refused() {
         stream.delete().await.unwrap();
         assert_eq!(gateway.deliver(&copy).await.err(), result.err());
         assert_eq!(cluster.client.streams().await.unwrap(), []);
+    });
+}
+
+#[test]
+fn a_creation_or_scale_that_waits_until_its_id_is_forgotten_is_not_made_again() {
+    run(1, 1, async |cluster| {
+        let (world, hosts) = (&cluster.world, HOSTS.map(|host| cluster.world.node(host)));
+        let settings = Settings { call_deadline: None, ..Settings::default() };
+        let client = Client::connect_with(&world.env(), &[hosts[0].address(7400)], settings).await.unwrap();
+        let stream = client.create_stream("payments", 2, Default::default()).await.unwrap();
+        let seal = Vec::from_iter(stream.map().await.unwrap().segments.iter().map(|segment| segment.id));
+        let plan = ScalePlan::Replace { seal, ranges: vec![anabranch_model::KeyRange::ALL] };
+        hosts.iter().for_each(|host| cluster.cut(host, &LOG_SERVERS));
+        let calls = join(client.create_stream("refunds", 1, Default::default()), stream.scale(plan));
+        let ((created, scaled), ()) = join(calls, world.sleep(1500 * SECOND).map(|()| world.heal())).await;
+        for error in [created.err(), scaled.err()].into_iter().flatten() {
+            assert_eq!(error.kind(), ErrorKind::Unknown, "{error}");
+        }
+        assert_eq!(client.streams().await.unwrap().iter().map(|it| it.segments).collect::<Vec<_>>(), [1, 1]);
     });
 }
 
