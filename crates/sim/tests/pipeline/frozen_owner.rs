@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anabranch_client::{Event, Writer};
-use anabranch_model::{Segment, Sequence, WriterId};
+use anabranch_model::{Segment, Sequence, WriterId, WriterName};
 use anabranch_sim::pipeline::{Draft, Tuning};
+use anabranch_wire::calls::control::HostStatus;
 use anabranch_wire::calls::events::{Append, Outcome, Sequenced, Source, Write, Written};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
@@ -28,7 +29,12 @@ async fn send_round(
 }
 
 /// An append that goes to this host and to no other, and is waited for however long it takes.
-fn append_at(rig: &Rig, host: &Peer, segment: Segment) -> impl Future<Output = Option<Written>> + use<> {
+fn append_at(
+    rig: &Rig,
+    host: &Peer,
+    segment: Segment,
+    writer: WriterId,
+) -> impl Future<Output = Option<Written>> + use<> {
     let in_range = |key: &u32| segment.range.contains(anabranch_model::KeyHash::of(&key.to_le_bytes()));
     let key = (0..).find(in_range).unwrap();
     let Draft { key, payload, .. } = rig.history.draft_hidden(rig.history.new_author(), &rig.stream, key, 0);
@@ -36,7 +42,7 @@ fn append_at(rig: &Rig, host: &Peer, segment: Segment) -> impl Future<Output = O
     let event = Event::encode(&mut BytesMut::new(), &key, &payload, now).unwrap().encoded().clone();
     let (none, one) = (Sequence(0), Sequence(1));
     let source = Source::Writer(Sequenced {
-        writer: WriterId::Anonymous([1; 16]),
+        writer,
         previous: none,
         first: one,
         last: one,
@@ -94,7 +100,7 @@ async fn freeze_the_owner(world: World, unreachable: &[&str]) {
     assert!(world.count("append_not_stored") > u64::from(WRITERS) / 10, "too few retries met their marks");
 
     world.heal();
-    let late = append_at(&rig, &loyal, segment);
+    let late = append_at(&rig, &loyal, segment, WriterId::Anonymous([1; 16]));
     thaw.await;
     for process in rig.deployment.cluster.processes() {
         if unreachable.iter().any(|role| process.node.name().starts_with(role)) {
@@ -126,4 +132,28 @@ fn fifty_thousand_writers_store_each_event_once_and_the_old_owner_acknowledges_n
 #[test]
 fn an_old_owner_that_reaches_only_long_term_storage_deletes_nothing() {
     World::run(0, |world| freeze_the_owner(world, &["controller", "log", "registry"]));
+}
+
+#[test]
+fn an_owner_that_has_been_replaced_does_not_call_a_writer_forgotten_that_it_never_heard_of() {
+    World::run(1, |world| async move {
+        let rig = Rig::start(&world, Tuning::default(), 1).await;
+        let segment = rig.stream.map().await.unwrap().segments[0];
+        let hosts = rig.client.status().await.unwrap().hosts;
+        let owns = |host: &&HostStatus| host.containers.iter().any(|it| it.container == segment.container);
+        let HostStatus { name, address, .. } = hosts.iter().find(owns).unwrap();
+        let former = world.node(name.as_str());
+        former.pause();
+        rig.deployment.cluster.processes().iter().for_each(|other| world.cut(&former, &other.node));
+        let generation = rig.deployment.finish("opening", rig.stream.named_writer("till")).await.generation();
+
+        let host = Peer::new(&world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES });
+        let answer = append_at(&rig, &host, segment, WriterId::Named(WriterName::of("till"), generation));
+        world.sleep(SECOND).await;
+        former.resume();
+        world.sleep(SECOND / 10).await;
+        world.heal();
+        let outcomes = answer.await.unwrap().outcomes;
+        assert!(matches!(&outcomes[..], [Outcome::Failed(error)] if !error.is_refusal()), "{outcomes:?}");
+    });
 }

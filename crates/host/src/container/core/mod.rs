@@ -246,6 +246,13 @@ impl Core {
         let saw = |key| load.iter_mut().for_each(|load| load.note_event(key));
         let Verdict { record, outcome } = match state.judge(&append, &events, &self.limits, saw) {
             Ok(verdict) => verdict,
+            // A refusal is for good, so it must not come from an owner that has been replaced unawares.
+            Err(error) if error.is_refusal() => {
+                self.gathering.add(false);
+                let refusal = Waiter::Append(slot, Outcome::Failed(error));
+                self.waiters.push_back((self.machine.barrier_at(Urgency::Data), refusal));
+                return 0;
+            }
             Err(error) => {
                 slot.fail(error);
                 return 0;
