@@ -6,11 +6,13 @@
 mod auditor;
 mod chance;
 mod cluster;
+mod credential;
 mod faults;
 mod flaky_registry;
 mod ledger;
 pub mod pipeline;
 mod process;
+mod redelivery;
 mod runner;
 
 pub use auditor::Auditor;
@@ -20,4 +22,4 @@ pub use faults::Storm;
 pub use process::Process;
 pub use runner::{Run, Scenario, Summary};
 
-pub const SCENARIOS: &[Scenario] = &[ledger::SCENARIO, pipeline::SCENARIO];
+pub const SCENARIOS: &[Scenario] = &[ledger::SCENARIO, pipeline::SCENARIO, pipeline::REDELIVERY];

@@ -25,6 +25,11 @@ fn the_whole_store_keeps_its_promises_and_every_uncommon_path_is_reached() {
 }
 
 #[test]
+fn no_late_copy_of_any_call_undoes_what_was_answered_and_every_call_is_copied() {
+    assert!(simulate("redelivery", 300, None).contains("300 seeds passed"));
+}
+
+#[test]
 fn one_seed_twice_gives_the_same_trace_and_another_seed_does_not() {
     for scenario in SCENARIOS {
         let [first, again, other] = [1, 1, 2].map(|seed| scenario.run_seed(seed).unwrap());

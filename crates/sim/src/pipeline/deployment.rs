@@ -12,10 +12,13 @@ use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
 use anabranch_wire::calls::orders::Phase;
 use anabranch_world::World;
 use bytes::Bytes;
+use fastrand::Rng;
 use parking_lot::Mutex;
 
 use super::Tuning;
+use super::tokens::{create_token, draw_secret};
 use crate::cluster::address_of;
+use crate::credential::Credential;
 use crate::{Cluster, Process};
 
 const CONTROLLERS: usize = 3;
@@ -104,6 +107,14 @@ impl Deployment {
         let settings = anabranch_client::Settings { call_deadline: None, ..settings };
         let (env, hosts) = (self.world().env(), self.host_addresses());
         self.finish("connecting", Client::connect_with(&env, &hosts, settings)).await
+    }
+
+    /// A token with every right, if the cluster is secure.
+    pub(super) async fn credential_for(&self, client: &str, rng: &mut Rng) -> Option<Credential> {
+        let (env, hosts) = (self.world().env(), self.host_addresses());
+        let token = env.is_shielded().then(|| draw_secret(rng))?;
+        self.finish("creating a token", create_token(&env, &hosts, &token, client)).await;
+        Some(Credential::bearer(&token))
     }
 
     /// Waits until every instance of the file store has heard.

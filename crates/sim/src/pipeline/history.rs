@@ -24,6 +24,11 @@ pub struct Author(u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment(u64);
 
+impl Moment {
+    pub(super) const FIRST: Self = Self(0);
+    pub(super) const LAST: Self = Self(u64::MAX);
+}
+
 /// An event, ready to be written.
 #[derive(Clone)]
 pub struct Draft {

@@ -5,10 +5,14 @@
 //! and neither the log servers nor long-term storage may be left holding anything.
 
 mod actors;
+mod administration;
 mod check;
 mod deployment;
 mod history;
 mod paths;
+mod redelivery;
+mod register;
+mod tokens;
 mod truth;
 mod tuning;
 mod workload;
@@ -28,8 +32,9 @@ pub use self::check::Truth;
 pub use self::deployment::Deployment;
 use self::history::TakenCut;
 pub use self::history::{Draft, History};
+pub use self::redelivery::REDELIVERY;
 pub use self::tuning::Tuning;
-use self::workload::Workload;
+use self::workload::{MANAGED, TRIMMED, Workload};
 use crate::{Auditor, Chance, Process, Scenario, Shape, Storm};
 
 pub const SCENARIO: Scenario = Scenario {
@@ -43,30 +48,16 @@ struct Trial {
     deployment: Arc<Deployment>,
     play: Arc<Play>,
     client: Client,
-    /// The chain, and last the one with a retention limit.
+    /// The chain, then any that only administrators use, and last the one with a retention limit.
     streams: Vec<Stream>,
     performers: Vec<Arc<Process>>,
 }
 
 async fn run(world: World) {
     let mut rng = world.rng();
-    let trial = Trial::start(&world, &mut rng).await;
-    let (deployment, mut storm) = (&trial.deployment, Storm::draw(&mut rng));
-    storm.length *= if rng.one_in(20) { 4 } else { 1 };
-    tracing::info!(?storm);
-    world.set_mishap_chance(rng.pick(&[0.0, 0.02, 0.3]));
-    tokio::select! {
-        biased;
-        () = storm.run(&deployment.cluster) => {}
-        () = trouble_storage(deployment, rng.fork()) => {}
-        () = add_host(deployment, storm.length, rng.fork()) => {}
-    }
-    deployment.set_storage(Conditions::default()).await;
-    // A file store that was paused reads its old connections in any order, so a fault may arrive after its end.
-    world.sleep(Duration::from_millis(100)).await;
-    deployment.set_storage(Conditions::default()).await;
-    trial.play.calm_down();
-    deployment.require("a round by every actor", async || trial.play.all_finished()).await;
+    let trial = Trial::start(&world, false, &mut rng).await;
+    trial.weather_storm(&mut rng).await;
+    trial.await_actors().await;
     let trimmed_until = trial.end_retention().await;
     let cut = trial.await_stages().await;
     trial.performers.iter().for_each(|performer| performer.crash());
@@ -99,24 +90,62 @@ async fn add_host(deployment: &Deployment, within: Duration, mut rng: Rng) {
 }
 
 impl Trial {
-    async fn start(world: &World, rng: &mut Rng) -> Self {
-        let deployment = Deployment::start(world, Tuning::draw(rng)).await;
-        let workload = Workload::draw(&deployment.tuning.shape, rng);
+    async fn start(world: &World, has_administrators: bool, rng: &mut Rng) -> Self {
+        let mut tuning = Tuning::draw(rng);
+        // Administrators double the number of named writers.
+        tuning.host.max_writers *= if has_administrators { 2 } else { 1 };
+        let deployment = Deployment::start(world, tuning).await;
+        let workload = Workload::draw(&deployment.tuning.shape, has_administrators, rng);
         tracing::info!(?workload);
         let (client, mut streams) = (deployment.client().await, Vec::new());
+        let play = Play::new(workload, History::new(world), deployment.host_addresses());
+        let Play { workload, administration, .. } = &*play;
         for name in workload.streams() {
             let (segments, settings) =
                 (rng.u32(1..=workload.most_segments), workload.draw_settings(name, rng));
-            streams
-                .push(deployment.finish("a creation", client.create_stream(name, segments, settings)).await);
+            let (register, create) =
+                (administration.settings.of(name), client.create_stream(name, segments, settings));
+            streams.push(deployment.finish("a creation", register.set(settings, create)).await);
         }
-        let play = Play::new(workload, History::new(world), deployment.host_addresses());
-        let performer = |number| {
-            let play = play.clone();
-            deployment.cluster.add(&format!("client-{number}"), move |env, _| play.perform(env, number))
-        };
-        let performers = (0..play.workload.clients).map(performer).collect();
+        if has_administrators {
+            let (register, create) =
+                (administration.segments.of(MANAGED), client.create_stream(MANAGED, 1, Default::default()));
+            streams.insert(streams.len() - 1, deployment.finish("a creation", register.set(1, create)).await);
+        }
+        let mut performers = Vec::new();
+        for number in 0..workload.clients {
+            let (play, name) = (play.clone(), format!("client-{number}"));
+            let credential = deployment.credential_for(&name, rng).await;
+            performers.push(
+                deployment
+                    .cluster
+                    .add(&name, move |env, _| play.perform(env.with_shield(credential.clone()), number)),
+            );
+        }
         Self { deployment, play, client, streams, performers }
+    }
+
+    async fn weather_storm(&self, rng: &mut Rng) {
+        let (deployment, mut storm) = (&self.deployment, Storm::draw(rng));
+        let world = deployment.world();
+        storm.length *= if rng.one_in(20) { 4 } else { 1 };
+        tracing::info!(?storm);
+        world.set_mishap_chance(rng.pick(&[0.0, 0.02, 0.3]));
+        tokio::select! {
+            biased;
+            () = storm.run(&deployment.cluster) => {}
+            () = trouble_storage(deployment, rng.fork()) => {}
+            () = add_host(deployment, storm.length, rng.fork()) => {}
+        }
+        deployment.set_storage(Conditions::default()).await;
+        // A file store that was paused reads its old connections in any order, so a fault may arrive after its end.
+        world.sleep(Duration::from_millis(100)).await;
+        deployment.set_storage(Conditions::default()).await;
+    }
+
+    async fn await_actors(&self) {
+        self.play.calm_down();
+        self.deployment.require("a round by every actor", async || self.play.all_finished()).await;
     }
 
     fn trimmed(&self) -> &Stream {
@@ -124,7 +153,10 @@ impl Trial {
     }
 
     async fn end_retention(&self) -> Duration {
-        self.deployment.finish("configuring", self.trimmed().configure(StreamSettings::default())).await;
+        let (register, settings) = (self.play.administration.settings.of(TRIMMED), StreamSettings::default());
+        self.deployment
+            .finish("configuring", register.set(settings, self.trimmed().configure(settings)))
+            .await;
         self.deployment.world().elapsed()
     }
 
@@ -167,12 +199,14 @@ impl Trial {
     }
 
     async fn judge(&self, cut: TakenCut, trimmed_until: Duration) {
-        let Play { history, workload, .. } = &*self.play;
+        let Play { history, workload, administration, .. } = &*self.play;
+        let managed = self.streams.iter().find(|stream| stream.name().as_str() == MANAGED);
         let truth = self.deployment.finish("the last reading", history.truth_at(&self.streams, cut)).await;
         let stages = self.streams.windows(2).take(workload.stages.len());
         history.check(&Truth {
             trimmed: Some((self.trimmed().id(), workload.retention, trimmed_until)),
             stages: stages.map(|pair| (pair[0].id(), pair[1].id())).collect(),
+            administration: managed.map(|stream| (administration.clone(), stream.id())),
             ..truth
         });
     }
@@ -192,6 +226,11 @@ impl Trial {
             };
             deployment.finish("emptying a stream", empty).await;
         }
+        self.await_empty_store().await;
+    }
+
+    async fn await_empty_store(&self) {
+        let deployment = &self.deployment;
         let is_empty = async || {
             let open = deployment.finish("listing transactions", self.client.transactions()).await;
             let objects = Vec::from_iter(deployment.objects().into_keys());

@@ -1,4 +1,4 @@
-//! The uncommon paths that the scenario must reach, or it has gone soft.
+//! The uncommon paths that the scenarios must reach, or they have gone soft.
 
 pub const UNCOMMON: &[&str] = &[
     "abort_came_too_late",
@@ -67,3 +67,56 @@ pub const UNCOMMON: &[&str] = &[
 
 pub const RARE: &[&str] =
     &["client_lost_head", "orders_sent_in_vain", "position_conflict", "receipt_refused"];
+
+/// Those of the `redelivery` scenario: what administrators do, and a copy of every call that changes anything.
+pub const REDELIVERED: &[&str] = &[
+    "commit_settled_by_another_call",
+    "connection_revoked",
+    "fault_call_copied",
+    "fault_call_held_up",
+    "group_began_another_life",
+    "group_in_use_not_deleted",
+    "node_drained",
+    "redelivered_control_Abort",
+    "redelivered_control_Begin",
+    "redelivered_control_ChangeNode",
+    "redelivered_control_Commit",
+    "redelivered_control_ConfigureStream",
+    "redelivered_control_CreateStream",
+    "redelivered_control_DeleteGroup",
+    "redelivered_control_DeleteStream",
+    "redelivered_control_HandIn",
+    "redelivered_control_JoinGroup",
+    "redelivered_control_JoinTxn",
+    "redelivered_control_LeaveGroup",
+    "redelivered_control_NewRequestId",
+    "redelivered_control_Poll",
+    "redelivered_control_Release",
+    "redelivered_control_Renew",
+    "redelivered_control_Scale",
+    "redelivered_control_TakeCut",
+    "redelivered_events_ChangeWriter",
+    "redelivered_events_Write",
+    "redelivered_file_store_Delete",
+    "redelivered_file_store_Piece",
+    "redelivered_file_store_Put",
+    "redelivered_log_server_Append",
+    "redelivered_log_server_Fence",
+    "redelivered_log_server_Survey",
+    "redelivered_log_server_WriteBack",
+    "redelivered_orders_Assign",
+    "redelivered_orders_Carry",
+    "redelivered_orders_CarryAhead",
+    "redelivered_orders_Obey",
+    "redelivered_orders_Verify",
+    "redelivered_registry_CompareAndSet",
+    "redelivered_tokens_CreateToken",
+    "redelivered_tokens_RevokeToken",
+    "redelivered_tokens_SetQuotas",
+    "renewal_held",
+    "request_forgotten_while_waiting",
+    "request_superseded",
+    "token_revoked",
+    "write_failed_after_deletion",
+    "writer_name_forgotten",
+];

@@ -37,7 +37,7 @@ impl History {
         for (stream, until) in streams.iter().zip(&cut.positions) {
             readings.push(self.read(stream, self.head(stream).await?, until.clone()).await?);
         }
-        Ok(Truth { cut, streams: readings, trimmed: None, stages: Vec::new() })
+        Ok(Truth { cut, streams: readings, trimmed: None, stages: Vec::new(), administration: None })
     }
 
     /// Checks every promise against what `streams` hold now, and gives the number of events there.

@@ -15,6 +15,8 @@ const CHAIN: [&str; 4] = ["payments", "enriched", "scored", "balances"];
 pub const TRIMMED: &str = "recent";
 /// Is created and deleted again and again.
 pub const DOOMED: &str = "scratch";
+/// Only administrators use it: they set its size, and their groups read it.
+pub const MANAGED: &str = "jobs";
 
 #[derive(Clone, Debug)]
 pub struct Workload {
@@ -32,6 +34,7 @@ pub struct Workload {
     pub mishap_odds: u32,
     /// Decides which kinds of actor this run leaves out, since each can hide another's bugs.
     pub cast: u64,
+    pub has_administrators: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +47,7 @@ pub struct Stage {
 }
 
 impl Workload {
-    pub fn draw(shape: &Shape, rng: &mut Rng) -> Self {
+    pub fn draw(shape: &Shape, has_administrators: bool, rng: &mut Rng) -> Self {
         let stages = rng.pick(&[0, 1, 1, 2, 3]);
         let stage = |at: usize| Stage {
             source: CHAIN[at],
@@ -67,10 +70,11 @@ impl Workload {
             },
             mishap_odds: rng.pick(&[3, 10, 1000]),
             cast: rng.u64(..) | rng.u64(..),
+            has_administrators,
         }
     }
 
-    /// Those that are never deleted.
+    /// Those that all actors use, and that are never deleted.
     pub fn streams(&self) -> Vec<&'static str> {
         [&CHAIN[..=self.stages.len()], &[TRIMMED]].concat()
     }

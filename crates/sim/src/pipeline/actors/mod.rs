@@ -3,6 +3,7 @@
 //! An actor does one *round* of its part after another. A round may fail, though only with an error that a fault
 //! can explain. Once the storm is over, each actor must finish one whole round.
 
+mod admin;
 mod operator;
 mod readers;
 mod terminals;
@@ -21,6 +22,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
+use super::administration::Administration;
 use super::history::History;
 use super::tuning::millis;
 use super::workload::{DOOMED, TRIMMED, Workload};
@@ -36,22 +38,27 @@ const PARTS: &[Part] = &[
     ("follower", |actor| actor.follow().boxed()),
     ("cutter", |actor| actor.read_between_cuts().boxed()),
     ("scaler", |actor| actor.scale().boxed()),
-    ("deleter", |actor| actor.create_and_delete().boxed()),
 ];
+
+/// Where there are administrators, one of them does this instead.
+const DELETER: Part = ("deleter", |actor| actor.create_and_delete().boxed());
 
 /// What all actors share, beyond the reach of faults.
 pub struct Play {
     pub workload: Workload,
     pub history: History,
+    pub administration: Arc<Administration>,
     hosts: Vec<Address>,
     is_calm: AtomicBool,
     /// Those that have yet to finish a round after the storm.
     unfinished: Mutex<BTreeSet<String>>,
     outboxes: Mutex<BTreeMap<String, terminals::Outbox>>,
+    memos: Mutex<BTreeMap<String, admin::Memo>>,
 }
 
 struct Actor {
     name: String,
+    client_number: usize,
     play: Arc<Play>,
     env: Env,
     client: Client,
@@ -62,8 +69,9 @@ struct Actor {
 
 impl Play {
     pub fn new(workload: Workload, history: History, hosts: Vec<Address>) -> Arc<Self> {
-        let (is_calm, unfinished, outboxes) = Default::default();
-        Arc::new(Self { workload, history, hosts, is_calm, unfinished, outboxes })
+        let (is_calm, unfinished, outboxes, memos) = Default::default();
+        let administration = Administration::new(&history);
+        Arc::new(Self { workload, history, administration, hosts, is_calm, unfinished, outboxes, memos })
     }
 
     pub fn calm_down(&self) {
@@ -81,8 +89,10 @@ impl Play {
 
     /// One life of the program on client number `number`.
     pub fn perform(self: &Arc<Self>, env: Env, number: usize) -> impl Future<Output = ()> + use<> {
-        let cast = self.workload.cast >> (number * PARTS.len());
-        let parts = PARTS.iter().enumerate().filter(|(at, _)| cast >> at & 1 == 1 || (number, *at) == (0, 0));
+        let parts =
+            [PARTS, if self.workload.has_administrators { admin::PARTS } else { &[DELETER] }].concat();
+        let cast = self.workload.cast >> (number * parts.len());
+        let parts = parts.iter().enumerate().filter(|(at, _)| cast >> at & 1 == 1 || (number, *at) == (0, 0));
         let parts: Vec<_> = parts.map(|(_, (part, round))| (format!("{part}-{number}"), *round)).collect();
         self.unfinished.lock().extend(parts.iter().map(|(name, _)| name.clone()));
         let play = self.clone();
@@ -91,7 +101,7 @@ impl Play {
             let client = play.connect(&env, &mut rng).await;
             let mut actor = |name| {
                 let (play, env, client) = (play.clone(), env.clone(), client.clone());
-                Actor { name, play, env, client, rng: rng.fork(), opened: Vec::new() }
+                Actor { name, client_number: number, play, env, client, rng: rng.fork(), opened: Vec::new() }
             };
             for (name, round) in parts {
                 env.spawn(actor(name).repeat(round)).detach();

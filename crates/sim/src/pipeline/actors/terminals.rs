@@ -13,7 +13,7 @@ const MOST_EVENTS_IN_A_ROUND: u64 = 24;
 
 #[derive(Clone)]
 pub struct Outbox {
-    stream: &'static str,
+    pub stream: &'static str,
     author: Author,
     events: Vec<(Sequence, Draft)>,
 }
@@ -43,9 +43,22 @@ impl Actor {
 
     /// A life that is given up goes on sending beside the next one.
     pub(super) async fn write_by_name(&mut self) -> Result<()> {
+        let acks = self.send_outbox().await?;
+        if !self.play.is_calm() && self.rng.one_in(3) {
+            return Err(Error::Interrupted("the terminal was switched off".into()));
+        }
+        try_join_all(acks).await.map(drop)
+    }
+
+    pub(super) fn empty_outbox(&self, stream: &'static str) -> Outbox {
+        Outbox { stream, author: self.play.history.new_author(), events: Vec::new() }
+    }
+
+    /// Sends at least every event that is not known to be saved, and some new ones.
+    pub(super) async fn send_outbox(&mut self) -> Result<Vec<Task<Result<()>>>> {
         let (play, history) = (self.play.clone(), self.play.history.clone());
-        let (stream, author) = (self.rng.pick(&play.workload.streams()), history.new_author());
-        let new = Outbox { stream, author, events: Vec::new() };
+        let stream = self.rng.pick(&play.workload.streams());
+        let new = self.empty_outbox(stream);
         let Outbox { stream, author, events } =
             play.outboxes.lock().entry(self.name.clone()).or_insert(new).clone();
         let stream = self.open(stream).await?;
@@ -64,17 +77,16 @@ impl Actor {
                 play.outboxes.lock().entry(self.name.clone()).and_modify(|it| it.events.push(event.clone()));
                 event
             });
-            let Ok(ack) = writer.write(sequence, key, payload).await else { return writer.flush().await };
+            let Ok(ack) = writer.write(sequence, key, payload).await else {
+                return Err(writer.flush().await.expect_err("it has stopped"));
+            };
             // A failure speaks only for this life.
             acks.push(self.await_ack(id, ack, Result::is_ok));
             if replayed.len() == 0 {
                 self.pause().await;
             }
         }
-        if !play.is_calm() && self.rng.one_in(3) {
-            return Err(Error::Interrupted("the terminal was switched off".into()));
-        }
-        try_join_all(acks).await.map(drop)
+        Ok(acks)
     }
 
     fn await_ack(&self, event: EventId, ack: Ack, is_final: fn(&Result<()>) -> bool) -> Task<Result<()>> {

@@ -40,7 +40,7 @@ impl Actor {
         result.and(self.ask_outcome(txn).await)
     }
 
-    async fn write_parts(&mut self, parts: &mut [Transaction]) -> Result<()> {
+    pub(super) async fn write_parts(&mut self, parts: &mut [Transaction]) -> Result<()> {
         let history = self.play.history.clone();
         let streams = [self.open_any().await?, self.open_any().await?];
         let authors: Vec<_> = parts.iter().map(|_| history.new_author()).collect();

@@ -89,6 +89,14 @@ impl Actor {
 
     /// The worker itself recovers from all but being replaced.
     async fn commit_work(&mut self, worker: &mut Worker) -> Result<()> {
+        match self.try_to_commit_work(worker).await {
+            Err(replaced @ Error::Replaced { .. }) => return Err(replaced),
+            answer => self.judge(answer),
+        };
+        Ok(())
+    }
+
+    pub(super) async fn try_to_commit_work(&self, worker: &mut Worker) -> Result<()> {
         let (history, txn) = (self.play.history.clone(), worker.transaction().map(Transaction::id));
         txn.inspect(|&txn| history.ask_to_commit(txn));
         let answer = worker.commit().await;
@@ -97,11 +105,7 @@ impl Actor {
         if let (Some(txn), Some(answer)) = (txn, answer.clone().transpose()) {
             history.end(txn, &answer);
         }
-        match answer {
-            Err(replaced @ Error::Replaced { .. }) => return Err(replaced),
-            answer => self.judge(answer.map(drop)),
-        };
-        Ok(())
+        answer.map(drop)
     }
 
     async fn abort_work(&self, worker: &mut Worker) -> Result<()> {

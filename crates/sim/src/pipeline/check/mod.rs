@@ -3,14 +3,17 @@
 //! It goes only by what clients wrote and read, and by one last reading of each stream: the *truth*. What retention
 //! or a deletion has taken is judged as far as some reader saw it in time.
 
+mod administration;
 mod order;
 mod transactions;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{Position, Retention, StreamId};
 
+use super::administration::Administration;
 use super::history::{Ending, EventId, Fact, Fate, History, Moment, Notes, Reading, TakenCut};
 
 /// All that some streams held at one cut.
@@ -22,6 +25,8 @@ pub struct Truth {
     pub trimmed: Option<(StreamId, Retention, Duration)>,
     /// Each event of the first stream has been turned into one of the second.
     pub stages: Vec<(StreamId, StreamId)>,
+    /// What administrators did, and the stream that their groups read.
+    pub(super) administration: Option<(Arc<Administration>, StreamId)>,
 }
 
 struct Case<'a> {
@@ -50,6 +55,12 @@ impl History {
         case.notes.cuts.iter().for_each(|cut| case.cut_is_consistent(cut));
         case.notes.readings.iter().for_each(|reading| case.reading_is_exact(reading));
         truth.stages.iter().for_each(|&(source, sink)| case.stage_is_exactly_once(source, sink));
+        if let Some((administration, source)) = &truth.administration {
+            case.deleted_streams_save_nothing(administration);
+            case.lifted_limits_take_nothing(administration);
+            case.each_group_life_is_exactly_once(administration, *source);
+            administration.check_sightings();
+        }
     }
 }
 

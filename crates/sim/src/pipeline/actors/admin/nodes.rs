@@ -1,0 +1,32 @@
+//! Drains a host or a log server, waits for that or loses patience, and undrains it.
+
+use anabranch_client::NodeRole;
+use anabranch_model::{Error, Result};
+
+use super::{Actor, LONGEST_WAIT};
+use crate::Chance;
+
+impl Actor {
+    /// No two of these choose the same node, and each keeps to its own.
+    pub(super) async fn drain_and_undrain(&mut self) -> Result<()> {
+        let (role, name) = match self.client_number {
+            0 => (NodeRole::Host, "host-0"),
+            1 => (NodeRole::LogServer, "log-0"),
+            _ => (NodeRole::LogServer, "log-1"),
+        };
+        let draining = self.play.administration.draining.of(name);
+        if !self.play.is_calm() {
+            let drain = draining.set(true, self.client.drain_node(role, name, |_| {}));
+            match self.env.timeout(self.rng.span(4 * LONGEST_WAIT), drain).await {
+                Some(Ok(())) => self.env.count("node_drained"),
+                // Too few others would remain.
+                Some(Err(Error::Invalid(_))) | None => {}
+                Some(Err(error)) => return Err(error),
+            }
+            self.wait().await;
+        }
+        draining.set(false, self.client.undrain_node(role, name)).await?;
+        self.wait().await;
+        Ok(())
+    }
+}
