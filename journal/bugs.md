@@ -157,4 +157,17 @@ An independent check found the first four. The decisions are in [stuck-without-a
 
 ## Found by delivering calls again in the simulator
 
+The [`redelivery` scenario](simulator.md#the-redelivery-scenario) was written after the first late calls were reported. The `pipeline` scenario had missed that whole class for two reasons. A simulated
+gateway could hold a call only for as long as it was paused, and no actor ever changed its mind: settings were made once, and no group was deleted, name forgotten or node drained. So a late copy only ever repeated what was still wanted.
+
+Before any fix, all of its first 300 seeds failed. Besides the reported bugs, they showed that a late copy could create a deleted stream again, undo a scale or an undrain, replace a group's live member,
+bring back a deleted group, shorten a transaction's timeout, and carry out a creation or a deletion that had been refused. Request ids mended all of those. The scenario then found two bugs in the fixes themselves:
+
+- One `create_stream` could create two streams, or create one and say that it existed already. The call took effect, waited for its containers until the controller had forgotten its id, and was then answered "forgotten". Its sender took that
+  to mean that the copy had done nothing, and sent it again under a new id. A scale could be made twice in the same way. It takes a wait of ten minutes, or so many requests that the table of them is trimmed. Found in 7 of 1,000 seeds;
+  `a_creation_or_scale_that_waits_until_its_id_is_forgotten_is_not_made_again`. The tests of request ids let them expire between two calls, never during one.
+- A live named writer could be told that it had been forgotten, and so that it should replay nothing. It had registered with a container's new owner, and its append reached the old one, which had been frozen and refused it from its own stale state.
+  Every refusal of an append that depends on the state now waits for the log, as every other outcome did. Found in 1 of 2,500 seeds; `an_owner_that_has_been_replaced_does_not_call_a_writer_forgotten_that_it_never_heard_of`.
+  No earlier refusal had rested on something being *absent*, which is just what a replaced owner cannot know.
+
 ## Found by delivering calls again in the audit

@@ -179,3 +179,50 @@ At bc20119, `pipeline` seeds 200,000 to 214,999 and `ledger` seeds 200,000 to 20
 
 With datagrams and vouchers, at 4160709, `pipeline` seeds from 300,000 passed until 329,400, which was [too slow](bugs.md) with a cache smaller than a block. After that was mended, seeds 329,400 to 357,399 passed at 924394f.
 At f634eb4, `pipeline` seeds 400,000 to 424,999 and `ledger` seeds 400,000 to 409,999 passed, and all 45 mutants were caught.
+
+## The `redelivery` scenario
+
+Independent checks on real processes lost acknowledged events to calls that arrived late, after 100,000 seeds of `pipeline` had passed. This scenario is `pipeline` with two things added: any call may be
+delivered again at any later time, and administrators change their minds throughout. It is a scenario of its own so that the seeds of `pipeline` keep their workload.
+
+### How calls are copied
+
+| option | for | against |
+| --- | --- | --- |
+| Pause gateways more often and for longer | no new mechanism | It reaches only the calls that happen to be in a socket, so hardly ever a rare one, and each only once. |
+| A hook in the code that makes calls | knows each call's type | The product would carry a test's code, and a call made some other way would be missed. |
+| Copy frames from the simulated wire | covers every service, and calls that are added later | It must know the layout of a frame's header. It checks each header's checksum, and so fails loudly if that changes. |
+
+The last was built. Each kind of call from each role is copied about once in 1, 4 or 15 s, depending on the seed, so a deletion is as likely to be copied as an append. A copy is sent on a new connection, to its own server or to every
+node of that role, after 1 ms to 16 s, and again for as long as a coin says so. All copies are sent three more times near the end of the run. The store's memories are drawn as short as 300 ms, so copies outlive them, and outlive takeovers and restarts.
+
+A third of the copies are *held up*: the first never arrives, and its sender's connection is reset. **No sender hears "no" while a copy of its call is kept.** Its connection is reset in place of that answer. A real copy outlives only an attempt
+that went unanswered, and no store could truthfully say "not applied" if the network went on to repeat that very attempt. A sender may hear "yes", and its call still arrives again.
+
+A third of the seeds run a secure cluster. TLS draws random bytes that no seed decides, so there a caller names its token in the clear. Tokens, rights and quotas are the real ones, but every client has every right. HTTP is not simulated.
+
+### How it is judged
+
+Each thing that administrators set is a *register*: a stream's settings, its number of segments, a group's existence, a node's drain flag, a token, a quota. The scenario looks at them all five times a second. Each must hold what the last answered call said,
+unless a call that had not ended when that one began explains it. A call that was refused, or not applied, explains nothing. Beyond that:
+
+- An event may be gone only if its stream may have had a retention limit at some time since the event was written.
+- A deleted stream is never listed again, one creation makes one stream, and nothing that is begun after a deletion's answer is acknowledged.
+- In each life of a group, the outputs name the source's first events, each once. A member with a ten-minute timeout is never replaced, and a transaction lasts as long as its last renewal said.
+- A forgotten name's next use begins again from number 1, and the ordinary checks require that all of it is stored, once.
+- `commit()` is called up to four times, and any error but "unknown" is taken at its word. So is the error of a writer's flush.
+
+### What it finds
+
+On the code before the fixes (3ae7653), all of seeds 0 to 299 failed, most of them on a register. To see the harm itself, the registers were then switched off, and one administrator was run at a time, on seeds 0 to 149:
+
+| bug | what the check saw | first seed | seeds of 150 |
+| --- | --- | --- | --- |
+| a late configuration | an acknowledged event lost to a limit that had been lifted | 1 | 32 |
+| a late deletion of a group | one life of a group processed its inputs again | 8 | 22 |
+| a late append after a name was forgotten, or a late request to forget | an event stored twice, or missing from a cut | 5 | 44 |
+| a write after a deletion's answer | it was acknowledged | 2 | 57 |
+| a second `commit()` | "not applied" or "refused" of a transaction that had committed | 14 | 11 |
+| none: copies, but no administrators | nothing | | 0 |
+
+The last row is the lesson. Late copies alone break nothing, and it takes someone who has changed their mind. The scenario then found [two bugs in the fixes](bugs.md#found-by-delivering-calls-again-in-the-simulator).
