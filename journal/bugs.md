@@ -148,7 +148,7 @@ All but the last two were found by an independent check. [controller-bounds](con
 An independent check found the first four. The decisions are in [stuck-without-a-word](stuck-without-a-word.md).
 
 - A stage that took 20 ms an event was given batches that outlasted their transactions, again and again. `a_slow_stage_commits_on_time_and_wastes_nothing_even_if_it_blocks_the_clients_thread`, and the other tests beside it. Every stage in the simulator, the audit and the benchmark took next to no time over an event, so the store had been made slow in many ways, and the user's own code never.
-- With `--budget 64MB`, an event of 8 MiB waited for ever on an idle log, from a writer, in a transaction or in a carry. `a_small_log_stores_one_after_another_from_a_writer_while_another_keeps_it_busy` and `a_log_that_could_never_hold_one_refuses_it_at_once_and_says_what_to_do`. The tests of small logs had small events, and the tests of large events had large logs. The first few events fit, so even one such test would have passed.
+- With `--budget 64MB`, an event of 8 MiB waited for ever on an idle log, from a writer, in a transaction or in a carry. `a_small_log_that_is_otherwise_idle_stores_one_after_another` and `a_log_that_could_never_hold_one_refuses_it_at_once_and_says_what_to_do`. The tests of small logs had small events, and the tests of large events had large logs. The first few events fit, so even one such test would have passed.
 - No client said anything while it waited, and Python dropped even the warning that a stage had lost its transaction. `writers_say_that_there_is_no_quorum` and its neighbours, and `test_logging.py`. Our tests asked whether work resumes after a fault, and none read what a user sees meanwhile.
 - 2,048 idle sockets stopped all of HTTP, and one client's followers or bodies could take all the room for them. `idle_and_stalled_sockets_stop_no_request_on_any_role_and_cut_off_no_follower` and `one_clients_followers_bodies_and_requests_leave_room_for_another`. The tests of limits checked that memory stays bounded and that the host recovers afterwards, but not that anyone else is served during the attack.
 - A Rust stage that blocked its runtime's only thread, behind a backlog, sent no heartbeats until its next commit. Found while fixing the first; the same test guards it. No test's stage had blocked.

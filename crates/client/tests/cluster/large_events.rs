@@ -17,6 +17,20 @@ fn run(budget_bytes: u64, scenario: impl AsyncFn(Cluster, Stream, Vec<u8>)) {
     });
 }
 
+async fn write_twenty(stream: &Stream, payload: &[u8]) {
+    let mut writer = stream.writer();
+    for key in 0..20_u8 {
+        writer.write([key], payload).await.unwrap();
+    }
+    writer.flush().await.unwrap();
+    assert_eq!(read(stream).await.len(), 20);
+}
+
+#[test]
+fn a_small_log_that_is_otherwise_idle_stores_one_after_another() {
+    run(ENOUGH_BYTES, async |_, stream, payload| write_twenty(&stream, &payload).await);
+}
+
 #[test]
 fn a_small_log_stores_one_after_another_from_a_writer_while_another_keeps_it_busy() {
     run(ENOUGH_BYTES, async |cluster, stream, payload| {
@@ -27,12 +41,7 @@ fn a_small_log_stores_one_after_another_from_a_writer_while_another_keeps_it_bus
                 world.sleep(SECOND / 10).await;
             }
         });
-        let mut writer = stream.writer();
-        for key in 0..20_u8 {
-            writer.write([key], &payload).await.unwrap();
-        }
-        writer.flush().await.unwrap();
-        assert_eq!(read(&stream).await.len(), 20);
+        write_twenty(&stream, &payload).await;
     });
 }
 
