@@ -101,7 +101,15 @@ impl Resource {
 
     /// Whether it adds up to a [`Usage`]. The others are lengths of time, or come and go with each call.
     pub fn is_held(self) -> bool {
-        !matches!(self, Self::TransactionSeconds | Self::MemberTimeoutSeconds | Self::WaitingCallBytes)
+        !matches!(
+            self,
+            Self::TransactionSeconds
+                | Self::MemberTimeoutSeconds
+                | Self::WaitingCallBytes
+                | Self::HttpRequests
+                | Self::HttpReaders
+                | Self::HttpBodyBytes
+        )
     }
 }
 
