@@ -13,7 +13,7 @@ use anabranch_wire::voucher::{Voucher, VoucherKey};
 use rangemap::RangeSet;
 
 use super::accounts::{Purpose, bytes_of};
-use super::groups::Conflict;
+use super::advances::Conflict;
 use super::position::{key_range, span};
 use super::transactions::Transaction;
 use super::{Bounds, Record, State};

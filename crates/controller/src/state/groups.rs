@@ -13,14 +13,14 @@ use anabranch_model::{
     TxnId,
 };
 use anabranch_wire::calls::control::{
-    Advance, Attempt, GroupDescription, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
+    Attempt, GroupDescription, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
 };
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Bill, Purpose, bytes_of};
 use super::lag::Unread;
-use super::position::{MAX_STEPS, Spots, key_range, moves_forward, span, spots_of, spots_within, to_spots};
+use super::position::{Spots, key_range, span, spots_of, spots_within, to_spots};
 use super::shares::Dues;
 use super::{Bounds, Change, Owner, Record, State, Subject};
 
@@ -30,22 +30,22 @@ const GROUP_BYTES: u64 = 96;
 const MEMBER_BYTES: u64 = 160;
 /// For each place in a position and each range that is held. It is several times what one takes in a snapshot, since
 /// each also costs time whenever the group is described or its stream's retention is enforced.
-const FRAGMENT_BYTES: u64 = 96;
+pub(super) const FRAGMENT_BYTES: u64 = 96;
 /// A hand-over is never held up for want of room while members hold no more ranges than this, on average.
 const USUAL_RANGES: usize = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Groups {
     last_generation: Generation,
-    groups: BTreeMap<GroupName, Group>,
+    pub(super) groups: BTreeMap<GroupName, Group>,
     /// Those whose members or segments have changed since their keys were last shared out.
     unshared: BTreeSet<GroupName>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Group {
-    stream: StreamId,
-    committed: Spots,
+pub(super) struct Group {
+    pub stream: StreamId,
+    pub committed: Spots,
     members: BTreeMap<MemberName, Member>,
     /// Who should hold which keys.
     dues: Dues,
@@ -54,7 +54,7 @@ struct Group {
     /// Sums over the members.
     held_ranges: usize,
     members_bytes: u64,
-    bill: Bill,
+    pub bill: Bill,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -71,13 +71,6 @@ pub struct Member {
     transactions: BTreeSet<TxnId>,
 }
 
-/// Why a transaction's advances cannot be committed.
-pub enum Conflict {
-    Certain(AbortReason),
-    /// Two positions may yet prove the same, once the lengths of this stream's sealed segments are known.
-    UntilPublished(StreamId),
-}
-
 impl Member {
     fn membership(&self, group: &GroupName, name: &MemberName) -> Membership {
         Membership { group: group.clone(), member: name.clone(), generation: self.generation }
@@ -89,7 +82,7 @@ impl Member {
         wanted.iter().map(key_range).collect()
     }
 
-    fn holds(&self, range: KeyRange) -> bool {
+    pub(super) fn holds(&self, range: KeyRange) -> bool {
         self.held.gaps(&span(range)).next().is_none()
     }
 }
@@ -208,7 +201,7 @@ impl Groups {
         }
     }
 
-    fn group_mut(&mut self, name: &GroupName) -> &mut Group {
+    pub(super) fn group_mut(&mut self, name: &GroupName) -> &mut Group {
         self.groups.get_mut(name).expect("an admitted record names a group that exists")
     }
 
@@ -288,41 +281,8 @@ impl State {
         Ok(Some(Record::Release(request.member, request.ranges)))
     }
 
-    /// For advances that have been checked, and so do not overlap. They need room only to add places.
-    pub(super) fn require_room_to_advance<'a>(
-        &self,
-        advances: impl Iterator<Item = &'a Advance>,
-        bounds: &Bounds,
-    ) -> Result<()> {
-        let mut moved = BTreeMap::<_, Spots>::new();
-        for Advance { member, to, .. } in advances {
-            moved.entry(&member.group).or_default().extend(spots_of(to).map(|it| (span(it.0), it.1)));
-        }
-        let mut added = BTreeMap::<_, u64>::new();
-        for (group, spots) in moved.iter().filter_map(|(name, it)| Some((self.groups.groups.get(*name)?, it)))
-        {
-            let (mut before, mut after) = (0, spots.len());
-            for keys in spots.iter().map(|(keys, _)| keys.clone()).collect::<RangeSet<_>>() {
-                for (old, _) in group.committed.overlapping(&keys) {
-                    before += 1;
-                    after += usize::from(old.start < keys.start) + usize::from(old.end > keys.end);
-                }
-            }
-            *added.entry(&group.bill.owner).or_default() += after.saturating_sub(before) as u64;
-        }
-        added.into_iter().try_for_each(|(owner, places)| {
-            self.accounts.require(owner, (MetadataBytes, FRAGMENT_BYTES * places), Purpose::Continue, bounds)
-        })
-    }
-
-    pub(super) fn advance(&mut self, advance: &Advance) {
-        let committed = &mut self.groups.group_mut(&advance.member.group).committed;
-        committed.extend(spots_of(&advance.to).map(|(range, spot)| (span(range), spot)));
-        self.charge_group(&advance.member.group);
-    }
-
     /// Brings a group's bill up to date.
-    fn charge_group(&mut self, name: &GroupName) {
+    pub(super) fn charge_group(&mut self, name: &GroupName) {
         let group = self.groups.group_mut(name);
         let fragments = group.committed.len() + group.held_ranges + group.free.len();
         let bytes = group_bytes(name, &group.bill.owner, fragments) + group.members_bytes;
@@ -369,42 +329,6 @@ impl State {
             }
         };
         self.groups.groups.iter().filter(|(name, _)| is_wanted(name)).map(describe).collect()
-    }
-
-    pub(super) fn check_advances<'a>(
-        &self,
-        advances: impl Iterator<Item = &'a Advance>,
-    ) -> Result<(), Conflict> {
-        const CONFLICT: Conflict = Conflict::Certain(AbortReason::PositionConflict);
-        const TOO_LONG: Conflict = Conflict::Certain(AbortReason::TooManyPieces);
-        let (mut moved, mut steps_left) = (BTreeMap::<_, RangeSet<u64>>::new(), MAX_STEPS);
-        for Advance { member, from, to } in advances {
-            let holder =
-                self.groups.member(member).map_err(|_| Conflict::Certain(AbortReason::MemberReplaced))?;
-            let group = &self.groups.groups[&member.group];
-            for position in [from, to] {
-                self.streams.require_position(group.stream, position).map_err(|_| CONFLICT)?;
-            }
-            let moved = moved.entry(&member.group).or_default();
-            for place in &from.places {
-                if !holder.holds(place.range) || moved.overlaps(&span(place.range)) {
-                    return Err(CONFLICT);
-                }
-                moved.insert(span(place.range));
-            }
-            let committed = from.places.iter().flat_map(|place| spots_within(&group.committed, place.range));
-            let (committed, from, to) =
-                (to_spots(committed), to_spots(spots_of(from)), to_spots(spots_of(to)));
-            if follows(&committed, &from, &to) {
-                continue;
-            }
-            let mut meaning = |spots| self.streams.meaning(spots, &mut steps_left).ok_or(TOO_LONG);
-            if !follows(&meaning(&committed)?, &meaning(&from)?, &meaning(&to)?) {
-                let published = self.streams.get(group.stream).is_ok_and(|stream| stream.is_published());
-                return Err(if published { CONFLICT } else { Conflict::UntilPublished(group.stream) });
-            }
-        }
-        Ok(())
     }
 
     pub(super) fn join_group(&mut self, request: JoinGroup, owner: Owner) {
@@ -512,10 +436,6 @@ impl State {
         joined.into_iter().for_each(|txn| self.abort(txn, reason));
         self.changes.push(Change::Member(member));
     }
-}
-
-fn follows(committed: &Spots, from: &Spots, to: &Spots) -> bool {
-    from.iter().eq(committed.iter()) && moves_forward(from, to)
 }
 
 fn group_bytes(name: &GroupName, owner: &Owner, fragments: usize) -> u64 {

@@ -4,6 +4,7 @@
 //! is then applied, which cannot fail. Every check therefore belongs to admission, and a replay repeats none.
 
 mod accounts;
+mod advances;
 mod clock;
 mod commit;
 mod cuts;

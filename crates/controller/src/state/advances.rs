@@ -1,0 +1,95 @@
+//! Moves a group's committed position: only from where it is, only forward, and only for the member that holds the keys.
+
+use std::collections::BTreeMap;
+
+use anabranch_model::Resource::MetadataBytes;
+use anabranch_model::{AbortReason, Result, StreamId};
+use anabranch_wire::calls::control::Advance;
+use rangemap::RangeSet;
+
+use super::accounts::Purpose;
+use super::groups::FRAGMENT_BYTES;
+use super::position::{MAX_STEPS, Spots, moves_forward, span, spots_of, spots_within, to_spots};
+use super::{Bounds, State};
+
+/// Why a transaction's advances cannot be committed.
+pub enum Conflict {
+    Certain(AbortReason),
+    /// Two positions may yet prove the same, once the lengths of this stream's sealed segments are known.
+    UntilPublished(StreamId),
+}
+
+impl State {
+    pub(super) fn check_advances<'a>(
+        &self,
+        advances: impl Iterator<Item = &'a Advance>,
+    ) -> Result<(), Conflict> {
+        const CONFLICT: Conflict = Conflict::Certain(AbortReason::PositionConflict);
+        const TOO_LONG: Conflict = Conflict::Certain(AbortReason::TooManyPieces);
+        let (mut moved, mut steps_left) = (BTreeMap::<_, RangeSet<u64>>::new(), MAX_STEPS);
+        for Advance { member, from, to } in advances {
+            let holder =
+                self.groups.member(member).map_err(|_| Conflict::Certain(AbortReason::MemberReplaced))?;
+            let group = &self.groups.groups[&member.group];
+            for position in [from, to] {
+                self.streams.require_position(group.stream, position).map_err(|_| CONFLICT)?;
+            }
+            let moved = moved.entry(&member.group).or_default();
+            for place in &from.places {
+                if !holder.holds(place.range) || moved.overlaps(&span(place.range)) {
+                    return Err(CONFLICT);
+                }
+                moved.insert(span(place.range));
+            }
+            let committed = from.places.iter().flat_map(|place| spots_within(&group.committed, place.range));
+            let (committed, from, to) =
+                (to_spots(committed), to_spots(spots_of(from)), to_spots(spots_of(to)));
+            if follows(&committed, &from, &to) {
+                continue;
+            }
+            let mut meaning = |spots| self.streams.meaning(spots, &mut steps_left).ok_or(TOO_LONG);
+            if !follows(&meaning(&committed)?, &meaning(&from)?, &meaning(&to)?) {
+                let published = self.streams.get(group.stream).is_ok_and(|stream| stream.is_published());
+                return Err(if published { CONFLICT } else { Conflict::UntilPublished(group.stream) });
+            }
+        }
+        Ok(())
+    }
+
+    /// For advances that have been checked, and so do not overlap. They need room only to add places.
+    pub(super) fn require_room_to_advance<'a>(
+        &self,
+        advances: impl Iterator<Item = &'a Advance>,
+        bounds: &Bounds,
+    ) -> Result<()> {
+        let mut moved = BTreeMap::<_, Spots>::new();
+        for Advance { member, to, .. } in advances {
+            moved.entry(&member.group).or_default().extend(spots_of(to).map(|it| (span(it.0), it.1)));
+        }
+        let mut added = BTreeMap::<_, u64>::new();
+        for (group, spots) in moved.iter().filter_map(|(name, it)| Some((self.groups.groups.get(*name)?, it)))
+        {
+            let (mut before, mut after) = (0, spots.len());
+            for keys in spots.iter().map(|(keys, _)| keys.clone()).collect::<RangeSet<_>>() {
+                for (old, _) in group.committed.overlapping(&keys) {
+                    before += 1;
+                    after += usize::from(old.start < keys.start) + usize::from(old.end > keys.end);
+                }
+            }
+            *added.entry(&group.bill.owner).or_default() += after.saturating_sub(before) as u64;
+        }
+        added.into_iter().try_for_each(|(owner, places)| {
+            self.accounts.require(owner, (MetadataBytes, FRAGMENT_BYTES * places), Purpose::Continue, bounds)
+        })
+    }
+
+    pub(super) fn advance(&mut self, advance: &Advance) {
+        let committed = &mut self.groups.group_mut(&advance.member.group).committed;
+        committed.extend(spots_of(&advance.to).map(|(range, spot)| (span(range), spot)));
+        self.charge_group(&advance.member.group);
+    }
+}
+
+fn follows(committed: &Spots, from: &Spots, to: &Spots) -> bool {
+    from.iter().eq(committed.iter()) && moves_forward(from, to)
+}
