@@ -46,6 +46,7 @@ On real processes in the development profile, on a machine with a load of 50, an
 | --- | --- | --- |
 | eight idle streams of 4,096 segments that react within 10 minutes | 3 changes of leader in 15 s, and a slowest commit of 1.9 s | none, and 46 ms |
 | 1,500 calls at a time that list and describe a stream of 37,000 segments | not measured | no change of leader, and commits of about 300 ms |
+| 110 receipts of 1 MB a second, each aborted, on log servers of 512 MiB | not measured | no change of leader, a slowest commit of 309 ms, and 119 MB of memory |
 
 Some steps are still done in one go. With both totals as full as new things can make them, the snapshot was 92 MB. On the same machine it took 0.9 s to write and 1.9 s to read, and a look at the lag or the deletion of its one stream of 1.2 million segments took 0.3 s.
 So a standby now gives a leader one more timeout for each 64 MiB that the servers keep for its snapshot. Replacing such a leader would take longer than waiting for it.
