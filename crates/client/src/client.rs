@@ -109,9 +109,11 @@ impl Client {
     /// Anyone may have asked for this commit before. So unless the store says that the transaction was aborted, or was
     /// never begun, an error has an unknown outcome.
     pub async fn commit(&self, txn: TxnId) -> Result<CommitNumber> {
-        self.hosts.ask(&Commit { txn, receipt: None, voucher: None }).await.map_err(|error| match error {
-            Error::NotFound(_) => error,
-            error => error.in_doubt(),
+        self.hosts.ask(&Commit { txn, receipt: None, voucher: Default::default() }).await.map_err(|error| {
+            match error {
+                Error::NotFound(_) => error,
+                error => error.in_doubt(),
+            }
         })
     }
 

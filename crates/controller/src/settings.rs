@@ -29,8 +29,6 @@ pub struct Settings {
     pub settle_time: Duration,
     /// How long a host must have been down for segments to be moved out of its containers.
     pub retire_time: Duration,
-    /// How long a scale waits for open transactions' events to be carried to its successors.
-    pub scale_patience: Duration,
     /// How often containers hear which transactions have ended.
     pub sweep_interval: Duration,
     /// How long a transaction's outcome can be asked for.
@@ -43,7 +41,7 @@ pub struct Settings {
     pub sample_interval: Duration,
     /// How long a client that waits for a stream's next epoch is held before it is told to ask again.
     pub map_wait: Duration,
-    /// Past this rate, orders and verifications wait to be sent in larger batches.
+    /// Past this rate, orders wait to be sent in larger batches.
     pub host_calls_per_s: u32,
     /// Past this rate, records wait to be logged in larger batches.
     pub log_writes_per_s: u32,
@@ -75,7 +73,8 @@ pub struct Limits {
     pub open_transactions: usize,
     /// In one transaction.
     pub participants: usize,
-    /// Shadows and places in one transaction's receipts, and its pieces once carried. They must fit a log entry.
+    /// Shadows and places in one transaction's receipts, each shadow counted once for every segment that has its keys
+    /// at the decision. They must fit a log entry.
     pub pieces: usize,
     pub groups: usize,
     /// In one group.
@@ -83,7 +82,9 @@ pub struct Limits {
     pub all_members: usize,
     /// Orders and their pieces in one container's queue. Past this, whatever would add to it must try again.
     pub queue_weight: usize,
-    /// Orders and their pieces, or shadows to verify, in one call. A larger order goes alone.
+    /// What has been committed to one container, and not merged. Past this, or `queue_weight`, commits to it wait.
+    pub unmerged_bytes: u64,
+    /// Orders and their pieces in one call. A larger order goes alone.
     pub batch_weight: usize,
 }
 
@@ -127,7 +128,6 @@ impl Default for Settings {
             takeover_patience: Duration::from_secs(5),
             settle_time: Duration::from_secs(5),
             retire_time: Duration::from_secs(120),
-            scale_patience: Duration::from_secs(4),
             sweep_interval: Duration::from_secs(1),
             outcome_memory: Duration::from_secs(600),
             retention_interval: Duration::from_secs(5),
@@ -162,6 +162,7 @@ impl Default for Limits {
             members: 10_000,
             all_members: 100_000,
             queue_weight: 1_000_000,
+            unmerged_bytes: 1 << 30,
             batch_weight: 20_000,
         }
     }

@@ -14,16 +14,12 @@ use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::{ChangeWriter, EventsCall, GetMarks};
 use anabranch_wire::calls::orders::{Obey, OrdersCall};
 use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server, ServerLimits};
-use anabranch_wire::voucher::VoucherKey;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::Settings;
 use crate::access::Access;
 use crate::badge::Badged;
-use crate::carry::Carries;
-use crate::carry_ahead::Ahead;
 use crate::checkup::checkup;
 use crate::container::{Surroundings, Turns};
 use crate::datagrams::Datagrams;
@@ -41,11 +37,8 @@ pub(crate) struct Host {
     pub surroundings: Surroundings,
     pub logs: LogClient,
     pub tenancies: Mutex<Tenancies>,
-    pub phase_changed: Notify,
     pub relay: Relay,
     pub datagrams: Option<Arc<Datagrams>>,
-    pub carries: Carries,
-    pub ahead: Ahead,
     forwarder: Arc<Forwarder>,
 }
 
@@ -82,17 +75,15 @@ pub async fn run(
             cache_bytes: Arc::default(),
             turns: Arc::new(Turns::new(env)),
             rounds: Arc::new(Rounds::new(env, settings.gather)),
-            voucher_key: VoucherKey::draw(env),
+            voucher_key: Default::default(),
+            report_due: Arc::default(),
             quotas: quotas.as_ref().map(QuotaStore::watch),
         },
         logs: LogClient::new(env, &registry, cluster, node, settings.log.clone()),
-        carries: Carries::new(&settings),
         settings,
         tenancies: Mutex::default(),
-        phase_changed: Notify::new(),
         relay: Relay::new(env, peers),
         datagrams: Datagrams::open(env, &listener.address(), cluster),
-        ahead: Ahead::default(),
         forwarder: Arc::default(),
     });
     let examined = Arc::downgrade(&host);
@@ -157,6 +148,7 @@ impl Host {
                 })
             }
             EventsCall::GetRoutes(Inbound { responder, .. }) => responder.finish(self.routes()),
+            EventsCall::Pull(pull) => self.env.spawn(self.clone().answer_pull(pull)).detach(),
         }
     }
 
@@ -175,13 +167,7 @@ impl Host {
                 report.responder.hasten();
                 self.env.spawn(self.clone().report(report)).detach();
             }
-            OrdersCall::CarryAhead(call) => self.carry_ahead(call),
             OrdersCall::Obey(obey) => self.obey(obey),
-            OrdersCall::Verify(Inbound { request, responder, .. }) => {
-                self.answer(responder, |host| async move {
-                    host.container(request.container)?.verify(&request.shadows).await
-                });
-            }
             OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {
                 responder.finish(self.container(request.container).map(|container| {
                     let mut usage = container.inspect(State::usage);
@@ -191,22 +177,12 @@ impl Host {
                     usage
                 }));
             }
-            OrdersCall::Carry(Inbound { request, responder, .. }) => {
-                self.answer(responder, |host| async move {
-                    host.carry(&host.container(request.container)?, request).await
-                });
-            }
         }
     }
 
     fn obey(self: &Arc<Self>, Inbound { request, responder, .. }: Inbound<Obey>) {
-        let obeying = self.container(request.container).map(|container| (container.obey(request), container));
-        self.answer(responder, |host| async move {
-            let (durable, container) = obeying?;
-            let obeyed = durable.await?;
-            host.forget_carries(&container);
-            Ok(obeyed)
-        });
+        let obeying = self.container(request.container).map(|container| container.obey(request));
+        self.answer(responder, |_| async move { obeying?.await });
     }
 
     fn answer<C: Call, Work>(self: &Arc<Self>, responder: Responder<C>, work: impl FnOnce(Arc<Self>) -> Work)

@@ -55,6 +55,10 @@ impl Relay {
         Self { prompt, bulk, lanes: Mutex::default(), silent: Mutex::default() }
     }
 
+    pub fn bulk_peer(&self, address: &Address) -> Peer {
+        self.bulk.get(address)
+    }
+
     /// Fails what is in flight to a host that is down, so that it can go to the new owner without more waiting.
     pub fn abandon(&self, address: &Address) {
         self.prompt.get(address).disconnect();

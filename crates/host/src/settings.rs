@@ -40,7 +40,7 @@ pub struct Settings {
     pub marks_for: Duration,
     /// The most anonymous writers that a container remembers, and the most named ones that it accepts, for all clients.
     pub max_writers: usize,
-    /// With this many shadows and carried pieces, a container refuses appends that would begin another shadow.
+    /// With this many shadows, a container refuses appends that would begin another shadow.
     pub max_shadows: usize,
 }
 
@@ -94,11 +94,6 @@ impl Settings {
     /// For one container's appends that wait to bypass the log.
     pub(crate) fn bypass_bytes(&self) -> u64 {
         self.memory_bytes / 24
-    }
-
-    /// For all that is being carried. Beyond the upper limit it would only be waiting for the logs.
-    pub(crate) fn carry_bytes(&self) -> u64 {
-        (self.memory_bytes / 256).clamp(1 << 20, 8 << 20)
     }
 
     /// For one container's extents in the log. Their number also bounds a snapshot, and so a takeover's time.

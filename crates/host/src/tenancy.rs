@@ -80,6 +80,14 @@ impl Host {
         self.tenancies.lock().routes.get(&id).cloned()
     }
 
+    /// Any host but this one and the container's owner.
+    pub fn third_host(&self, id: ContainerId) -> Option<Address> {
+        let routes = &self.tenancies.lock().routes;
+        let owner = routes.get(&id)?;
+        let others: Vec<_> = routes.values().filter(|host| *host != owner).collect();
+        others.get(self.env.random() as usize % others.len().max(1)).copied().cloned()
+    }
+
     pub fn has_route_to(&self, host: &Address) -> bool {
         self.tenancies.lock().routes.values().any(|owner| owner == host)
     }
@@ -94,7 +102,7 @@ impl Host {
     }
 
     pub fn routes(&self) -> Result<Routes> {
-        let Assign { version, hosts } = &self.tenancies.lock().assigned;
+        let Assign { version, hosts, .. } = &self.tenancies.lock().assigned;
         if hosts.is_empty() {
             return Err(Error::Unavailable("the host has not heard from a controller yet".into()));
         }
@@ -109,6 +117,7 @@ impl Host {
         if assign.version <= tenancies.assigned.version {
             return;
         }
+        self.surroundings.voucher_key.send_replace(assign.voucher_key);
         let (own, others): (Vec<_>, Vec<_>) = assign.hosts.iter().partition(|host| host.host == self.name);
         let own: BTreeMap<_, _> = own.iter().flat_map(|host| host.containers.iter().copied()).collect();
         tenancies.own.retain(|id, tenancy| own.get(id) == Some(&tenancy.epoch));
@@ -132,7 +141,7 @@ impl Host {
             }
         }
         tenancies.assigned = assign;
-        self.phase_changed.notify_waiters();
+        self.surroundings.report_due.notify_waiters();
     }
 
     async fn hold(self: Arc<Self>, id: ContainerId, epoch: OwnerEpoch) {
@@ -157,7 +166,11 @@ impl Host {
                 let container = Arc::new(Container::new(id, machine, self.surroundings.clone()));
                 self.set_tenant(id, epoch, Tenant::Serving(container.clone()));
                 self.empty_lobby(id, epoch);
-                container.run().await
+                tokio::select! {
+                    biased;
+                    stopped = container.run() => stopped,
+                    never = self.pull_pieces(&container) => match never {},
+                }
             }
             Err(stopped) => stopped,
         };
@@ -181,7 +194,7 @@ impl Host {
         if let Some(tenancy) = self.tenancies.lock().at_epoch(id, epoch) {
             // What a takeover waits for can go out with the next regular report.
             if !matches!(tenant, Tenant::Absent(Phase::TakingOver(_))) {
-                self.phase_changed.notify_waiters();
+                self.surroundings.report_due.notify_waiters();
             }
             tenancy.tenant = tenant;
         }
@@ -190,7 +203,7 @@ impl Host {
     pub async fn report(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Report>) {
         let interval = Duration::from_millis(request.interval_ms.into()).max(MIN_REPORT_INTERVAL);
         while responder.ready().await {
-            let changed = self.phase_changed.notified();
+            let changed = self.surroundings.report_due.notified();
             if let Err(error) = responder.push(&self.host_report(), &[]) {
                 return responder.fail(&error);
             }
@@ -211,12 +224,12 @@ impl Host {
                     throttled: false,
                     appended: Appended::default(),
                     segments: Vec::new(),
+                    to_open: Vec::new(),
                 },
             });
         HostReport {
             host: self.name.clone(),
             boot: self.boot,
-            voucher_key: self.surroundings.voucher_key,
             assigned: tenancies.assigned.version,
             containers: containers.collect(),
             acknowledgements: self.env.vitals().latencies(Timing::Acknowledgement),

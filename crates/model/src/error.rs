@@ -109,10 +109,6 @@ pub enum AbortReason {
     OverQuota(Resource),
     #[error("an administrator freed all that its client held")]
     ClientFreed,
-    #[error(
-        "a scale moved one of its events to a log that is too small for it; raise the log servers' --budget"
-    )]
-    EventTooLarge,
 }
 
 impl Error {

@@ -16,6 +16,11 @@ pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_EVENT_BYTES: usize = EventHeader::BYTES + MAX_KEY_BYTES + MAX_PAYLOAD_BYTES;
 const CHECKSUM_BYTES: usize = 4;
 
+/// Stands in a segment where committed events should be, if the only copy of them proved damaged. It is a header with
+/// a wrong checksum, so no client can write it, and no reader can pass it unawares.
+pub const LOSS_MARKER: &[u8; EventHeader::BYTES] =
+    b"lost\0\0\0\0\0\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\0\0";
+
 /// Enough of an event to route it or step over it.
 #[derive(Clone, Copy, Debug)]
 pub struct EventHeader {
@@ -47,10 +52,19 @@ impl EventHeader {
         let header = Self::peek(bytes).ok_or_else(cut_short)?;
         let covered = bytes.get(CHECKSUM_BYTES..header.event_bytes()).ok_or_else(cut_short)?;
         if Checksum::of(covered) != header.checksum {
-            return Err(Error::Damaged("an event does not match its checksum".into()));
+            return Err(Error::Damaged(match header.is_loss_marker() {
+                true => "some of a transaction's events were damaged before they could be merged here".into(),
+                false => "an event does not match its checksum".into(),
+            }));
         }
         check_sizes(header.key_bytes, header.payload_bytes)?;
         Ok(header)
+    }
+
+    /// See [`LOSS_MARKER`].
+    pub fn is_loss_marker(&self) -> bool {
+        self.checksum.0.to_le_bytes() == LOSS_MARKER[..CHECKSUM_BYTES]
+            && (self.event_bytes(), self.time.0) == (Self::BYTES, u64::MAX)
     }
 
     /// The size of the whole event, this header included.

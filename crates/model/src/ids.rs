@@ -148,6 +148,10 @@ counter!(
     Participant(u32)
 );
 counter!(
+    /// Counts a participant's shadows of one segment. The first, 0, lies beside the segment, and the rest are detours.
+    ShadowPart(u32)
+);
+counter!(
     /// A transaction's place in the one order of all commits.
     CommitNumber(u64)
 );
@@ -230,7 +234,15 @@ pub struct CallerId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShadowId {
     pub txn: TxnId,
-    /// The segment that it was written for. A carried piece keeps this, and lies beside another segment.
+    /// The segment that it was written for.
     pub origin: SegmentId,
     pub participant: Participant,
+    pub part: ShadowPart,
+}
+
+impl ShadowId {
+    /// A detour lies in any container that was quicker than its segment's own.
+    pub fn is_detour(self) -> bool {
+        self.part > ShadowPart(0)
+    }
 }

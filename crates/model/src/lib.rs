@@ -18,7 +18,7 @@ mod token;
 pub use access::{Grant, Principal, Right, Secret, TokenHash};
 pub use checksum::Checksum;
 pub use error::{AbortReason, Error, ErrorKind, Result};
-pub use event::{Event, EventHeader, MAX_EVENT_BYTES, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
+pub use event::{Event, EventHeader, LOSS_MARKER, MAX_EVENT_BYTES, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
 pub use ids::*;
 pub use keys::{KeyHash, KeyRange};
 pub use latencies::Latencies;

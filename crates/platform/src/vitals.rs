@@ -18,6 +18,8 @@ pub enum Timing {
     TransactionWrite,
     /// From a commit request's arrival at the controller to its outcome.
     Commit,
+    /// From a commit's decision to its last merge.
+    Merge,
     /// One synced write of a log server's journal.
     Sync,
 }

@@ -1,7 +1,7 @@
 //! A host's word that a shadow is durable to some length, which a client can pass on but cannot forge.
 //!
-//! It spares a commit the round of verifying. What is durable stays so under any later owner until the transaction
-//! ends, so an old voucher is as good as a new one. One that does not add up proves nothing, and the hosts are asked.
+//! A commit is decided on vouchers alone, and waits for no host. What is durable stays so under any later owner until
+//! the transaction ends, so an old voucher is as good as a new one.
 //!
 //! It does not say that the shadow is no longer. A merge takes what the receipt names, and drops the rest.
 
@@ -9,7 +9,7 @@ use std::fmt;
 use std::hash::Hasher;
 use std::iter::Sum;
 
-use anabranch_model::{Offset, ShadowId};
+use anabranch_model::{ContainerId, KeyRange, Offset, ShadowId};
 use anabranch_platform::Env;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
@@ -24,8 +24,8 @@ impl Sum for Voucher {
     }
 }
 
-/// Each host draws one when it starts, and tells only the controller.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// The cluster has one. It is kept in the controller's log, and told only to hosts.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoucherKey(u64, u64);
 
 impl VoucherKey {
@@ -33,9 +33,12 @@ impl VoucherKey {
         Self(env.secret(), env.secret())
     }
 
-    pub fn vouch(self, ShadowId { txn, origin, participant }: ShadowId, length: Offset) -> Voucher {
+    /// Says that `holder` has `length` bytes of the shadow, which are whole events with keys in `keys`.
+    pub fn vouch(self, shadow: ShadowId, holder: ContainerId, keys: KeyRange, length: Offset) -> Voucher {
+        let ShadowId { txn, origin, participant, part } = shadow;
         let mut hasher = SipHasher24::new_with_keys(self.0, self.1);
-        for word in [txn.0, origin.0, participant.0.into(), length.0] {
+        let part = u64::from(participant.0) << 32 | u64::from(part.0);
+        for word in [txn.0, origin.0, part, holder.0.into(), keys.start(), keys.end(), length.0] {
             hasher.write(&word.to_le_bytes());
         }
         Voucher(hasher.finish())

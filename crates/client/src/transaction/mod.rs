@@ -150,7 +150,7 @@ impl Transaction {
     /// Flushes and finishes this part, and leaves the commit to another participant.
     pub async fn hand_in(&mut self) -> Result<()> {
         let receipt = self.receipt().await?;
-        let request = HandIn { txn: self.id(), receipt, voucher: Some(self.voucher()) };
+        let request = HandIn { txn: self.id(), receipt, voucher: self.voucher() };
         self.handed_in.track(self.hosts.insist(&request)).await
     }
 
@@ -160,7 +160,7 @@ impl Transaction {
     /// only error that is not of the unknown kind is [`Error::Aborted`].
     pub async fn commit(&mut self) -> Result<CommitNumber> {
         let receipt = Some(self.receipt().await?);
-        let request = Commit { txn: self.id(), receipt, voucher: Some(self.voucher()) };
+        let request = Commit { txn: self.id(), receipt, voucher: self.voucher() };
         self.handed_in.track(self.hosts.insist(&request)).await
     }
 
@@ -201,7 +201,12 @@ impl Transaction {
         let thin = self.streams.values().filter(|pump| pump.look(Shadows::may_keep_map));
         thin.for_each(|pump| pump.atlas.renew());
         let advances = std::mem::take(&mut self.advances);
-        let receipt = Receipt { participant: self.who.participant, shadows: self.lengths(), advances };
+        let receipt = Receipt {
+            participant: self.who.participant,
+            shadows: self.lengths(),
+            detours: Vec::new(),
+            advances,
+        };
         self.phase = Phase::Final(receipt.clone());
         Ok(receipt)
     }

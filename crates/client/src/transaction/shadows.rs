@@ -299,7 +299,7 @@ impl Appender for Shadows {
         let current = was_cut || lane.is_current(ticket);
         match outcome {
             Outcome::Shadow { mark, sealed, voucher, .. } => {
-                let stored_bytes = lane.acknowledge_through(mark, voucher);
+                let stored_bytes = lane.acknowledge_through(mark, Some(voucher));
                 self.outdated |= sealed && self.map.segments.iter().any(|known| known.id == segment);
                 self.acknowledge(now, stored_bytes);
                 if current && mark < offset + bytes.into() {

@@ -99,6 +99,7 @@ impl Rules<'_> {
                 .and(call.request.receipt.iter().try_for_each(|receipt| self.receipt(receipt))),
             C::Abort(call) => self.txn(call.request.txn),
             C::GetOutcome(call) => self.txn(call.request.txn),
+            C::AwaitMerges(call) => self.txn(call.request.txn),
 
             C::JoinGroup(call) => {
                 self.stream(Right::Read, call.request.stream)?;
@@ -153,7 +154,7 @@ impl Rules<'_> {
     }
 
     fn receipt(&self, receipt: &Receipt) -> Result<()> {
-        let lives = receipt.shadows.iter().filter_map(|(segment, _)| self.state.streams.segment(*segment));
+        let lives = receipt.origins().filter_map(|segment| self.state.streams.segment(segment));
         lives.into_iter().try_for_each(|life| self.stream(Right::Write, life.stream))?;
         receipt.advances.iter().try_for_each(|advance| self.group(&advance.member.group))
     }

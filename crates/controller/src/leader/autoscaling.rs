@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::{KeyRange, StreamId, TxnId};
+use anabranch_wire::calls::control::Receipt;
 
 use super::Leader;
 use super::backlog::Job;
@@ -56,8 +57,8 @@ impl Leader {
     pub(super) fn scales_awaiting(&self, txn: TxnId) -> BTreeSet<StreamId> {
         let (State { transactions, streams, .. }, put_off) = (self.state(), &self.autoscaling.put_off);
         let transaction = transactions.get(txn).ok().filter(|_| !put_off.is_empty());
-        let shadows = transaction.into_iter().flat_map(|it| it.receipts.values()).flat_map(|it| &it.shadows);
-        let written = shadows.filter_map(|it| streams.segment(it.0)).map(|life| life.stream);
+        let shadows = transaction.into_iter().flat_map(|it| it.receipts.values()).flat_map(Receipt::origins);
+        let written = shadows.filter_map(|it| streams.segment(it)).map(|life| life.stream);
         written.filter(|stream| put_off.contains_key(stream)).collect()
     }
 

@@ -115,7 +115,7 @@ impl Leader {
     fn do_job(&mut self, job: Job) {
         self.backlog.jobs.remove(&job);
         match job {
-            Job::Commit(txn) => self.take_step_now(txn),
+            Job::Commit(txn) => self.decide_now(txn),
             // These are asked for again and again.
             _ if self.require_log().is_err() => {}
             Job::ShareOut(group) => self.propose_any(self.state().groups.admit_share_out(group)),

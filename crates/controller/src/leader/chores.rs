@@ -57,11 +57,9 @@ impl Leader {
             }
         }
         self.tend_groups();
-        self.tend_scales();
         let (settings, now) = (self.around.settings.clone(), self.uptime);
         if lap(&mut self.chores.swept, settings.sweep_interval, now).is_some() {
             self.propose_any(self.state().admit_sweep(now - settings.outcome_memory));
-            self.couriers.drop_shadows_of_decided(self.journal.state());
         }
         if let Some(span) = lap(&mut self.chores.sampled, settings.sample_interval, now) {
             let streams = &self.journal.state().streams;

@@ -64,7 +64,7 @@ impl Leader {
 
     pub(super) fn answer_freed(&mut self) {
         let queues = &self.journal.state().queues;
-        let is_obeyed = |&(container, order): &(_, _)| queues.obeyed(container) >= order;
+        let is_obeyed = |&(container, order): &(_, _)| queues.accepted(container) >= order;
         let freed: Vec<_> = self.freeing.extract_if(.., |(_, orders)| orders.iter().all(is_obeyed)).collect();
         for (responder, _) in freed {
             self.journal.answer(responder, Ok(()));

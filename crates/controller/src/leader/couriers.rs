@@ -1,23 +1,25 @@
-//! Takes orders, verifications and carries to containers.
+//! Takes orders to containers, and asks after those that have been accepted and are not complete.
 //!
-//! A container has few batches of each kind out at a time (`Sorties`), so batches grow with load and a dead host holds
+//! A container has few batches out at a time (`Sorties`), so batches grow with load and a dead host holds
 //! up only its own. Only what is durable in the controller's log is sent.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Lsn, Offset, OrderNumber, ShadowId, TxnId};
-use anabranch_platform::Task;
-use anabranch_wire::calls::orders::{Assign, Carry, CarryAhead, Obey, Obeyed, Verify};
+use anabranch_model::{ContainerId, Lsn, OrderNumber};
+use anabranch_wire::calls::orders::{Assign, Obey, Obeyed};
 use tokio::sync::watch;
 
 use super::journal::Journal;
-use super::route::{Route, deliver, insist};
+use super::route::{Route, insist};
 use super::sorties::{Sortie, Sorties};
 use super::{Event, Events, Surroundings};
 use crate::policy::Pace;
 use crate::state::{Progress, Queue, State};
+
+/// How often a container is asked whether it has finished pulling, if there is nothing new to send it.
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 pub struct Couriers {
     around: Surroundings,
@@ -34,7 +36,7 @@ pub struct Couriers {
 /// What may be sent once every entry before `lsn` is durable.
 struct Horizon {
     lsn: Lsn,
-    /// Each queue's last order, and the last one obeyed.
+    /// Each queue's last order, and the last up to which all are complete.
     queues: Vec<(ContainerId, OrderNumber, OrderNumber)>,
     assign: Option<Assign>,
 }
@@ -51,8 +53,7 @@ struct Courier {
     was_full: bool,
     /// The last answer brought no progress, so the next call should not follow at once.
     was_in_vain: bool,
-    unverified: VecDeque<(ShadowId, Offset)>,
-    verifying: Sorties,
+    called: Option<Instant>,
 }
 
 impl Couriers {
@@ -117,39 +118,6 @@ impl Couriers {
         self.couriers.get(&container).into_iter().for_each(|courier| courier.route.send_modify(|_| ()));
     }
 
-    /// Then those that are left are all in receipts, whose bytes are bounded.
-    pub fn drop_shadows_of_decided(&mut self, state: &State) {
-        for Courier { unverified, .. } in self.couriers.values_mut() {
-            let mut last = None;
-            unverified.retain(|(shadow, _)| {
-                last.take_if(|(txn, _)| *txn != shadow.txn);
-                last.get_or_insert_with(|| (shadow.txn, state.transactions.get(shadow.txn).is_ok())).1
-            });
-        }
-    }
-
-    pub fn verify(&mut self, container: ContainerId, shadow: ShadowId, length: Offset) {
-        self.couriers.entry(container).or_default().unverified.push_back((shadow, length));
-    }
-
-    pub fn carry(&mut self, txn: TxnId, request: Carry) -> Task {
-        let (env, events, request) = (self.around.env.clone(), self.events.clone(), Arc::new(request));
-        let route = self.couriers.entry(request.container).or_default().route.subscribe();
-        self.around.env.spawn(async move {
-            let answer = deliver(&env, route, &*request).await;
-            events.send(Event::Carried(txn, request, answer)).ok();
-        })
-    }
-
-    pub fn carry_ahead(&mut self, request: CarryAhead) -> Task {
-        let (env, events) = (self.around.env.clone(), self.events.clone());
-        let route = self.couriers.entry(request.container).or_default().route.subscribe();
-        self.around.env.spawn(async move {
-            deliver(&env, route, &request).await.ok();
-            events.send(Event::CarriedAhead(request.map.stream, request.container)).ok();
-        })
-    }
-
     /// Also gives the time at which the call left.
     pub fn note_obeyed(
         &mut self,
@@ -160,12 +128,8 @@ impl Couriers {
     ) -> (Option<Progress>, Instant) {
         let courier = self.couriers.entry(container).or_default();
         let progress = state.queues.admit_progress(container, answer, courier.durable);
-        courier.was_in_vain = progress.is_none() && state.queues.obeyed(container) < courier.sent;
+        courier.was_in_vain = progress.is_none() && state.queues.accepted(container) < courier.sent;
         (progress, courier.obeying.end(sortie))
-    }
-
-    pub fn note_verified(&mut self, container: ContainerId, sortie: Sortie) {
-        self.couriers.entry(container).or_default().verifying.end(sortie);
     }
 
     /// Sends all that is ready, and says when more will be.
@@ -174,61 +138,48 @@ impl Couriers {
         let mut later = None;
         for (container, queue) in state.queues.iter() {
             let Some(courier) = self.couriers.get_mut(&container) else { continue };
-            let due = [courier.orders_due(queue, now), courier.shadows_due(now)];
-            later = due.into_iter().flatten().filter(|at| *at > now).chain(later).min();
-            let [has_orders, has_shadows] = due.map(|due| due.is_some_and(|at| at <= now));
-            if wait.is_some() && (has_orders || has_shadows) {
-                return wait;
+            match courier.orders_due(queue, now) {
+                Some(due) if due > now => later = later.into_iter().chain([due]).min(),
+                Some(_) if wait.is_some() => return wait,
+                Some(_) => {
+                    let (first, orders) = (queue.accepted().next(), queue.batch(courier.durable, weight));
+                    let request = Obey { container, first, orders, logged: courier.logged };
+                    courier.obey(&self.around, &self.events, request, now);
+                    self.pace.spend(1, now);
+                }
+                None => {}
             }
-            if has_orders {
-                let (first, orders) = (queue.obeyed().next(), queue.batch(courier.durable, weight));
-                let request = Obey { container, first, orders, logged: courier.logged };
-                courier.obey(&self.around, &self.events, request, now);
-            }
-            if has_shadows {
-                let shadows = courier.unverified.drain(..weight.clamp(1, courier.unverified.len())).collect();
-                courier.verify(&self.around, &self.events, Verify { container, shadows }, now);
-            }
-            // They leave in one packet.
-            self.pace.spend(u32::from(has_orders || has_shadows), now);
         }
         later
     }
 }
 
 impl Courier {
-    /// Each call repeats the orders that are not known to be obeyed, so calls may arrive in any order.
+    /// Each call repeats the orders that are not known to be accepted, so calls may arrive in any order.
     fn orders_due(&self, queue: &Queue, now: Instant) -> Option<Instant> {
-        let has_news = match self.obeying.is_empty() {
-            true => queue.obeyed() < self.durable,
-            false => self.sent.max(queue.obeyed()) < self.durable && !self.was_full,
-        };
-        self.obeying.next_at(now).filter(|_| has_news)
-    }
-
-    fn shadows_due(&self, now: Instant) -> Option<Instant> {
-        self.verifying.next_at(now).filter(|_| !self.unverified.is_empty())
+        match self.obeying.is_empty() {
+            true if queue.accepted() < self.durable => Some(now),
+            true if queue.obeyed() < queue.accepted() => {
+                Some(self.called.map_or(now, |at| at + POLL_INTERVAL))
+            }
+            false if self.sent.max(queue.accepted()) < self.durable && !self.was_full => {
+                self.obeying.next_at(now)
+            }
+            _ => None,
+        }
     }
 
     fn obey(&mut self, around: &Surroundings, events: &Events, request: Obey, now: Instant) {
         let (env, events, route) = (around.env.clone(), events.clone(), self.route.subscribe());
         let pause = (self.was_in_vain && self.obeying.is_empty()).then_some(around.settings.tick);
         self.sent = OrderNumber(request.first.0 + request.orders.len() as u64 - 1);
-        self.was_full = self.sent < self.durable;
+        (self.was_full, self.called) = (self.sent < self.durable, Some(now));
         self.obeying.begin(&around.env, now, |sortie| async move {
             if let Some(pause) = pause {
                 env.count("orders_sent_in_vain");
                 env.sleep(pause).await;
             }
             events.send(Event::Obeyed(request.container, sortie, insist(&env, route, &request).await)).ok();
-        });
-    }
-
-    fn verify(&mut self, around: &Surroundings, events: &Events, request: Verify, now: Instant) {
-        let (env, events, route) = (around.env.clone(), events.clone(), self.route.subscribe());
-        self.verifying.begin(&around.env, now, |sortie| async move {
-            let false_receipts = insist(&env, route, &request).await;
-            events.send(Event::Verified(Arc::new(request), sortie, false_receipts)).ok();
         });
     }
 }

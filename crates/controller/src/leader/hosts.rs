@@ -63,14 +63,19 @@ impl Leader {
 
     pub(super) fn note_report(
         &mut self,
-        HostReport { host, boot, voucher_key, containers, acknowledgements, .. }: HostReport,
+        HostReport { host, boot, containers, acknowledgements, .. }: HostReport,
     ) {
         self.hosts.roster.caution.note_report(&host, boot, self.now);
         self.hosts.roster.note_acknowledgements(&host, acknowledgements);
         containers.iter().for_each(|container| self.hosts.meter.note(container));
         let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
         let serving: Vec<_> = serving.map(|report| report.container).collect();
-        serving.iter().for_each(|&container| self.commits.note_voucher_key(container, voucher_key));
+        for &stream in containers.iter().flat_map(|report| &report.to_open) {
+            if let Some(open) = self.state().admit_open(stream) {
+                self.around.env.count("stream_opened");
+                self.propose(open);
+            }
+        }
         // A container that was serving when first heard of has no calls waiting for it to be.
         if let Some(before) = self.hosts.serving.insert(host.clone(), serving.clone()) {
             serving

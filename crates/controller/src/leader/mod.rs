@@ -29,20 +29,21 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
-use anabranch_model::{ContainerId, Error, Machine, NodeName, Result, StreamId, TxnId};
-use anabranch_platform::Env;
+use anabranch_model::{ContainerId, Error, Machine, NodeName, Result};
+use anabranch_platform::{Env, Timing};
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
 use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
-use anabranch_wire::calls::orders::{Carry, FalseReceipt, HostReport, Obeyed, Piece, Verify};
+use anabranch_wire::calls::orders::{HostReport, Obeyed};
 use anabranch_wire::calls::standby::Standing;
 use anabranch_wire::rpc::{Inbound, Peers};
+use anabranch_wire::voucher::VoucherKey;
 use tokio::sync::{Mutex, mpsc, watch};
 
 use self::journal::Journal;
 use self::sorties::Sortie;
 use crate::Settings;
-use crate::state::{Change, Clock, Record, State, Uptime};
+use crate::state::{Change, Clock, PlacementChange, Record, State, Uptime};
 
 pub use status::survey_log_servers;
 
@@ -78,9 +79,6 @@ enum Event {
     Witnessed(NodeName),
     TokensChecked(Box<Inbound<FreeClient>>, Result<()>),
     Obeyed(ContainerId, Sortie, Obeyed),
-    Verified(Arc<Verify>, Sortie, Vec<TxnId>),
-    Carried(TxnId, Arc<Carry>, Result<Result<Vec<Piece>, FalseReceipt>>),
-    CarriedAhead(StreamId, ContainerId),
     NodeChangeChecked(nodes::Checked),
 }
 
@@ -110,7 +108,6 @@ struct Leader {
     couriers: couriers::Couriers,
     waits: streams::Waits,
     commits: commits::Commits,
-    scales: scales::Scales,
     autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
     chores: chores::Chores,
@@ -179,7 +176,6 @@ impl Leader {
             couriers: couriers::Couriers::new(around, &events),
             waits: streams::Waits::default(),
             commits: commits::Commits::default(),
-            scales: scales::Scales::new(),
             autoscaling: autoscaling::Autoscaling::default(),
             attendance: groups::Attendance::default(),
             freeing: Vec::new(),
@@ -189,6 +185,9 @@ impl Leader {
         };
         // What is durable already must not wait behind this leader's first records, which may find no room.
         leader.couriers.follow(&leader.journal);
+        if leader.state().placement.voucher_key.is_none() {
+            leader.propose(Record::Placement(PlacementChange::VoucherKey(VoucherKey::draw(env))));
+        }
         leader.resume_groups();
         leader.resume_commits();
         leader.resume_scales();
@@ -272,15 +271,8 @@ impl Leader {
                 self.note_answer_time(container, self.now - sent);
                 self.propose_any(progress.map(Record::Progress));
                 self.answer_freed();
+                self.unblock_commits_if_room(container);
             }
-            Event::Verified(request, sortie, false_receipts) => {
-                self.couriers.note_verified(request.container, sortie);
-                self.note_verified(&request, &false_receipts);
-            }
-            Event::Carried(txn, request, answer) => {
-                self.note_carried(txn, Arc::unwrap_or_clone(request), answer)
-            }
-            Event::CarriedAhead(stream, container) => self.note_carried_ahead(stream, container),
             Event::NodeChangeChecked(checked) => self.admit_node_change(checked),
         }
         self.follow_changes();
@@ -322,6 +314,7 @@ impl Leader {
             ControlCall::Commit(call) => self.commit(call),
             ControlCall::Abort(call) => self.abort(call),
             ControlCall::GetOutcome(call) => self.get_outcome(call),
+            ControlCall::AwaitMerges(call) => self.await_merges(call),
             ControlCall::ListTxns(call) => self.list_transactions(call),
 
             ControlCall::JoinGroup(call) => self.join_group(call),
@@ -373,8 +366,9 @@ impl Leader {
             match change {
                 Change::Stream(stream) => self.wake_stream(stream),
                 Change::Cut(id, cut) => self.waits.answer_cut(id, &cut),
-                Change::Complete(txn) => _ = self.take_step(txn),
-                Change::Ended(txn) => self.announce_outcome(txn, is_certain),
+                Change::Complete(txn) => self.decide(txn),
+                Change::Outcome(txn) => self.announce_outcome(txn, is_certain),
+                Change::Merged(delay) => self.around.env.vitals().time(Timing::Merge, delay),
                 Change::Member(member) => self.note_member_changed(member),
             }
         }

@@ -87,6 +87,9 @@ impl Leader {
         if self.containers_in_use() != placement.spread_over {
             pending.push("segments to be spread over the hosts".into());
         }
+        pending.extend(
+            self.overdue_merges().map(|(container, _)| format!("container {container} to merge commits")),
+        );
         let controllers = 1 + around.standbys.receiver_count();
         if controllers < request.controllers as usize {
             pending.push(format!("{} controllers, of which {controllers} are here", request.controllers));

@@ -22,7 +22,7 @@ pub async fn insist<C: Call + Sync>(env: &Env, route: watch::Receiver<Route>, re
 }
 
 /// Calls a container, wherever it goes, until it answers or refuses.
-pub async fn deliver<C: Call + Sync>(
+async fn deliver<C: Call + Sync>(
     env: &Env,
     mut route: watch::Receiver<Route>,
     request: &C,

@@ -1,6 +1,6 @@
-//! The calls of one kind that are out to one container.
+//! The calls that are out to one container.
 //!
-//! A prompt host has one at a time, and what comes meanwhile goes in the next. But a wide commit waits for the slowest
+//! A prompt host has one at a time, and what comes meanwhile goes in the next. But a wide commit to an open stream waits for the slowest
 //! host, and would wait there for two round trips. So a call that is slow to be answered is followed by another.
 
 use std::collections::BTreeMap;

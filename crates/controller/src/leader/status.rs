@@ -15,12 +15,16 @@ impl Leader {
     pub(super) fn get_status(&mut self, call: Inbound<GetStatus>) {
         let (around, hosts) = (self.around.clone(), self.hosts.roster.statuses());
         let open_transactions = self.state().transactions.unfinished() as u64;
+        let merge_delay =
+            self.state().merge_delays(self.uptime).map(|(_, delay)| delay).max().unwrap_or_default();
         let status = async move {
             let mut log_servers: Vec<_> = survey_log_servers(&around).await?.collect().await;
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
             Ok(Status {
                 logs: list_logs(&around).await?,
                 commits: around.env.vitals().latencies(Timing::Commit),
+                merges: around.env.vitals().latencies(Timing::Merge),
+                merge_delay,
                 leader: around.name,
                 hosts,
                 log_servers,

@@ -12,7 +12,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::Leader;
-use crate::state::{CutId, Record, Stream, StreamPart, Subject};
+use crate::state::{CutId, Obstacle, Record, Stream, StreamPart, Subject};
 
 #[derive(Default)]
 pub struct Waits {
@@ -50,7 +50,7 @@ impl Waits {
 impl Leader {
     /// Commits go first, or a run of scales could keep them waiting for ever.
     pub(super) fn wake_stream(&mut self, stream: StreamId) {
-        self.wake_commits(stream);
+        self.unblock_commits(Obstacle::Stream(stream));
         self.advance_scale(stream);
         let calls = self.waits.calls.remove(&stream).into_iter().flatten();
         let maps = self.waits.maps.remove(&stream).into_iter().flatten();

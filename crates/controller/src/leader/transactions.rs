@@ -2,7 +2,8 @@
 
 use anabranch_model::{Error, Result, TxnId};
 use anabranch_wire::calls::control::{
-    Abort, Attempt, Begin, Commit, Enlisted, GetOutcome, HandIn, JoinTxn, ListTxns, Receipt, Renew,
+    Abort, Attempt, AwaitMerges, Begin, Commit, Enlisted, GetOutcome, HandIn, JoinTxn, ListTxns, Receipt,
+    Renew, TxnStatus,
 };
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::Voucher;
@@ -44,25 +45,19 @@ impl Leader {
         self.propose_any(self.state().transactions.admit_close(txn));
         match self.state().transactions.outcome(txn) {
             Some(outcome) => self.journal.answer(responder, outcome),
-            None => self.commits.await_outcome(txn, responder, self.now),
+            None => self.commits.callers.entry(txn).or_default().push((responder, self.now)),
         }
     }
 
-    fn take_receipt(&mut self, txn: TxnId, receipt: Receipt, voucher: Option<Voucher>) -> Result<()> {
-        let participant = receipt.participant;
-        let record = self.state().admit_receipt(txn, receipt, &self.bounds())?;
+    fn take_receipt(&mut self, txn: TxnId, receipt: Receipt, voucher: Voucher) -> Result<()> {
+        let record = self.state().admit_receipt(txn, receipt, voucher, &self.bounds())?;
         match record {
             Some(Record::Abort(_, reason)) => {
                 self.around.env.count("receipt_refused");
                 self.propose_any(record);
                 Err(Error::Aborted { txn, reason })
             }
-            Some(_) => {
-                self.propose_any(record);
-                self.verify(txn, participant, voucher);
-                Ok(())
-            }
-            None => Ok(()),
+            _ => self.enact(Ok(record)),
         }
     }
 
@@ -73,9 +68,17 @@ impl Leader {
 
     /// An earlier leader may have said "committed" of what is merging here, so nobody is told "committing" of that.
     pub(super) fn get_outcome(&mut self, Inbound { request, responder, .. }: Inbound<GetOutcome>) {
-        match self.state().transactions.is_merging(request.txn) {
-            true => self.commits.await_merges(request.txn, responder),
-            false => self.journal.answer_freshly(responder, self.state().transactions.status(request.txn)),
+        match self.state().transactions.status(request.txn) {
+            Ok(TxnStatus::Committing) => self.commits.askers.entry(request.txn).or_default().push(responder),
+            status => self.journal.answer_freshly(responder, status),
+        }
+    }
+
+    pub(super) fn await_merges(&mut self, Inbound { request, responder, .. }: Inbound<AwaitMerges>) {
+        let (txn, transactions) = (request.txn, &self.state().transactions);
+        match transactions.outcome(txn).filter(|_| !transactions.is_merging(txn)) {
+            Some(outcome) => self.journal.answer(responder, outcome),
+            None => self.commits.awaiting_merges.entry(txn).or_default().push(responder),
         }
     }
 

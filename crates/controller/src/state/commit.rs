@@ -3,40 +3,68 @@
 //! The decision is one record. Before it, anything may refuse the commit. After it, nothing can, so every check
 //! belongs here and none in the merge. Receipts come from clients, and nothing in them is trusted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
-use anabranch_model::{AbortReason, ContainerId, Error, Offset, Result, Segment, ShadowId, StreamId, TxnId};
+use anabranch_model::{
+    AbortReason, ContainerId, Error, KeyRange, Offset, Result, Segment, ShadowId, ShadowPart, StreamId, TxnId,
+};
 use anabranch_wire::calls::control::Receipt;
-use anabranch_wire::calls::orders::{Carry, Order, Piece};
-use anabranch_wire::voucher::{Voucher, VoucherKey};
-use rangemap::RangeSet;
+use anabranch_wire::calls::orders::{Order, Piece};
+use anabranch_wire::voucher::Voucher;
 
 use super::accounts::{Purpose, bytes_of};
 use super::advances::Conflict;
-use super::position::{key_range, span};
 use super::transactions::Transaction;
-use super::{Bounds, Record, State};
+use super::{Bounds, Record, State, Stream};
 
-/// What a shadow takes in a merge order beyond what it took in a receipt. Places are charged it for their memory.
-const PIECE_BYTES: u64 = 12;
+/// What a piece takes in a merge order. Shadows and places are charged it from their receipt on.
+pub(super) const PIECE_BYTES: u64 = 20;
 
-/// What a complete transaction needs next, once the shadows of its unsealed segments are verified.
-#[derive(Debug)]
-pub enum Step {
-    /// To wait for this stream's latest epoch.
-    AwaitPublication(StreamId),
-    Carry(Vec<Carry>),
-    /// A commit or an abort.
-    Decide(Record),
+/// Why a transaction that has all its receipts cannot be decided yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstacle {
+    /// It has too much to merge.
+    Container(ContainerId),
+    /// It is about to be sealed, or a position in it cannot be compared until it has been.
+    Stream(StreamId),
 }
 
-/// A carry that is done, and the pieces that it made.
-pub type Carried = (Carry, Vec<Piece>);
+/// A shadow that a receipt names.
+struct Named<'a> {
+    shadow: ShadowId,
+    holder: ContainerId,
+    length: Offset,
+    keys: KeyRange,
+    stream: &'a Stream,
+}
+
+impl<'a> Named<'a> {
+    /// The segments that have its keys now.
+    fn targets(&self) -> &'a [Segment] {
+        self.stream.latest.overlapping(self.keys)
+    }
+
+    fn piece(&self, target: &Segment) -> Piece {
+        Piece { segment: target.id, shadow: self.shadow, holder: self.holder, length: self.length }
+    }
+
+    /// Takes its bytes to be spread evenly over its keys.
+    fn bytes_for(&self, target: &Segment) -> u64 {
+        let shared = self.keys.intersection(target.range).map_or(0, KeyRange::width);
+        (u128::from(self.length.0) * u128::from(shared) / u128::from(self.keys.width())) as u64
+    }
+}
 
 impl State {
     /// Gives no record for a repeat, and an abort for a receipt that cannot be true.
-    pub fn admit_receipt(&self, txn: TxnId, mut receipt: Receipt, bounds: &Bounds) -> Result<Option<Record>> {
+    pub fn admit_receipt(
+        &self,
+        txn: TxnId,
+        mut receipt: Receipt,
+        voucher: Voucher,
+        bounds: &Bounds,
+    ) -> Result<Option<Record>> {
         let transaction = match self.transactions.get(txn) {
             Err(Error::Closed(_)) => return Ok(None),
             found => found?,
@@ -48,6 +76,8 @@ impl State {
         receipt.shadows.retain(|&(_, length)| length > Offset(0));
         receipt.shadows.shrink_to_fit();
         receipt.shadows.sort_unstable();
+        receipt.detours.retain(|detour| detour.length > Offset(0));
+        receipt.detours.sort_unstable();
         match transaction.receipts.get(&participant) {
             Some(first) if *first == receipt => return Ok(None),
             Some(_) => {
@@ -57,7 +87,7 @@ impl State {
             }
             None => {}
         }
-        if let Err(reason) = self.check_receipt(transaction, &receipt, bounds) {
+        if let Err(reason) = self.check_receipt(txn, transaction, &receipt, voucher, bounds) {
             return Ok(Some(Record::Abort(txn, reason)));
         }
         let (bill, bytes) = (self.transactions.bill(txn), receipt_bytes(&receipt));
@@ -65,8 +95,6 @@ impl State {
             return Ok(Some(Record::Abort(txn, AbortReason::OverQuota(TransactionBytes))));
         }
         self.accounts.require(&bill.owner, (TransactionBytes, bytes), Purpose::Continue, bounds)?;
-        let lives = receipt.shadows.iter().filter_map(|&(segment, _)| self.streams.segment(segment));
-        self.queues.require_room(lives.map(|life| life.segment.container), &bounds.limits)?;
         Ok(Some(Record::HandIn(txn, receipt)))
     }
 
@@ -74,14 +102,20 @@ impl State {
     /// and a member's generation are never used again, so neither can come to mean something that is another's.
     fn check_receipt(
         &self,
+        txn: TxnId,
         transaction: &Transaction,
         receipt: &Receipt,
+        voucher: Voucher,
         bounds: &Bounds,
     ) -> Result<(), AbortReason> {
-        if !receipt.shadows.is_sorted_by(|a, b| a.0 < b.0) {
+        // A shadow that was named twice would cancel its own voucher.
+        if !receipt.shadows.is_sorted_by(|a, b| a.0 < b.0)
+            || !receipt.detours.is_sorted_by(|a, b| (a.origin, a.part) < (b.origin, b.part))
+            || receipt.detours.iter().any(|detour| detour.part == ShadowPart(0))
+        {
             return Err(AbortReason::FalseReceipt);
         }
-        if let Some(&(missing, _)) = receipt.shadows.iter().find(|it| self.streams.segment(it.0).is_none()) {
+        if let Some(missing) = receipt.origins().find(|&origin| self.streams.segment(origin).is_none()) {
             let was_deleted = self.streams.was_deleted(missing);
             return Err(if was_deleted { AbortReason::StreamDeleted } else { AbortReason::FalseReceipt });
         }
@@ -91,106 +125,70 @@ impl State {
         if transaction.pieces + pieces_in(receipt) > bounds.limits.pieces {
             return Err(AbortReason::TooManyPieces);
         }
-        Ok(())
+        let key = self.placement.voucher_key.ok_or(AbortReason::FalseReceipt)?;
+        let vouchers = self
+            .named_in(txn, receipt)
+            .flatten()
+            .map(|it| key.vouch(it.shadow, it.holder, it.keys, it.length));
+        (voucher == vouchers.sum()).then_some(()).ok_or(AbortReason::FalseReceipt)
     }
 
-    /// A container has not found what a receipt names. After the decision that means nothing, and gives no record.
-    pub fn admit_refusal(&self, txn: TxnId, reason: AbortReason) -> Option<Record> {
-        let mut shadows =
-            self.transactions.get(txn).ok()?.receipts.values().flat_map(|receipt| &receipt.shadows);
-        let deleted = shadows.any(|&(segment, _)| self.streams.segment(segment).is_none());
-        Some(Record::Abort(txn, if deleted { AbortReason::StreamDeleted } else { reason }))
-    }
-
-    /// A receipt's shadows of segments that are not sealed, which are merged where they lie. The rest are carried,
-    /// and verified by that.
-    pub fn unsealed_shadows<'a>(
-        &'a self,
-        txn: TxnId,
-        receipt: &'a Receipt,
-    ) -> impl Iterator<Item = (ContainerId, ShadowId, Offset)> + 'a {
-        shadows_in(txn, receipt).filter_map(|(shadow, length)| {
-            let life = self.streams.segment(shadow.origin).filter(|life| life.seal.is_none())?;
-            Some((life.segment.container, shadow, length))
+    /// Gives `None` for a shadow whose stream has been deleted.
+    fn named_in<'a>(&'a self, txn: TxnId, receipt: &'a Receipt) -> impl Iterator<Item = Option<Named<'a>>> {
+        let firsts = receipt.shadows.iter().map(|&(origin, length)| (origin, ShadowPart(0), None, length));
+        let detours = receipt.detours.iter().map(|it| (it.origin, it.part, Some(it.holder), it.length));
+        firsts.chain(detours).map(move |(origin, part, holder, length)| {
+            let life = self.streams.segment(origin)?;
+            Some(Named {
+                shadow: ShadowId { txn, origin, participant: receipt.participant, part },
+                holder: holder.unwrap_or(life.segment.container),
+                length,
+                keys: life.segment.range,
+                stream: self.streams.get(life.stream).expect("a segment's stream exists"),
+            })
         })
     }
 
-    /// What the vouchers for an admitted receipt, which names no shadow twice, must add up to.
-    pub fn voucher_for(
-        &self,
-        txn: TxnId,
-        receipt: &Receipt,
-        keys: &BTreeMap<ContainerId, VoucherKey>,
-    ) -> Option<Voucher> {
-        let vouch = |(shadow, length): (ShadowId, _)| {
-            Some(keys.get(&self.streams.segment(shadow.origin)?.segment.container)?.vouch(shadow, length))
-        };
-        shadows_in(txn, receipt).map(vouch).sum()
-    }
-
-    /// `carried` may include carries that a scale has since made useless.
-    pub fn next_step(&self, txn: TxnId, carried: &[Carried], bounds: &Bounds) -> Step {
-        self.decide(txn, carried, bounds).map_or_else(|step| step, Step::Decide)
-    }
-
-    fn decide(&self, txn: TxnId, carried: &[Carried], bounds: &Bounds) -> Result<Record, Step> {
-        let abort = |reason| Step::Decide(Record::Abort(txn, reason));
-        let transaction = self.transactions.get(txn).expect("only an undecided transaction takes steps");
+    /// The commit or the abort of a transaction that has all its receipts. It needs no word from any host.
+    pub fn decide(&self, txn: TxnId, bounds: &Bounds) -> Result<Record, Obstacle> {
+        let abort = |reason| Ok(Record::Abort(txn, reason));
+        let transaction = self.transactions.get(txn).expect("only an undecided transaction is decided");
         assert!(transaction.is_complete(), "a transaction is decided only when every receipt is in");
-        let advances = transaction.receipts.values().flat_map(|receipt| &receipt.advances);
-        let carries = self.carries(txn, transaction)?;
-        self.check_advances(advances).map_err(|conflict| match conflict {
-            Conflict::Certain(reason) => abort(reason),
-            Conflict::UntilPublished(stream) => Step::AwaitPublication(stream),
-        })?;
-        // Like any refusal of a commit, it must be logged, or a late copy of the request could still succeed.
-        self.require_room_to_advance(transaction.receipts.values().flat_map(|it| &it.advances), bounds)
-            .map_err(|_| abort(AbortReason::OverQuota(MetadataBytes)))?;
-
-        let (mut pieces, mut undone) = (Vec::new(), Vec::new());
-        let mut by_first_shadow = BTreeMap::<_, Vec<_>>::new();
-        carried.iter().for_each(|it| by_first_shadow.entry(it.0.shadows[0].0).or_default().push(it));
-        for carry in carries {
-            let earlier = by_first_shadow.get(&carry.shadows[0].0).into_iter().flatten();
-            match earlier.copied().find(|(done, _)| *done == carry) {
-                Some((_, made)) if accounts_for(&carry, made) => pieces.extend(made),
-                Some(_) => return Err(abort(AbortReason::FalseReceipt)),
-                None => undone.push(carry),
-            }
+        let named = transaction.receipts.values().flat_map(|receipt| self.named_in(txn, receipt));
+        let Some(named) = named.collect::<Option<Vec<_>>>() else { return abort(AbortReason::StreamDeleted) };
+        let more_pieces: usize = named.iter().map(|it| it.targets().len() - 1).sum();
+        if transaction.pieces + more_pieces > bounds.limits.pieces {
+            return abort(AbortReason::TooManyPieces);
         }
-        if !undone.is_empty() {
-            return Err(Step::Carry(undone));
+        let advances = || transaction.receipts.values().flat_map(|receipt| &receipt.advances);
+        match self.check_advances(advances()) {
+            Ok(()) => {}
+            Err(Conflict::Certain(reason)) => return abort(reason),
+            Err(Conflict::UntilPublished(stream)) => return Err(Obstacle::Stream(stream)),
         }
-        if transaction.pieces + pieces.len() > bounds.limits.pieces {
-            return Err(abort(AbortReason::TooManyPieces));
+        if let Some(obstacle) = named.iter().find_map(|it| self.obstacle_to(it, bounds)) {
+            return Err(obstacle);
         }
-        Ok(Record::Commit { txn, carried: pieces })
+        // Like any refusal of a commit, these must be logged, or a late copy of the request could still succeed.
+        if self.require_room_to_advance(advances(), bounds).is_err() {
+            return abort(AbortReason::OverQuota(MetadataBytes));
+        }
+        let more = (TransactionBytes, PIECE_BYTES * more_pieces as u64);
+        match self.accounts.require(&self.transactions.bill(txn).owner, more, Purpose::Continue, bounds) {
+            Ok(()) => Ok(Record::Commit(txn)),
+            Err(_) => abort(AbortReason::OverQuota(TransactionBytes)),
+        }
     }
 
-    /// What must be carried, in one call for each container and stream.
-    fn carries(&self, txn: TxnId, transaction: &Transaction) -> Result<Vec<Carry>, Step> {
-        let mut carries = BTreeMap::<_, (Vec<_>, RangeSet<_>)>::new();
-        for (shadow, length) in transaction.receipts.values().flat_map(|receipt| shadows_in(txn, receipt)) {
-            let deleted = Step::Decide(Record::Abort(txn, AbortReason::StreamDeleted));
-            let life = self.streams.segment(shadow.origin).ok_or(deleted)?;
-            let stream = self.streams.get(life.stream).expect("a segment's stream exists");
-            if !stream.is_published() && (life.seal.is_some() || life.created == stream.latest.epoch) {
-                return Err(Step::AwaitPublication(life.stream));
-            }
-            if life.seal.is_some() {
-                let (shadows, ranges) = carries.entry((life.segment.container, life.stream)).or_default();
-                shadows.push((shadow, length));
-                ranges.insert(span(life.segment.range));
-            }
+    fn obstacle_to(&self, named: &Named, bounds: &Bounds) -> Option<Obstacle> {
+        let targets = named.targets();
+        // An open stream's seals wait for its pulls, and would wait for ever if more kept coming.
+        if named.stream.is_open && named.stream.has_created_plan() && !named.piece(&targets[0]).is_in_place()
+        {
+            return Some(Obstacle::Stream(named.stream.id()));
         }
-        let carries = carries.into_iter().map(|((container, stream), (shadows, ranges))| {
-            let map = &self.streams.get(stream).expect("a segment's stream exists").latest;
-            let mut targets: Vec<Segment> =
-                ranges.iter().flat_map(|keys| map.overlapping(key_range(keys))).copied().collect();
-            targets.dedup();
-            Carry { container, shadows, targets }
-        });
-        Ok(carries.collect())
+        let mut containers = targets.iter().map(|target| target.container);
+        containers.find(|&it| !self.queues.takes_merges(it, &bounds.limits)).map(Obstacle::Container)
     }
 
     pub(super) fn hand_in(&mut self, txn: TxnId, receipt: Receipt) {
@@ -201,32 +199,27 @@ impl State {
         self.note_if_complete(txn);
     }
 
-    pub(super) fn commit(&mut self, txn: TxnId, carried: Vec<Piece>) {
+    pub(super) fn commit(&mut self, txn: TxnId) {
         let commit = self.transactions.last_commit.next();
         self.transactions.last_commit = commit;
-        self.charge_transaction(txn, bytes_of(&carried));
-        let mut merges = BTreeMap::<_, Vec<_>>::new();
-        for receipt in std::mem::take(&mut self.transactions.open_mut(txn).receipts).values() {
-            for (container, shadow, length) in self.unsealed_shadows(txn, receipt) {
-                merges.entry(container).or_default().push(Piece { segment: shadow.origin, shadow, length });
+        let receipts = std::mem::take(&mut self.transactions.open_mut(txn).receipts);
+        let mut merges = BTreeMap::<_, (Vec<_>, u64)>::new();
+        for named in receipts.values().flat_map(|receipt| self.named_in(txn, receipt)).flatten() {
+            for target in named.targets() {
+                let (pieces, bytes) = merges.entry((named.stream.id(), target.container)).or_default();
+                pieces.push(named.piece(target));
+                *bytes += named.bytes_for(target);
             }
-            receipt.advances.iter().for_each(|advance| self.advance(advance));
         }
-        for piece in carried {
-            let target = self.streams.segment(piece.segment).filter(|life| life.seal.is_none());
-            merges.entry(target.expect("a target is not sealed").segment.container).or_default().push(piece);
-        }
-        self.await_merges(txn, commit, merges.len());
-        for (container, mut pieces) in merges {
+        receipts.values().flat_map(|receipt| &receipt.advances).for_each(|advance| self.advance(advance));
+        self.begin_merging(txn, commit);
+        for ((stream, container), (mut pieces, bytes)) in merges {
             pieces.sort_unstable_by_key(|piece| (piece.segment, piece.shadow));
-            self.queues.push(container, Order::Merge { commit, pieces });
+            self.expect_merge(stream, &pieces);
+            self.queues.push_merge(container, Order::Merge { commit, stream, pieces }, bytes);
         }
+        self.follow_merging(txn);
     }
-}
-
-fn shadows_in(txn: TxnId, receipt: &Receipt) -> impl Iterator<Item = (ShadowId, Offset)> {
-    let participant = receipt.participant;
-    receipt.shadows.iter().map(move |&(origin, length)| (ShadowId { txn, origin, participant }, length))
 }
 
 fn receipt_bytes(receipt: &Receipt) -> u64 {
@@ -236,14 +229,5 @@ fn receipt_bytes(receipt: &Receipt) -> u64 {
 fn pieces_in(receipt: &Receipt) -> usize {
     let places =
         receipt.advances.iter().map(|advance| 1 + advance.from.places.len() + advance.to.places.len());
-    receipt.shadows.len() + places.sum::<usize>()
-}
-
-/// Whether the pieces lie beside the carry's targets, and add up to every byte of its shadows.
-fn accounts_for(carry: &Carry, pieces: &[Piece]) -> bool {
-    let targets: BTreeSet<_> = carry.targets.iter().map(|target| target.id).collect();
-    let mut bytes = BTreeMap::<_, Offset>::new();
-    pieces.iter().for_each(|piece| *bytes.entry(piece.shadow).or_default() += piece.length.0);
-    pieces.iter().all(|piece| targets.contains(&piece.segment))
-        && bytes == carry.shadows.iter().copied().collect()
+    receipt.shadows.len() + receipt.detours.len() + places.sum::<usize>()
 }

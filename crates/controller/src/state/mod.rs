@@ -10,6 +10,7 @@ mod commit;
 mod cuts;
 mod groups;
 mod lag;
+mod merging;
 mod placement;
 mod position;
 mod queues;
@@ -23,6 +24,7 @@ pub mod tests;
 mod transactions;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anabranch_model::{
     AbortReason, ClientId, ClientName, ContainerId, Cut, GroupName, KeyRange, StreamId, StreamSettings,
@@ -31,12 +33,12 @@ use anabranch_model::{
 use anabranch_wire::calls::control::{
     Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt, Renew, RequestId,
 };
-use anabranch_wire::calls::orders::{Order, Piece};
+use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
 pub use accounts::{Bounds, Owner};
 pub use clock::{Clock, Uptime};
-pub use commit::{Carried, Step};
+pub use commit::Obstacle;
 pub use cuts::CutId;
 pub use placement::{Placement, PlacementChange, Seat};
 pub use queues::{Progress, Queue};
@@ -63,6 +65,8 @@ pub enum Record {
     CreateStream(Box<CreateStream>, Vec<Site>, Owner),
     ConfigureStream(StreamId, StreamSettings),
     DeleteStream(StreamId),
+    /// Lets writers append to it outside transactions.
+    OpenStream(StreamId),
     /// Has the successors created. A scale that no client asked for has no request id.
     PlanScale {
         stream: StreamId,
@@ -83,11 +87,7 @@ pub enum Record {
     Renew(Renew),
     HandIn(TxnId, Receipt),
     Close(TxnId),
-    /// The receipts name the other pieces.
-    Commit {
-        txn: TxnId,
-        carried: Vec<Piece>,
-    },
+    Commit(TxnId),
     Abort(TxnId, AbortReason),
     Sweep {
         forget_before: Uptime,
@@ -112,13 +112,15 @@ pub enum Record {
 /// What a record did that someone may be waiting for.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Change {
-    /// The stream has published an epoch, has all its planned segments, or has been deleted here or everywhere.
+    /// The stream has begun or published an epoch, may be sealed as planned, or has been deleted here or everywhere.
     Stream(StreamId),
     Cut(CutId, Cut),
     /// Joining is closed, and every receipt is in.
     Complete(TxnId),
-    /// It is aborted, or committed and merged everywhere.
-    Ended(TxnId),
+    /// Its commit can be answered. This may be said again.
+    Outcome(TxnId),
+    /// A commit has been merged everywhere, so long after its decision.
+    Merged(Duration),
     /// The member has joined or gone, or its share has a new version.
     Member(Membership),
 }
@@ -153,6 +155,7 @@ impl State {
             Record::CreateStream(request, sites, owner) => self.create_stream(*request, &sites, owner),
             Record::ConfigureStream(stream, settings) => self.streams.stream_mut(stream).settings = settings,
             Record::DeleteStream(stream) => self.delete_stream(stream),
+            Record::OpenStream(stream) => self.open_stream(stream),
             Record::PlanScale { stream, request_id, successors } => {
                 self.plan_scale(stream, request_id, &successors)
             }
@@ -165,7 +168,7 @@ impl State {
             Record::Renew(request) => self.transactions.renew(request, self.clock.uptime),
             Record::HandIn(txn, receipt) => self.hand_in(txn, receipt),
             Record::Close(txn) => self.close(txn),
-            Record::Commit { txn, carried } => self.commit(txn, carried),
+            Record::Commit(txn) => self.commit(txn),
             Record::Abort(txn, reason) => self.abort(txn, reason),
             Record::Sweep { forget_before } => self.sweep(forget_before),
 
@@ -191,10 +194,11 @@ impl State {
         self.accounts.clients().map(|(client, usage)| (client.clone(), usage.clone())).collect()
     }
 
-    fn note_progress(&mut self, Progress { container, through, lengths }: Progress) {
+    fn note_progress(&mut self, Progress { container, accepted, completed, lengths }: Progress) {
         let mut lengths = lengths.into_iter();
-        while let Some((number, order)) = self.queues.pop_through(container, through) {
-            match order {
+        self.queues.accept(container, accepted);
+        for number in completed {
+            match self.queues.complete(container, number) {
                 Order::Create { stream, .. } => self.note_scale_step(stream),
                 Order::Seal { segment, .. } => {
                     self.note_sealed(segment, lengths.next().expect("a seal has a length"));
@@ -202,9 +206,9 @@ impl State {
                 Order::Measure { segments } => {
                     self.note_measured(container, number, lengths.by_ref().take(segments.len()));
                 }
-                Order::Merge { pieces, .. } => self.note_merged(pieces[0].shadow.txn),
+                Order::Merge { stream, pieces, .. } => self.note_merged(stream, &pieces),
                 Order::Delete { stream } => self.note_deleted(stream),
-                Order::Truncate { .. } | Order::Sweep(_) | Order::FreeClient(_) => {}
+                Order::Open { .. } | Order::Truncate { .. } | Order::Sweep(_) | Order::FreeClient(_) => {}
             }
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anabranch_model::{Address, ContainerId, NodeName, OwnerEpoch};
 use anabranch_wire::calls::orders::{Assign, Assignment};
+use anabranch_wire::voucher::VoucherKey;
 use serde::{Deserialize, Serialize};
 
 use super::Uptime;
@@ -24,6 +25,8 @@ pub struct Placement {
     pub seats: BTreeMap<ContainerId, Seat>,
     /// The containers over which segments were last spread.
     pub spread_over: Vec<ContainerId>,
+    /// The first leader draws it. It is here because hosts are told it with their containers.
+    pub voucher_key: Option<VoucherKey>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +53,7 @@ pub enum PlacementChange {
     SpreadOver(Vec<ContainerId>),
     Draining(NodeName, bool),
     HostRemoved(NodeName),
+    VoucherKey(VoucherKey),
 }
 
 impl Placement {
@@ -83,7 +87,11 @@ impl Placement {
             }
         }
         hosts.retain(|&host, it| !(self.draining.contains(host) && it.containers.is_empty()));
-        Assign { version: self.version, hosts: hosts.into_values().collect() }
+        Assign {
+            version: self.version,
+            hosts: hosts.into_values().collect(),
+            voucher_key: self.voucher_key.unwrap_or_default(),
+        }
     }
 
     pub fn apply(&mut self, change: PlacementChange, now: Uptime) {
@@ -111,6 +119,7 @@ impl Placement {
                 assert!(epoch > seat.epoch, "a move raises the epoch");
                 (seat.host, seat.epoch) = (host, epoch);
             }
+            PlacementChange::VoucherKey(key) => self.voucher_key = Some(key),
             PlacementChange::SpreadOver(containers) => self.spread_over = containers,
             PlacementChange::Draining(host, true) => _ = self.draining.insert(host),
             PlacementChange::Draining(host, false) => _ = self.draining.remove(&host),

@@ -1,13 +1,14 @@
 //! Each container's share of the one order.
 //!
 //! Applying a record is what queues its orders, so every leader derives the same ones under the same numbers. An
-//! order stays queued until a record says that it was obeyed, and with what result.
+//! order stays queued until a record says that it is complete, and with what result. A container accepts its orders in
+//! sequence, but one that waits for a pull is overtaken by later ones for other segments.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::slice;
 use std::sync::Arc;
 
-use anabranch_model::{ContainerId, Error, Offset, OrderNumber, Result, SegmentId};
+use anabranch_model::{ContainerId, Error, Offset, OrderNumber, Result, SegmentId, TxnId};
 use anabranch_wire::calls::orders::{Obeyed, OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
 
@@ -18,11 +19,13 @@ pub struct Queues(BTreeMap<ContainerId, Queue>);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Queue {
-    /// The order before the first of `orders`.
-    obeyed: OrderNumber,
-    orders: VecDeque<Order>,
+    last: OrderNumber,
+    accepted: OrderNumber,
+    /// Those that are not complete, each with the bytes that it merges.
+    orders: BTreeMap<OrderNumber, (Order, u64)>,
     weight: usize,
-    /// How many transactions had been decided when the latest sweep was queued.
+    unmerged_bytes: u64,
+    /// How many transactions had ended when the latest sweep was queued.
     swept: u64,
     /// A sweep is queued. There is never a second, so they cannot pile up for a dead host.
     sweeping: bool,
@@ -31,18 +34,31 @@ pub struct Queue {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Progress {
     pub container: ContainerId,
-    pub through: OrderNumber,
-    /// The results of the newly obeyed orders, end to end.
+    pub accepted: OrderNumber,
+    pub completed: Vec<OrderNumber>,
+    /// Their results, end to end.
     pub lengths: Vec<Offset>,
 }
 
 impl Queue {
+    pub fn accepted(&self) -> OrderNumber {
+        self.accepted
+    }
+
+    /// Every order up to this one is complete.
     pub fn obeyed(&self) -> OrderNumber {
-        self.obeyed
+        self.orders.first_key_value().map_or(self.last, |(first, _)| OrderNumber(first.0 - 1))
     }
 
     pub fn last(&self) -> OrderNumber {
-        OrderNumber(self.obeyed.0 + self.orders.len() as u64)
+        self.last
+    }
+
+    pub fn oldest_unmerged(&self) -> Option<TxnId> {
+        self.orders.values().find_map(|(order, _)| match order {
+            Order::Merge { pieces, .. } => Some(pieces[0].shadow.txn),
+            _ => None,
+        })
     }
 
     /// The next orders to send, none later than `through`.
@@ -53,21 +69,21 @@ impl Queue {
             total += weight(order);
             first || total <= max_weight
         };
-        self.pending_through(through).take_while(fits).cloned().collect()
+        let unaccepted =
+            self.orders.range(self.accepted.next()..).take_while(|(number, _)| **number <= through);
+        unaccepted.map(|(_, (order, _))| order).take_while(fits).cloned().collect()
     }
 
-    fn pending_through(&self, through: OrderNumber) -> impl Iterator<Item = &Order> {
-        self.orders.iter().take(through.0.saturating_sub(self.obeyed.0) as usize)
-    }
-
-    fn push(&mut self, order: Order) -> OrderNumber {
+    fn push(&mut self, order: Order, bytes: u64) -> OrderNumber {
+        self.last = self.last.next();
         self.weight += weight(&order);
-        self.orders.push_back(order);
-        self.last()
+        self.unmerged_bytes += bytes;
+        self.orders.insert(self.last, (order, bytes));
+        self.last
     }
 
-    fn needs_sweep(&self, decided: u64) -> bool {
-        self.swept < decided && !self.sweeping
+    fn needs_sweep(&self, ended: u64) -> bool {
+        self.swept < ended && !self.sweeping
     }
 }
 
@@ -76,8 +92,15 @@ impl Queues {
         self.0.iter().map(|(&container, queue)| (container, queue))
     }
 
-    pub fn obeyed(&self, container: ContainerId) -> OrderNumber {
-        self.0.get(&container).map(Queue::obeyed).unwrap_or_default()
+    pub fn accepted(&self, container: ContainerId) -> OrderNumber {
+        self.0.get(&container).map(Queue::accepted).unwrap_or_default()
+    }
+
+    /// A commit of any size is let in below the bound, so none waits for ever.
+    pub fn takes_merges(&self, container: ContainerId, limits: &Limits) -> bool {
+        let is_full =
+            |it: &Queue| it.weight >= limits.queue_weight || it.unmerged_bytes >= limits.unmerged_bytes;
+        !self.0.get(&container).is_some_and(is_full)
     }
 
     pub fn require_room(
@@ -96,7 +119,7 @@ impl Queues {
     /// What a container's answer adds, if anything.
     ///
     /// A leader that has been deposed unawares may hear of its successor's orders, and not hear results that the
-    /// successor has logged. So it believes nothing past `durable`, or past a result that is missing.
+    /// successor has logged. So it believes nothing past `durable`, and no order complete without its results.
     pub fn admit_progress(
         &self,
         container: ContainerId,
@@ -106,42 +129,56 @@ impl Queues {
         let queue = self.0.get(&container)?;
         let results: BTreeMap<_, _> =
             answer.lengths.iter().map(|&(order, segment, length)| ((order, segment), length)).collect();
-        let mut progress = Progress { container, through: queue.obeyed, lengths: Vec::new() };
-        for order in queue.pending_through(answer.through.min(durable)) {
-            let number = progress.through.next();
+        let through = answer.through.min(durable);
+        let mut progress = Progress {
+            container,
+            accepted: through.max(queue.accepted),
+            completed: Vec::new(),
+            lengths: Vec::new(),
+        };
+        let done = queue
+            .orders
+            .range(..=through)
+            .filter(|(number, _)| answer.waiting.binary_search(number).is_err());
+        for (&number, (order, _)) in done {
             let lengths = measured(order).iter().map(|&segment| results.get(&(number, segment)).copied());
-            let Some(lengths) = lengths.collect::<Option<Vec<_>>>() else { break };
-            progress.lengths.extend(lengths);
-            progress.through = number;
+            if let Some(lengths) = lengths.collect::<Option<Vec<_>>>() {
+                progress.lengths.extend(lengths);
+                progress.completed.push(number);
+            }
         }
-        (progress.through > queue.obeyed).then_some(progress)
+        (progress.accepted > queue.accepted || !progress.completed.is_empty()).then_some(progress)
     }
 
     pub(super) fn push(&mut self, container: ContainerId, order: Order) -> OrderNumber {
-        self.0.entry(container).or_default().push(order)
+        self.push_merge(container, order, 0)
     }
 
-    pub(super) fn pop_through(
-        &mut self,
-        container: ContainerId,
-        through: OrderNumber,
-    ) -> Option<(OrderNumber, Order)> {
-        let queue = self.0.get_mut(&container).filter(|queue| queue.obeyed < through)?;
-        let order = queue.orders.pop_front().expect("only a queued order is obeyed");
-        queue.obeyed = queue.obeyed.next();
+    pub(super) fn push_merge(&mut self, container: ContainerId, order: Order, bytes: u64) -> OrderNumber {
+        self.0.entry(container).or_default().push(order, bytes)
+    }
+
+    pub(super) fn accept(&mut self, container: ContainerId, through: OrderNumber) {
+        self.0.entry(container).or_default().accepted = through;
+    }
+
+    pub(super) fn complete(&mut self, container: ContainerId, number: OrderNumber) -> Order {
+        let queue = self.0.entry(container).or_default();
+        let (order, bytes) = queue.orders.remove(&number).expect("only a queued order is completed");
         queue.weight -= weight(&order);
+        queue.unmerged_bytes -= bytes;
         queue.sweeping &= !matches!(order, Order::Sweep(_));
-        Some((queue.obeyed, order))
+        order
     }
 
-    pub(super) fn need_sweep(&self, decided: u64) -> bool {
-        self.0.values().any(|queue| queue.needs_sweep(decided))
+    pub(super) fn need_sweep(&self, ended: u64) -> bool {
+        self.0.values().any(|queue| queue.needs_sweep(ended))
     }
 
-    pub(super) fn sweep(&mut self, decided: u64, open: &Arc<OpenTransactions>) {
-        for queue in self.0.values_mut().filter(|queue| queue.needs_sweep(decided)) {
-            (queue.swept, queue.sweeping) = (decided, true);
-            queue.push(Order::Sweep(open.clone()));
+    pub(super) fn sweep(&mut self, ended: u64, open: &Arc<OpenTransactions>) {
+        for queue in self.0.values_mut().filter(|queue| queue.needs_sweep(ended)) {
+            (queue.swept, queue.sweeping) = (ended, true);
+            queue.push(Order::Sweep(open.clone()), 0);
         }
     }
 }

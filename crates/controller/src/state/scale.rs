@@ -2,8 +2,8 @@
 //!
 //! A scale is two records. The *plan* has the successors created, and changes nothing that a client can see. The
 //! second queues the predecessors' seals behind every earlier merge. Its epoch is *published* when all of those orders
-//! are obeyed. Until then the stream takes no other scale or cut, and no commit into the scaled ranges is decided, so
-//! nothing can land in a successor while a predecessor is open.
+//! are obeyed. Until then the stream takes no other scale or cut. Commits go to the successors from the second record
+//! on, which is safe because a reader comes to a successor only at its predecessor's sealed end.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::bytes_of;
 use super::streams::{Seal, require_segment_count};
-use super::{Change, Site, State, Stream};
+use super::{Change, Record, Site, State, Stream};
 use crate::Limits;
 
 #[derive(Serialize, Deserialize)]
@@ -28,8 +28,18 @@ pub struct Plan {
 }
 
 impl Stream {
+    pub(super) fn has_created_plan(&self) -> bool {
+        self.plan.as_ref().is_some_and(|plan| plan.uncreated == 0)
+    }
+
+    /// A seal waits behind its segment's pulls. Writers of the segments that were sealed at once would stall meanwhile,
+    /// so an open stream's seals are not logged until it has none.
+    pub fn admit_seals(&self) -> Option<Record> {
+        (self.has_created_plan() && !(self.is_open && self.pulling > 0)).then(|| Record::Scale(self.id()))
+    }
+
     /// The epoch that its plan would make, once all of that has been created.
-    pub fn coming(&self) -> Option<StreamMap> {
+    fn coming(&self) -> Option<StreamMap> {
         let plan = self.plan.as_ref().filter(|plan| plan.uncreated == 0)?;
         let planned = self.in_next_epoch(plan.successors.clone());
         let kept = self.latest.segments.iter().filter(|it| planned.overlapping(it.range).is_empty());
@@ -116,6 +126,7 @@ impl State {
         }
         self.charge_stream(id);
         self.groups.note_scaled(id);
+        self.changes.push(Change::Stream(id));
     }
 
     pub(super) fn note_sealed(&mut self, segment: SegmentId, length: Offset) {
@@ -132,6 +143,8 @@ impl State {
         *steps_left -= 1;
         if *steps_left == 0 {
             stream.published = Some(stream.latest.clone());
+            let waiting = std::mem::take(&mut stream.awaiting_publication);
+            self.note_published(waiting);
             self.changes.push(Change::Stream(id));
         }
     }

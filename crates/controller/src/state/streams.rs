@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anabranch_model::Resource::{self, MetadataBytes};
 use anabranch_model::{
     Autoscale, Epoch, Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId, StreamMap, StreamName,
-    StreamSettings, Timestamp,
+    StreamSettings, Timestamp, TxnId,
 };
 use anabranch_wire::calls::control::{CreateStream, RequestId};
 use anabranch_wire::calls::orders::Order;
@@ -62,6 +62,12 @@ pub struct Stream {
     /// Past and present, in order.
     pub segments: Vec<SegmentId>,
     pub cuts_under_way: usize,
+    /// Writers may append to it outside transactions.
+    pub is_open: bool,
+    /// How many of its queued merges have pieces to pull.
+    pub(super) pulling: usize,
+    /// Commits that are answered only once the latest epoch is published.
+    pub(super) awaiting_publication: BTreeSet<TxnId>,
     pub(super) sealed_bytes: u64,
     pub(super) retained: Retained,
     /// What its sealed segments' lists of successors take.
@@ -257,6 +263,9 @@ impl State {
             epochs: vec![self.clock.wall],
             segments: segments.iter().map(|segment| segment.id).collect(),
             cuts_under_way: 0,
+            is_open: false,
+            pulling: 0,
+            awaiting_publication: BTreeSet::new(),
             sealed_bytes: 0,
             retained: Retained::from_the_start(segments.len()),
             successors_bytes: 0,
@@ -269,10 +278,11 @@ impl State {
     }
 
     pub(super) fn create_segments(&mut self, stream: StreamId, sites: &[Site]) -> Vec<Segment> {
+        let is_open = self.streams.get(stream).is_ok_and(|stream| stream.is_open);
         let create = |&(range, container): &Site| {
             self.streams.last_segment = self.streams.last_segment.next();
             let segment = Segment { id: self.streams.last_segment, container, range };
-            self.queues.push(container, Order::Create { stream, segment });
+            self.queues.push(container, Order::Create { stream, segment, is_open });
             segment
         };
         sites.iter().map(create).collect()
@@ -291,6 +301,7 @@ impl State {
             self.queues.push(container, Order::Delete { stream: id });
         }
         self.groups.reading(id).iter().for_each(|group| self.delete_group(group));
+        self.note_published(stream.awaiting_publication);
         self.changes.push(Change::Stream(id));
     }
 

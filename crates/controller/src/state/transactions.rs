@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use anabranch_model::Resource::{OpenTransactions as Unfinished, TransactionBytes, TransactionSeconds};
+use anabranch_model::Resource::{OpenTransactions as Undecided, TransactionBytes, TransactionSeconds};
 use anabranch_model::{
     AbortReason, CommitNumber, Error, GroupName, Participant, RequestNumber, Result, Timestamp, TxnId,
 };
@@ -17,6 +17,7 @@ use anabranch_wire::calls::orders::OpenTransactions;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Bill, Purpose, bytes_of};
+use super::merging::Merging;
 use super::{Bounds, Change, Owner, Record, State, Uptime};
 
 /// What is kept of a transaction until it is forgotten, and of each of its participants, beside any names.
@@ -38,7 +39,7 @@ pub struct Transactions {
     deadlines: BTreeSet<(Uptime, TxnId)>,
     /// Those that can still be joined.
     rounds: BTreeMap<Round, TxnId>,
-    merging: BTreeMap<TxnId, Merging>,
+    pub(super) merging: BTreeMap<TxnId, Merging>,
     outcomes: BTreeMap<TxnId, Outcome>,
     /// Kept as long as the outcome, so that a delayed request does not enlist a participant who will never speak.
     attempts: BTreeMap<Attempt, Enlisted>,
@@ -62,14 +63,6 @@ pub struct Transaction {
     pub receipts: BTreeMap<Participant, Receipt>,
     /// The shadows and places in the receipts.
     pub(super) pieces: usize,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Merging {
-    commit: CommitNumber,
-    containers_left: usize,
-    began: Timestamp,
-    attempts: Vec<Attempt>,
 }
 
 impl Transaction {
@@ -126,7 +119,10 @@ impl Transactions {
             (Some(_), _) => TxnStatus::Preparing,
             (None, Some(&Ok(commit))) => TxnStatus::Committed(commit),
             (None, Some(&Err(reason))) => TxnStatus::Aborted(reason),
-            (None, None) if self.merging.contains_key(&txn) => TxnStatus::Committing,
+            (None, None) if self.is_merging(txn) => match self.merging[&txn] {
+                Merging { awaited: 0, commit, .. } => TxnStatus::Committed(commit),
+                _ => TxnStatus::Committing,
+            },
             (None, None) if (1..=self.last.0).contains(&txn.0) => TxnStatus::Forgotten,
             (None, None) => return Err(Error::NotFound(format!("transaction {txn}"))),
         })
@@ -190,8 +186,12 @@ impl Transactions {
         self.open.get_mut(&txn).expect("an admitted record names an undecided transaction")
     }
 
-    fn decided(&self) -> u64 {
-        self.last.0 - self.open.len() as u64
+    pub(super) fn merging_mut(&mut self, txn: TxnId) -> &mut Merging {
+        self.merging.get_mut(&txn).expect("a merge is of a committed transaction")
+    }
+
+    fn ended(&self) -> u64 {
+        self.last.0 - self.unfinished() as u64
     }
 }
 
@@ -213,7 +213,7 @@ impl State {
         self.groups.admit_attempt(member.as_ref(), attempt)?;
         bounds.require_duration(&owner, TransactionSeconds, request.timeout)?;
         let bytes = transaction_bytes(&owner, &round) + participant_bytes(&member);
-        for more in [(Unfinished, 1), (TransactionBytes, bytes)] {
+        for more in [(Undecided, 1), (TransactionBytes, bytes)] {
             self.accounts.require(&owner, more, Purpose::Start, bounds)?;
         }
         Ok(Some(Record::Begin(request.clone(), owner)))
@@ -258,7 +258,7 @@ impl State {
         let forgettable = self.transactions.ended.front().is_some_and(|&(at, ..)| at < forget_before);
         (forgettable
             || self.requests.have_expired(forget_before)
-            || self.queues.need_sweep(self.transactions.decided()))
+            || self.queues.need_sweep(self.transactions.ended()))
         .then_some(Record::Sweep { forget_before })
     }
 
@@ -277,7 +277,7 @@ impl State {
             pieces: 0,
         };
         let (bytes, mut bill) = (transaction_bytes(&owner, &transaction.round), Bill::new(owner));
-        self.accounts.set(&mut bill, Unfinished, 1);
+        self.accounts.set(&mut bill, Undecided, 1);
         self.accounts.set(&mut bill, TransactionBytes, bytes);
         self.transactions.bills.insert(txn, bill);
         self.transactions.last = txn;
@@ -299,9 +299,13 @@ impl State {
         self.transactions.attempts.insert(attempt, Enlisted { txn, participant });
     }
 
-    /// The charge stays until the transaction has ended, since its receipts become the orders that merge it.
     pub(super) fn charge_transaction(&mut self, txn: TxnId, bytes: u64) {
         self.accounts.add(self.transactions.bill_mut(txn), TransactionBytes, bytes);
+    }
+
+    pub(super) fn refund_transaction(&mut self, txn: TxnId, bytes: u64) {
+        let bill = self.transactions.bill_mut(txn);
+        self.accounts.set(bill, TransactionBytes, bill.get(TransactionBytes) - bytes);
     }
 
     pub(super) fn close(&mut self, txn: TxnId) {
@@ -324,6 +328,7 @@ impl State {
     pub(super) fn abort(&mut self, txn: TxnId, reason: AbortReason) {
         let attempts = self.take_decided(txn).attempts;
         self.end(txn, Err(reason), attempts);
+        self.changes.push(Change::Outcome(txn));
     }
 
     pub(super) fn abort_all_of(&mut self, owner: &Owner) {
@@ -333,33 +338,30 @@ impl State {
         }
     }
 
-    pub(super) fn await_merges(&mut self, txn: TxnId, commit: CommitNumber, containers_left: usize) {
+    /// From now on it is charged for the orders that are left, in place of its receipts. So a container that is behind
+    /// holds only its own part of each transaction, and keeps none from beginning.
+    pub(super) fn begin_merging(&mut self, txn: TxnId, commit: CommitNumber) {
         let Transaction { began, attempts, .. } = self.take_decided(txn);
-        match containers_left {
-            0 => self.end(txn, Ok(commit), attempts),
-            _ => drop(
-                self.transactions.merging.insert(txn, Merging { commit, containers_left, began, attempts }),
-            ),
-        }
+        let bill = self.transactions.bill_mut(txn);
+        self.accounts.set(bill, TransactionBytes, outcome_bytes(bill, &attempts) + UNFINISHED_BYTES);
+        let (decided, open_streams) = (self.clock.uptime, BTreeSet::new());
+        let merging = Merging { commit, began, attempts, decided, merges_left: 0, open_streams, awaited: 0 };
+        self.transactions.merging.insert(txn, merging);
     }
 
-    pub(super) fn note_merged(&mut self, txn: TxnId) {
-        let merging = self.transactions.merging.get_mut(&txn).expect("a merge is of a committed transaction");
-        merging.containers_left -= 1;
-        if merging.containers_left == 0 {
-            let Merging { commit, attempts, .. } =
-                self.transactions.merging.remove(&txn).expect("it was found");
-            self.end(txn, Ok(commit), attempts);
-        }
+    pub(super) fn end_merging(&mut self, txn: TxnId) {
+        let Merging { commit, attempts, .. } = self.transactions.merging.remove(&txn).expect("it is merging");
+        self.end(txn, Ok(commit), attempts);
     }
 
-    /// A committed transaction counts as ended here, because its merges are ahead of the sweep in every queue.
+    /// A commit has not ended until its last merge anywhere, since that may still pull from any container.
     pub(super) fn sweep(&mut self, forget_before: Uptime) {
         self.requests.expire(forget_before, self.clock.uptime);
         let transactions = &mut self.transactions;
-        let open = transactions.open.keys().copied().collect();
+        let mut open = Vec::from_iter(transactions.open.keys().chain(transactions.merging.keys()).copied());
+        open.sort_unstable();
         self.queues.sweep(
-            transactions.decided(),
+            transactions.ended(),
             &Arc::new(OpenTransactions { next: transactions.last.next(), open }),
         );
         let forgotten = transactions.ended.partition_point(|&(at, ..)| at < forget_before);
@@ -374,6 +376,7 @@ impl State {
 
     fn take_decided(&mut self, txn: TxnId) -> Transaction {
         let transaction = self.transactions.open.remove(&txn).expect("a transaction is decided once");
+        self.accounts.set(self.transactions.bill_mut(txn), Undecided, 0);
         self.transactions.deadlines.remove(&(transaction.deadline, txn));
         if let Some(round) = &transaction.round {
             self.transactions.rounds.remove(round);
@@ -384,12 +387,9 @@ impl State {
 
     fn end(&mut self, txn: TxnId, outcome: Outcome, attempts: Vec<Attempt>) {
         let bill = self.transactions.bill_mut(txn);
-        let bytes = OUTCOME_BYTES + bytes_of(&bill.owner) + PARTICIPANT_BYTES * attempts.len() as u64;
-        self.accounts.set(bill, TransactionBytes, bytes);
-        self.accounts.set(bill, Unfinished, 0);
+        self.accounts.set(bill, TransactionBytes, outcome_bytes(bill, &attempts));
         self.transactions.outcomes.insert(txn, outcome);
         self.transactions.ended.push_back((self.clock.uptime, txn, attempts));
-        self.changes.push(Change::Ended(txn));
     }
 }
 
@@ -402,6 +402,10 @@ fn repeat_if(is_same_request: bool) -> Result<Option<Record>> {
 
 fn round_of(request: &Begin, owner: &Owner) -> Option<Round> {
     Some((owner.clone(), request.member.as_ref()?.group.clone(), request.round?))
+}
+
+fn outcome_bytes(bill: &Bill, attempts: &[Attempt]) -> u64 {
+    OUTCOME_BYTES + bytes_of(&bill.owner) + PARTICIPANT_BYTES * attempts.len() as u64
 }
 
 fn transaction_bytes(owner: &Owner, round: &Option<Round>) -> u64 {

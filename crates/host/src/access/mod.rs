@@ -90,11 +90,11 @@ impl Access {
             append.caller = caller;
             match &mut append.source {
                 Source::Writer(events) => events.writer = principal.own_writer(events.writer),
-                Source::Shadow { txn, .. } => {
+                Source::Shadow { txn, .. } | Source::Detour { txn, .. } => {
                     let is_own = principal.acts_for(self.directory.owner(*txn).await?.as_ref());
                     principal.require_that(is_own, "may not use another client's transaction")?;
                 }
-                Source::Carried { .. } => return Err(only_for_nodes()),
+                Source::Pulled { .. } => return Err(only_for_nodes()),
             }
         }
         Ok(write)

@@ -1,6 +1,6 @@
 //! Appends that wait for room, and whose turn it is.
 //!
-//! Each stream's transactions have a lane, and so do its other appends. The lane that has been given the fewest
+//! Each stream's transactions have a lane, and so do its pulled pieces and its writers. The lane that has been given the fewest
 //! bytes goes next. So streams share a throttled log evenly, and a stage's burst does not bury the terminals.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,13 +14,25 @@ use crate::write::Pending;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Lane {
-    pub is_direct: bool,
-    stream: StreamId,
+    pub kind: Kind,
+    pub stream: StreamId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    Pulled,
+    Shadow,
+    Writer,
 }
 
 impl Lane {
     pub fn of(stream: StreamId, append: &Append) -> Self {
-        Self { is_direct: matches!(append.source, Source::Writer(_)), stream }
+        let kind = match append.source {
+            Source::Pulled { .. } => Kind::Pulled,
+            Source::Shadow { .. } | Source::Detour { .. } => Kind::Shadow,
+            Source::Writer(_) => Kind::Writer,
+        };
+        Self { kind, stream }
     }
 }
 
@@ -48,6 +60,10 @@ impl Admission {
 
     pub fn is_empty(&self) -> bool {
         self.lanes.is_empty()
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = Lane> {
+        self.lanes.keys().copied()
     }
 
     pub fn is_waiting(&self, lane: Lane) -> bool {
@@ -112,8 +128,8 @@ mod tests {
     use super::*;
     use crate::write::Slot;
 
-    const LARGE: Lane = Lane { is_direct: true, stream: StreamId(1) };
-    const SMALL: Lane = Lane { is_direct: true, stream: StreamId(2) };
+    const LARGE: Lane = Lane { kind: Kind::Writer, stream: StreamId(1) };
+    const SMALL: Lane = Lane { kind: Kind::Writer, stream: StreamId(2) };
 
     fn pending(bytes: u32) -> Pending {
         let source =

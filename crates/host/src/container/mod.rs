@@ -14,6 +14,7 @@ mod gathering;
 mod load;
 mod obey;
 mod object;
+mod pieces;
 mod read;
 mod select;
 mod tails;
@@ -69,7 +70,9 @@ pub(crate) struct Surroundings {
     pub cache_bytes: Arc<AtomicU64>,
     pub turns: Arc<Turns>,
     pub rounds: Arc<Rounds>,
-    pub voucher_key: VoucherKey,
+    pub voucher_key: watch::Sender<VoucherKey>,
+    /// Has the host report to the controller now.
+    pub report_due: Arc<Notify>,
     /// Only a secure cluster has any.
     pub quotas: Option<watch::Receiver<Arc<QuotaTable>>>,
 }
@@ -89,6 +92,9 @@ pub(crate) struct Container {
     work: Notify,
     /// Tells tiering that appends have begun to wait to bypass the log.
     held: Notify,
+    /// Tells the host that there may be new pieces to pull.
+    pub merges_accepted: Notify,
+    report_due: Arc<Notify>,
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
     fetches: Fetches,
@@ -98,16 +104,27 @@ pub(crate) struct Container {
 
 impl Container {
     pub fn new(id: ContainerId, machine: Replicated<State>, surroundings: Surroundings) -> Self {
-        let Surroundings { env, settings, storage, cache_bytes, turns, rounds, voucher_key, quotas } =
-            surroundings;
+        let Surroundings {
+            env,
+            settings,
+            storage,
+            cache_bytes,
+            turns,
+            rounds,
+            voucher_key,
+            report_due,
+            quotas,
+        } = surroundings;
         Self {
             id,
             epoch: machine.log().epoch(),
             progress: machine.log().watch(),
             fetches: Fetches::new(machine.log().reader()),
-            core: Mutex::new(Core::new(id, machine, &env, &settings, voucher_key, quotas)),
+            core: Mutex::new(Core::new(id, machine, &env, &settings, voucher_key.subscribe(), quotas)),
             work: Notify::new(),
             held: Notify::new(),
+            merges_accepted: Notify::new(),
+            report_due,
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
             cold_reads: Semaphore::new(BLOCK_FETCHES),
@@ -175,6 +192,7 @@ impl Container {
         match self.core.lock().submit(pending, leisure) {
             Some(News::Work) => self.work.notify_one(),
             Some(News::Held) => self.held.notify_one(),
+            Some(News::Closed) => self.report_due.notify_waiters(),
             None => {}
         }
     }
@@ -196,11 +214,6 @@ impl Container {
         }
     }
 
-    /// Waits until all that [`Container::inspect`] has shown is durable.
-    pub async fn settle(&self) -> Result<()> {
-        self.durably(Urgency::Data, |_| Ok(())).await
-    }
-
     pub fn report(&self) -> ContainerReport {
         let core = self.core.lock();
         ContainerReport {
@@ -211,6 +224,7 @@ impl Container {
             throttled: core.is_throttled(),
             appended: core.appended(),
             segments: core.segment_reports(),
+            to_open: core.streams_to_open(),
         }
     }
 }

@@ -1,7 +1,7 @@
-//! The controller's side of a container: orders, and the checking of receipts.
+//! The controller's side of a container: its orders.
 
 use anabranch_ledger::Urgency;
-use anabranch_model::{Offset, OrderNumber, Result, SegmentId, ShadowId, TxnId};
+use anabranch_model::{OrderNumber, Result, SegmentId};
 use anabranch_wire::calls::orders::{Obey, Obeyed, Order};
 
 use super::Container;
@@ -9,9 +9,10 @@ use super::core::Core;
 use crate::state::Record;
 
 impl Container {
-    /// The orders are carried out before this returns, so calls keep their order. The future waits for the log.
+    /// The orders are accepted before this returns, so calls keep their order. The future waits for the log.
     pub fn obey(&self, obey: Obey) -> impl Future<Output = Result<Obeyed>> + use<> {
         let env = self.env.clone();
+        self.merges_accepted.notify_one();
         self.durably(Urgency::Control, move |core| {
             if core.state().keeps_results_up_to(obey.logged) {
                 core.propose(Record::Logged(obey.logged), Urgency::Control);
@@ -25,31 +26,6 @@ impl Container {
             }
             Ok(core.state().results())
         })
-    }
-
-    /// Gives the transactions whose shadows are not as stated.
-    ///
-    /// A durable shadow stays until its transaction ends, so agreeing needs no word from the log. Disagreeing does.
-    pub async fn verify(&self, shadows: &[(ShadowId, Offset)]) -> Result<Vec<TxnId>> {
-        let all_hold = |core: &Core| {
-            let durable = core.durable();
-            shadows.iter().all(|(id, length)| {
-                core.state().shadow(*id).is_some_and(|run| run.length == length.0 && run.is_durable(durable))
-            })
-        };
-        if all_hold(&*self.serving()?) {
-            return Ok(Vec::new());
-        }
-        let false_receipts = |core: &mut Core| {
-            let is_false = |(id, length): &&(ShadowId, Offset)| {
-                core.state().shadow(*id).map_or(0, |run| run.length) != length.0
-            };
-            let mut txns: Vec<_> = shadows.iter().filter(is_false).map(|(id, _)| id.txn).collect();
-            txns.sort_unstable();
-            txns.dedup();
-            Ok(txns)
-        };
-        self.durably(Urgency::Control, false_receipts).await
     }
 }
 

@@ -83,13 +83,6 @@ impl Container {
         }
     }
 
-    /// Whether reading `range` would need nothing but the cache.
-    pub fn has_at_hand(&self, origin: Origin, range: Range<Offset>) -> bool {
-        let is_cached =
-            |(stream, located): (_, Vec<_>)| self.cache.lock().lacks(stream, &located) == (false, false);
-        self.locate(origin, &range).is_ok_and(is_cached)
-    }
-
     fn locate(&self, origin: Origin, range: &Range<Offset>) -> Result<(StreamId, Vec<Located>)> {
         let core = self.serving()?;
         let state = core.state();

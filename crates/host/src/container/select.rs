@@ -16,8 +16,8 @@ const BULK_BYTES: u64 = 16 << 10;
 /// Consecutive whole events.
 pub(crate) struct Events {
     chunks: Vec<Chunk>,
-    /// Each one's key and place. Left empty if the reader wants them all and their end is known.
-    headers: Vec<(KeyHash, Range<Offset>)>,
+    /// Each one's key, which a loss marker lacks, and its place. Left empty if the reader wants them all and their end is known.
+    headers: Vec<(Option<KeyHash>, Range<Offset>)>,
     pub range: Range<Offset>,
 }
 
@@ -28,12 +28,6 @@ pub(crate) struct Selection {
 }
 
 impl Container {
-    /// The size of the event at `offset`, which must be durable.
-    pub async fn event_bytes(self: &Arc<Self>, origin: Origin, offset: Offset) -> Result<u64> {
-        let end = offset + EventHeader::BYTES as u64;
-        Ok(headers(&self.read(origin, offset..end, end).await?, offset..end)[0].1.end - offset)
-    }
-
     /// Reads whole events from the start of `range`: at least one, and otherwise up to `limit_bytes`.
     ///
     /// `range` must be durable. Only with `by_key` can the result be asked for part of its keys.
@@ -90,7 +84,7 @@ impl Container {
 }
 
 /// Every event whose header lies in `range`. The last may run past it.
-fn headers(mut chunks: &[Chunk], range: Range<Offset>) -> Vec<(KeyHash, Range<Offset>)> {
+fn headers(mut chunks: &[Chunk], range: Range<Offset>) -> Vec<(Option<KeyHash>, Range<Offset>)> {
     let mut headers = Vec::new();
     let mut offset = range.start;
     while offset + EventHeader::BYTES as u64 <= range.end {
@@ -105,7 +99,7 @@ fn headers(mut chunks: &[Chunk], range: Range<Offset>) -> Vec<(KeyHash, Range<Of
         let header = header.expect("the chunks cover the range");
         let event = offset..offset + header.event_bytes() as u64;
         offset = event.end;
-        headers.push((header.key_hash, event));
+        headers.push(((!header.is_loss_marker()).then_some(header.key_hash), event));
     }
     headers
 }
@@ -121,7 +115,10 @@ impl Events {
 
     /// Those in `keys`, from `from` on.
     pub fn select(&self, keys: KeyRange, from: Offset) -> Selection {
-        let wanted = self.headers.iter().filter(|(key, event)| keys.contains(*key) && event.start >= from);
+        let wanted = self
+            .headers
+            .iter()
+            .filter(|(key, event)| key.is_none_or(|key| keys.contains(key)) && event.start >= from);
         let mut ranges: Vec<Range<Offset>> = Vec::new();
         for (_, event) in wanted {
             match ranges.last_mut() {

@@ -1,7 +1,7 @@
 //! Keeps bulk work from burying the terminals.
 //!
 //! An append passes through a host's thread several times, and waits each time for everything else that is ready.
-//! So backlogged readers, tiering and carrying work in small steps, and take turns: one step, then a look at every
+//! So backlogged readers, tiering and pulls work in small steps, and take turns: one step, then a look at every
 //! socket. They still get all of the thread's idle time.
 
 use anabranch_platform::Env;
@@ -9,7 +9,7 @@ use tokio::sync::Mutex;
 
 /// How much bulk work is done between two looks.
 const TURN_BYTES: u64 = 256 << 10;
-/// After a long look it is more, or an overloaded host would take events in faster than it could tier or carry them.
+/// After a long look it is more, or an overloaded host would take events in faster than it could tier them.
 const LEAST_BYTES_PER_S: f64 = 200e6;
 const LONGEST_TURN_BYTES: u64 = 4 << 20;
 

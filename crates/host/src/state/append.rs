@@ -3,19 +3,20 @@
 //! | source | stored if | the answer |
 //! | --- | --- | --- |
 //! | a writer | the segment is open, and `previous <= mark < first` | the mark, stale, or forgotten |
-//! | a shadow | the transaction is open, and the offset is the shadow's length | that length |
-//! | a carried piece | the transaction is open, and `from` is as far as the piece has come | how far that is |
+//! | a shadow or a detour | the transaction is open, and the offset is the shadow's length | that length |
+//! | a pulled piece | `from` is as far as the piece has come | nothing that anyone needs |
 
 use anabranch_ledger::BodyPlace;
 use anabranch_model::{
-    CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, Lsn, Offset, Resource, Result, SegmentId,
-    ShadowId, WriterId,
+    CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, LOSS_MARKER, Offset, Resource, Result,
+    SegmentId, ShadowId, StreamId, WriterId,
 };
 use anabranch_wire::calls::events::{Append, Mark, Outcome, Sequenced, Source};
+use anabranch_wire::voucher::Voucher;
 
 use super::marks::{MarkUpdate, Marks};
 use super::run::{Extent, ObjectNumber, Run, RunId};
-use super::{Limits, Record, SegmentState, Shadow, State};
+use super::{DETOURS, Limits, Record, SegmentState, Shadow, State};
 
 /// So many take about as much memory as is allowed for a shadow.
 const EXTENTS_PER_WEIGHT: usize = 32;
@@ -28,6 +29,17 @@ pub(crate) struct Verdict {
 }
 
 impl State {
+    /// The stream that an append counts as part of, and the keys that its events may have.
+    pub fn destination(&self, append: &Append) -> Result<(StreamId, KeyRange)> {
+        match append.source {
+            Source::Detour { part, .. } if part.0 == 0 => {
+                Err(Error::Invalid("a detour cannot be part 0".into()))
+            }
+            Source::Detour { keys, .. } => Ok((DETOURS, keys)),
+            _ => self.segment(append.segment).map(|segment| (segment.stream, segment.range)),
+        }
+    }
+
     /// `saw` is given the key of each event that is to be stored.
     pub fn judge(
         &self,
@@ -36,38 +48,34 @@ impl State {
         limits: &Limits,
         saw: impl FnMut(KeyHash),
     ) -> Result<Verdict> {
-        let (id, segment) = (append.segment, self.segment(append.segment)?);
-        let bytes = u64::from(append.bytes);
+        let (id, (_, keys)) = (append.segment, self.destination(append)?);
         let verdict = match append.source {
-            Source::Carried { shadow, from, to } if from < to && bytes <= to - from && shadow.origin < id => {
-                self.judge_shadow(append, segment, shadow, from..to)
+            Source::Pulled { piece, from, to } => {
+                let record = self.is_pulled_to(piece, from).then_some(Record::Pulled { piece, through: to });
+                let verdict = Verdict { record, outcome: shadow_outcome(to, false) };
+                if events == LOSS_MARKER {
+                    return Ok(verdict);
+                }
+                verdict
             }
-            Source::Writer(sequenced) if bytes > 0 => {
-                self.judge_writer(id, segment, append.caller, &sequenced, limits)?
+            _ if append.bytes == 0 => return Err(Error::Invalid("an append must not be empty".into())),
+            Source::Writer(events) => {
+                self.judge_writer(id, self.segment(id)?, append.caller, &events, limits)?
             }
-            Source::Shadow { txn, participant, offset } if bytes > 0 => {
-                let to = Offset(offset.0.saturating_add(bytes));
-                self.judge_shadow(append, segment, ShadowId { txn, origin: id, participant }, offset..to)
-            }
-            _ => {
-                return Err(Error::Invalid(
-                    "an append must not be empty, or carry more than it covers".into(),
-                ));
-            }
+            Source::Shadow { .. } | Source::Detour { .. } => self.judge_shadow(append),
         };
         if verdict.record.is_some() {
             self.require_room_for_shadow(append, limits)?;
-            check_events(events, segment.range, saw)?;
+            check_events(events, keys, saw)?;
         }
         Ok(verdict)
     }
 
-    /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions that
-    /// each hold a part of the room. Carried pieces count but are never refused, since a commit needs them, and frees them.
+    /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions
+    /// that each hold a part of the room.
     pub fn require_room_for_shadow(&self, append: &Append, limits: &Limits) -> Result<()> {
-        let Source::Shadow { txn, participant, .. } = append.source else { return Ok(()) };
-        let found =
-            self.shadows.get(&(ShadowId { txn, origin: append.segment, participant }, append.segment));
+        let Some((shadow, _)) = append.shadow() else { return Ok(()) };
+        let found = self.shadows.get(&shadow);
         if found.is_some_and(|shadow| weight_once_longer(self.runs.get(shadow.run)) <= shadow.weight) {
             return Ok(());
         }
@@ -90,13 +98,11 @@ impl State {
         (within, at): (ObjectNumber, u32),
         limits: &Limits,
     ) -> Option<Verdict> {
-        let Source::Shadow { txn, participant, offset } = append.source else { return None };
-        let (id, bytes) = (append.segment, append.bytes);
-        let shadow = ShadowId { txn, origin: id, participant };
-        let covers = offset..Offset(offset.0.saturating_add(bytes.into()));
+        let (shadow, offset) = append.shadow()?;
+        self.segment(append.segment).ok()?;
         self.require_room_for_shadow(append, limits).ok()?;
-        let verdict = self.judge_shadow(append, self.segment(id).ok()?, shadow, covers);
-        let extent = Extent { start: offset.0, bytes, within, at };
+        let verdict = self.judge_shadow(append);
+        let extent = Extent { start: offset.0, bytes: append.bytes, within, at };
         let record =
             verdict.record.map(|_| Record::Bypassed { shadow, client: append.caller.client, extent });
         self.shadow(shadow).is_none_or(|run| run.logged.is_empty()).then_some(Verdict { record, ..verdict })
@@ -146,31 +152,18 @@ impl State {
         Ok(Verdict { record: Some(record), outcome })
     }
 
-    fn judge_shadow(
-        &self,
-        append: &Append,
-        segment: &SegmentState,
-        shadow: ShadowId,
-        covers: std::ops::Range<Offset>,
-    ) -> Verdict {
-        let (id, client, bytes) = (append.segment, append.caller.client, u64::from(append.bytes));
+    fn judge_shadow(&self, append: &Append) -> Verdict {
+        let (shadow, offset) = append.shadow().expect("it is a shadow's append");
         if self.open_transactions.has_ended(shadow.txn) {
             return Verdict { record: None, outcome: Outcome::Ended };
         }
-        let found = self.shadows.get(&(shadow, id));
-        let (mark, length) = found
-            .map_or_else(Default::default, |found| (found.mark, Offset(self.runs.get(found.run).length)));
-        let sealed = segment.is_sealed();
-        if mark != covers.start {
-            return Verdict {
-                record: None,
-                outcome: Outcome::Shadow { mark, length, sealed, voucher: None },
-            };
+        let length = Offset(self.shadow(shadow).map_or(0, |run| run.length));
+        let sealed = self.segments.get(&shadow.origin).is_some_and(SegmentState::is_sealed);
+        if length != offset {
+            return Verdict { record: None, outcome: shadow_outcome(length, sealed) };
         }
-        Verdict {
-            record: Some(Record::Shadow { segment: id, shadow, client, mark: covers.end }),
-            outcome: Outcome::Shadow { mark: covers.end, length: length + bytes, sealed, voucher: None },
-        }
+        let record = Record::Shadow { shadow, client: append.caller.client };
+        Verdict { record: Some(record), outcome: shadow_outcome(length + append.bytes.into(), sealed) }
     }
 
     pub(super) fn append(&mut self, id: SegmentId, mark: &MarkUpdate, body: BodyPlace) {
@@ -180,20 +173,15 @@ impl State {
         self.shelves.entry(segment.stream).or_default().note_logged(body, false);
     }
 
-    pub(super) fn append_to_shadow(
-        &mut self,
-        id: SegmentId,
-        shadow: ShadowId,
-        client: ClientId,
-        mark: Offset,
-        body: BodyPlace,
-    ) {
-        let run = self.advance_shadow(id, shadow, client, mark);
-        if body.bytes > 0 {
-            let &Run { stream, length, .. } = self.runs.get(run);
-            self.runs.append(run, body);
-            self.shelves.entry(stream).or_default().note_logged(body, length == 0);
-        }
+    pub(super) fn append_to_shadow(&mut self, shadow: ShadowId, client: ClientId, body: BodyPlace) {
+        let run = self.grow_shadow(shadow, client);
+        self.append_to_run(run, body);
+    }
+
+    pub(super) fn append_to_run(&mut self, run: RunId, body: BodyPlace) {
+        let &Run { stream, length, .. } = self.runs.get(run);
+        self.runs.append(run, body);
+        self.shelves.entry(stream).or_default().note_logged(body, length == 0);
     }
 
     pub(super) fn append_bypassed(
@@ -201,35 +189,31 @@ impl State {
         shadow: ShadowId,
         client: ClientId,
         extent: Extent<ObjectNumber>,
-        lsn: Lsn,
     ) {
-        let run = self.advance_shadow(shadow.origin, shadow, client, Offset(extent.end()));
-        self.runs.append_tiered(run, extent, lsn);
+        let run = self.grow_shadow(shadow, client);
+        self.runs.append_tiered(run, extent);
     }
 
-    fn advance_shadow(&mut self, id: SegmentId, shadow: ShadowId, client: ClientId, mark: Offset) -> RunId {
-        let segment = self.segments.get_mut(&id).expect("an append was judged");
-        segment.shadow_appends += u64::from(shadow.origin == id);
-        let create = || Shadow { client, weight: 0, run: self.runs.create(segment.stream, id), mark };
-        let shadow = self.shadows.entry((shadow, id)).or_insert_with(create);
+    fn grow_shadow(&mut self, id: ShadowId, client: ClientId) -> RunId {
+        let shadow = self.shadows.entry(id).or_insert_with(|| {
+            let stream = if id.is_detour() { DETOURS } else { self.segments[&id.origin].stream };
+            Shadow { client, weight: 0, run: self.runs.create(stream, id.origin) }
+        });
         let weight = weight_once_longer(self.runs.get(shadow.run));
         self.shadows_held.change(shadow.client, shadow.weight, weight);
-        (shadow.mark, shadow.weight) = (mark, weight);
+        shadow.weight = weight;
         shadow.run
     }
 
     /// What a participant has written for a segment, if it has written anything and it has not been merged.
     pub fn shadow(&self, shadow: ShadowId) -> Option<&Run> {
-        self.shadows.get(&(shadow, shadow.origin)).map(|shadow| self.runs.get(shadow.run))
+        self.shadows.get(&shadow).map(|shadow| self.runs.get(shadow.run))
     }
+}
 
-    /// Every shadow, but no carried piece, with its length.
-    pub fn shadows(&self) -> impl DoubleEndedIterator<Item = (ShadowId, Offset)> {
-        self.shadows
-            .iter()
-            .filter(|((shadow, beside), _)| shadow.origin == *beside)
-            .map(|((id, _), shadow)| (*id, shadow.mark))
-    }
+/// The container adds what the state does not know.
+fn shadow_outcome(mark: Offset, sealed: bool) -> Outcome {
+    Outcome::Shadow { mark, sealed, throttled: false, voucher: Voucher::default() }
 }
 
 /// How many shadows this one counts as, after one more append. Its index stays in memory until it is merged.

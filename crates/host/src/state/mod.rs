@@ -6,6 +6,7 @@ mod append;
 mod archive;
 mod holdings;
 mod marks;
+mod merges;
 mod orders;
 mod run;
 mod segment;
@@ -15,7 +16,7 @@ mod tiering;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use anabranch_ledger::{BodyPlace, Machine};
@@ -24,7 +25,7 @@ use anabranch_model::{
     ClientId, Error, Offset, OrderNumber, Resource, Result, SegmentId, ShadowId, StreamId, Timestamp, Usage,
     WriterName,
 };
-use anabranch_wire::calls::events::WriterChange;
+use anabranch_wire::calls::events::{PieceId, WriterChange};
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
 
@@ -34,39 +35,46 @@ use self::holdings::Holdings;
 pub(crate) use self::holdings::Limits;
 pub(crate) use self::marks::Expiry;
 use self::marks::{MarkUpdate, Marks};
+use self::merges::{Pull, Step};
 use self::run::{Extent, RunId, Runs};
 pub(crate) use self::run::{Located, ObjectNumber, Whereabouts};
 pub(crate) use self::segment::SegmentState;
 pub(crate) use self::shelf::Shelf;
 pub(crate) use self::tiering::{Plan, Tiered};
 
+/// Detours are tiered and throttled as if they were all of this stream, which does not exist. So their holder need not
+/// hear of their real stream, or of its deletion: the sweep that follows their transaction's end drops them.
+pub(crate) const DETOURS: StreamId = StreamId(0);
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {
     segments: BTreeMap<SegmentId, SegmentState>,
     /// Segments are created in order, so a lower id that is not here has been deleted.
     newest_segment: Option<SegmentId>,
-    /// Each shadow or carried piece, by the segment that it lies beside.
-    shadows: BTreeMap<(ShadowId, SegmentId), Shadow>,
+    shadows: BTreeMap<ShadowId, Shadow>,
     shadows_held: Holdings,
     open_transactions: Arc<OpenTransactions>,
     runs: Runs,
     shelves: BTreeMap<StreamId, Shelf>,
     marks: Marks,
-    /// Every order up to this one has been carried out.
+    /// Every order up to this one has been accepted.
     obeyed: OrderNumber,
+    /// What each segment has yet to do for those, in order. The first is always a merge that is being pulled.
+    steps: BTreeMap<(SegmentId, OrderNumber), Step>,
+    pulls: BTreeMap<PieceId, Pull>,
+    /// The segments that take no appends outside transactions yet, and are not sealed.
+    closed: BTreeMap<StreamId, BTreeSet<SegmentId>>,
     /// Orders' results, until the controller has logged them.
     lengths: VecDeque<(OrderNumber, SegmentId, Offset)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Shadow {
-    /// Whom it counts against. A carried piece counts only towards the total.
+    /// Whom it counts against.
     client: ClientId,
     /// How many shadows it counts as.
     weight: u64,
     run: RunId,
-    /// How much of the original shadow is accounted for. For the original, that is its length.
-    mark: Offset,
 }
 
 impl Shadow {
@@ -83,12 +91,15 @@ pub(crate) enum Record {
         segment: SegmentId,
         mark: MarkUpdate,
     },
-    /// The body is events for a shadow or a carried piece.
+    /// The body is events for a shadow.
     Shadow {
-        segment: SegmentId,
         shadow: ShadowId,
         client: ClientId,
-        mark: Offset,
+    },
+    /// The body is a piece's next events, perhaps none, which brings it to this offset of its shadow.
+    Pulled {
+        piece: PieceId,
+        through: Offset,
     },
     /// Events for a shadow that are in an object already.
     Bypassed {
@@ -121,12 +132,9 @@ impl Machine for State {
     fn apply(&mut self, record: Record, body: BodyPlace) {
         match record {
             Record::Append { segment, mark } => self.append(segment, &mark, body),
-            Record::Shadow { segment, shadow, client, mark } => {
-                self.append_to_shadow(segment, shadow, client, mark, body)
-            }
-            Record::Bypassed { shadow, client, extent } => {
-                self.append_bypassed(shadow, client, extent, body.lsn)
-            }
+            Record::Shadow { shadow, client } => self.append_to_shadow(shadow, client, body),
+            Record::Pulled { piece, through } => self.append_pulled(piece, through, body),
+            Record::Bypassed { shadow, client, extent } => self.append_bypassed(shadow, client, extent),
             Record::Order(order) => self.obey(order),
             Record::Logged(logged) => self.lengths.retain(|(order, ..)| *order > logged),
             Record::Tiered(tiered) => self.note_tiered(&tiered),

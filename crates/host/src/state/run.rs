@@ -64,8 +64,6 @@ pub(crate) struct Run {
     pub stream: StreamId,
     pub segment: SegmentId,
     pub length: u64,
-    /// The entry that last made it longer.
-    grown_in: Lsn,
     pub tiered: VecDeque<Extent<ObjectNumber>>,
     pub logged: VecDeque<Extent<Lsn>>,
 }
@@ -84,11 +82,6 @@ impl Run {
         let in_object = |(part, object, at)| located(part, Whereabouts::Object { object, at });
         let in_log = |(part, lsn, at)| located(part, Whereabouts::Log { lsn, at });
         found.extend(clip(&self.tiered, range).map(in_object).chain(clip(&self.logged, range).map(in_log)));
-    }
-
-    /// Whether all of it is in entries before `durable`.
-    pub fn is_durable(&self, durable: Lsn) -> bool {
-        self.grown_in < durable
     }
 }
 
@@ -132,7 +125,7 @@ impl Runs {
     pub(super) fn create(&mut self, stream: StreamId, segment: SegmentId) -> RunId {
         self.next.0 += 1;
         let (tiered, logged) = Default::default();
-        let run = Run { stream, segment, length: 0, grown_in: Lsn(0), tiered, logged };
+        let run = Run { stream, segment, length: 0, tiered, logged };
         self.runs.insert(self.next, run);
         self.next
     }
@@ -163,11 +156,11 @@ impl Runs {
                     at: body.offset,
                 }),
             }
-            (run.length, run.grown_in) = (run.length + u64::from(body.bytes), body.lsn);
+            run.length += u64::from(body.bytes);
         });
     }
 
-    pub(super) fn append_tiered(&mut self, id: RunId, extent: Extent<ObjectNumber>, lsn: Lsn) {
+    pub(super) fn append_tiered(&mut self, id: RunId, extent: Extent<ObjectNumber>) {
         self.change(id, |run| {
             assert!(run.logged.is_empty() && run.length == extent.start, "what is tiered is a prefix");
             match run.tiered.back_mut() {
@@ -176,7 +169,7 @@ impl Runs {
                 }
                 _ => run.tiered.push_back(extent),
             }
-            (run.length, run.grown_in) = (extent.end(), lsn);
+            run.length = extent.end();
         });
     }
 
@@ -217,7 +210,7 @@ impl Runs {
             }
         }
         self.change(id, |run| {
-            assert!(length <= run.length, "a piece was verified before it is merged");
+            assert!(length <= run.length, "a run is only cut shorter");
             cut(&mut run.tiered, length);
             cut(&mut run.logged, length);
             run.length = length;

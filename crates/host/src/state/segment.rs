@@ -20,9 +20,6 @@ pub(crate) struct SegmentState {
     pub length: Offset,
     /// `Some` once it is sealed.
     pub successors: Option<Vec<Segment>>,
-    /// Changes whenever one of its own shadows grows.
-    #[serde(skip)]
-    pub shadow_appends: u64,
     pub archive: Vec<Archived>,
     /// From the first that is not wholly tiered.
     spans: VecDeque<Span>,
@@ -46,7 +43,6 @@ impl SegmentState {
             head: Offset(0),
             length: Offset(0),
             successors: None,
-            shadow_appends: 0,
             archive: Vec::new(),
             spans: VecDeque::new(),
         }

@@ -32,7 +32,7 @@ const ALARMING: [&str; 8] = [
     "wrong_version",
 ];
 
-const TIMINGS: [(Timing, Metric); 4] = [
+const TIMINGS: [(Timing, Metric); 5] = [
     (
         Timing::Acknowledgement,
         Metric::new("acknowledgement_seconds", "From a writer's write to its acknowledgement"),
@@ -45,6 +45,7 @@ const TIMINGS: [(Timing, Metric); 4] = [
         ),
     ),
     (Timing::Commit, Metric::new("commit_seconds", "From a commit request's arrival to its outcome")),
+    (Timing::Merge, Metric::new("merge_seconds", "From a commit's decision to its last merge")),
     (Timing::Sync, Metric::new("log_sync_seconds", "One synced write of the journal")),
 ];
 

@@ -84,7 +84,6 @@ fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Se
         takeover_patience: millis(rng, &[3000, 5000]),
         settle_time: millis(rng, &[300, 5000]),
         retire_time: millis(rng, &[500, 120_000]),
-        scale_patience: millis(rng, &[0, 300, 4000]),
         sweep_interval: millis(rng, &[100, 1000]),
         outcome_memory: millis(rng, &[500, 600_000, 600_000]),
         retention_interval: millis(rng, &[300, 1000]),

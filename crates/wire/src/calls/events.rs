@@ -1,8 +1,9 @@
 //! Writing and reading events. Any host takes any of these, and relays what is not its own.
 
 use anabranch_model::{
-    Address, CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, Participant, Segment,
-    SegmentId, Sequence, ShadowId, Timestamp, TxnId, WriterGeneration, WriterId, WriterName, WritersRevision,
+    Address, CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, OrderNumber,
+    Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, Timestamp, TxnId, WriterGeneration,
+    WriterId, WriterName, WritersRevision,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,7 @@ crate::service! {
         3: GetMarks -> (Registration, Vec<Mark>),
         4: ChangeWriter -> Registration,
         5: GetRoutes -> Routes,
+        6: Pull -> Vec<Pulled>,
     }
 }
 
@@ -54,8 +56,32 @@ pub enum Source {
     Writer(Sequenced),
     /// To a shadow of the segment, which must be `offset` long so far. A sealed segment's shadows still grow.
     Shadow { txn: TxnId, participant: Participant, offset: Offset },
-    /// From a host: the events for this segment among bytes `from..to` of a shadow of an older one.
-    Carried { shadow: ShadowId, from: Offset, to: Offset },
+    /// The same, to a later part of the shadow, which may be in any container. That one need not know the segment, so
+    /// it checks the events against `keys`, and its voucher says so.
+    Detour { txn: TxnId, participant: Participant, part: ShadowPart, keys: KeyRange, offset: Offset },
+    /// The segment's events among bytes `from..to` of a piece that its container has pulled. No call can hold this.
+    #[serde(skip)]
+    Pulled { piece: PieceId, from: Offset, to: Offset },
+}
+
+/// A piece of a merge order that must be pulled from `holder`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PieceId {
+    pub holder: ContainerId,
+    pub order: OrderNumber,
+    pub index: u32,
+}
+
+impl Append {
+    /// The shadow that it adds to, if any, and at what offset.
+    pub fn shadow(&self) -> Option<(ShadowId, Offset)> {
+        let (txn, participant, part, offset) = match self.source {
+            Source::Shadow { txn, participant, offset } => (txn, participant, ShadowPart(0), offset),
+            Source::Detour { txn, participant, part, offset, .. } => (txn, participant, part, offset),
+            Source::Writer(_) | Source::Pulled { .. } => return None,
+        };
+        Some((ShadowId { txn, origin: self.segment, participant, part }, offset))
+    }
 }
 
 /// A writer's events numbered `first` to `last`, not necessarily without gaps.
@@ -104,16 +130,16 @@ pub enum Outcome {
     /// stored up to the mark. If that is short of `last`, it sends the rest again, or, if the segment is sealed,
     /// on to the successors.
     Mark(Mark),
-    /// For a shadow or a carried piece, whether or not this append was stored.
+    /// For a shadow, whether or not this append was stored.
     Shadow {
-        /// How much of the original shadow is accounted for here.
+        /// The shadow's length.
         mark: Offset,
-        /// The same as `mark`, except in a carried piece.
-        length: Offset,
-        /// The segment has successors. Writing to those will spare the commit some carrying.
+        /// The segment has successors. Events that are written to those need not be pulled.
         sealed: bool,
-        /// For `mark`, except in a carried piece.
-        voucher: Option<Voucher>,
+        /// The container is short of room, and slows appends on purpose. A detour would only add to its work.
+        throttled: bool,
+        /// For `mark`.
+        voucher: Voucher,
     },
     /// Not stored now. There is no mark, and the stamp is so old that a mark for it may have been dropped.
     Stale,
@@ -216,6 +242,37 @@ pub struct Stretch {
     pub bytes: u32,
     /// `None` for events written outside any transaction.
     pub commit: Option<CommitNumber>,
+}
+
+/// From a host, for the pieces of decided commits that lie in another container than their segment.
+///
+/// The reply answers the first few of `ranges`, at least one. Its body is their events, in the same order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pull {
+    pub no_relay: bool,
+    pub container: ContainerId,
+    pub ranges: Vec<ShadowRange>,
+    /// The reply ends with the event that takes it to this size, or sooner.
+    pub limit_bytes: u32,
+}
+
+/// The events for `keys` among bytes `from..to` of a shadow.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShadowRange {
+    pub shadow: ShadowId,
+    pub keys: KeyRange,
+    pub from: Offset,
+    pub to: Offset,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pulled {
+    /// These are all the events for the keys before `through`.
+    Events { through: Offset, bytes: u32 },
+    /// It cannot be read now, or its merge has been done or cancelled.
+    Unavailable,
+    /// It is damaged or missing, and always will be.
+    Lost,
 }
 
 /// Where things are, as far as this host knows.

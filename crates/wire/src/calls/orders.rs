@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anabranch_model::{
     Address, BootId, ClientId, CommitNumber, ContainerId, Latencies, NodeName, Offset, OrderNumber,
-    OwnerEpoch, Segment, SegmentId, ShadowId, StreamId, StreamMap, TxnId, Usage,
+    OwnerEpoch, Segment, SegmentId, ShadowId, StreamId, TxnId, Usage,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +17,6 @@ crate::service! {
         1: Assign -> (),
         2: Report -> HostReport,
         3: Obey -> Obeyed,
-        4: Verify -> Vec<TxnId>,
-        5: Carry -> Result<Vec<Piece>, FalseReceipt>,
-        6: CarryAhead -> (),
         7: GetClientUsage -> BTreeMap<ClientId, Usage>,
     }
 }
@@ -32,6 +29,7 @@ pub struct Assign {
     pub version: u64,
     /// The hosts that are up, but for those that are drained.
     pub hosts: Vec<Assignment>,
+    pub voucher_key: VoucherKey,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +39,8 @@ pub struct Assignment {
     pub containers: Vec<(ContainerId, OwnerEpoch)>,
 }
 
-/// A stream of reports: one at once, one whenever a container's phase changes, and one every `interval_ms`.
+/// A stream of reports: one at once, one whenever a container's phase changes or it needs a stream opened,
+/// and one every `interval_ms`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub interval_ms: u32,
@@ -51,7 +50,6 @@ pub struct Report {
 pub struct HostReport {
     pub host: NodeName,
     pub boot: BootId,
-    pub voucher_key: VoucherKey,
     /// The version of the [`Assign`] that it follows, or 0.
     pub assigned: u64,
     pub containers: Vec<ContainerReport>,
@@ -70,6 +68,8 @@ pub struct ContainerReport {
     pub appended: Appended,
     /// Its segments that are not sealed.
     pub segments: Vec<SegmentReport>,
+    /// The streams that writers are waiting to have opened.
+    pub to_open: Vec<StreamId>,
 }
 
 /// What writers have appended to a container since this owner took over.
@@ -117,7 +117,7 @@ pub struct SegmentReport {
     pub hottest_key_share: f32,
 }
 
-/// Consecutive orders, from number `first`. Repeats change nothing, and nothing is taken after a gap.
+/// Consecutive orders, from number `first`, or none in order to ask what is complete. Repeats change nothing, and nothing is taken after a gap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Obey {
     pub container: ContainerId,
@@ -127,20 +127,23 @@ pub struct Obey {
     pub logged: OrderNumber,
 }
 
-/// An order cannot be refused.
+/// An order cannot be refused. A container *accepts* orders in sequence. A seal, merge, measurement or opening is
+/// *complete* once each of its segments has done it, after all that came before it there. Others are complete at once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
     /// A container is given its segments in the order of their ids.
-    Create { stream: StreamId, segment: Segment },
+    Create { stream: StreamId, segment: Segment, is_open: bool },
+    /// Lets writers append to the stream's segments outside transactions, for ever.
+    Open { stream: StreamId },
     /// Ends writers' appends to it. Its shadows stay open. The result is its length.
     Seal { segment: SegmentId, successors: Vec<Segment> },
-    /// Splices in pieces, all of one transaction, in the order given.
-    Merge { commit: CommitNumber, pieces: Vec<Piece> },
+    /// Splices in pieces, all of one transaction and stream, and sorted by segment. It pulls those that it lacks.
+    Merge { commit: CommitNumber, stream: StreamId, pieces: Vec<Piece> },
     /// A cut. The results are these segments' lengths.
     Measure { segments: Vec<SegmentId> },
     /// Drops events before `offset`. Marks and shadows stay.
     Truncate { segment: SegmentId, offset: Offset },
-    /// Drops all of a stream's segments, with their marks and shadows.
+    /// Drops all of a stream's segments, with their marks and shadows. Orders that were waiting for them are complete.
     Delete { stream: StreamId },
     /// Drops the shadows of ended transactions, and refuses any more.
     Sweep(Arc<OpenTransactions>),
@@ -149,7 +152,7 @@ pub enum Order {
     FreeClient(ClientId),
 }
 
-/// Every transaction before `next` has ended, unless it is in `open`.
+/// Every transaction before `next` has been aborted or merged everywhere, unless it is in `open`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenTransactions {
     pub next: TxnId,
@@ -163,52 +166,30 @@ impl OpenTransactions {
     }
 }
 
-/// The first `length` bytes of what lies beside `segment` for `shadow`: the shadow itself, or what was carried.
+/// The events for `segment` among the first `length` bytes of a shadow, which lies in `holder`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     pub segment: SegmentId,
     pub shadow: ShadowId,
+    pub holder: ContainerId,
     pub length: Offset,
+}
+
+impl Piece {
+    /// Whether it lies beside its segment, and so is merged without being copied.
+    pub fn is_in_place(&self) -> bool {
+        self.shadow.origin == self.segment && !self.shadow.is_detour()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Obeyed {
-    /// Every order up to this one is durable. It may be past this call's, or short of them after a gap.
+    /// Every order up to this one has been durably accepted. It may be past this call's, or short of them after a gap.
     pub through: OrderNumber,
-    /// The results of all orders up to `through` that the controller is not known to have logged, in order.
+    /// Those of them that are not complete, in order.
+    pub waiting: Vec<OrderNumber>,
+    /// The results that the controller is not known to have logged.
     pub lengths: Vec<(OrderNumber, SegmentId, Offset)>,
-}
-
-/// Gives the transactions that have a shadow here which is not exactly as long as stated. The rest are durable.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Verify {
-    pub container: ContainerId,
-    pub shadows: Vec<(ShadowId, Offset)>,
-}
-
-/// Verifies shadows, and copies their events to whichever of `targets` cover their keys.
-///
-/// It may be repeated, with the same targets or later ones. Gives the pieces that are not empty, once durable.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Carry {
-    pub container: ContainerId,
-    /// Each with its length, all in one stream.
-    pub shadows: Vec<(ShadowId, Offset)>,
-    /// In key order. They cover the shadows' segments, and may cover more.
-    pub targets: Vec<Segment>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FalseReceipt;
-
-/// Starts carrying every shadow of a stream whose segment is not in `map`, and goes on as long as they grow.
-///
-/// It is answered once little is left, and takes the place of the last such call. It only saves commits work.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CarryAhead {
-    pub container: ContainerId,
-    /// The coming epoch, whose segments have been created.
-    pub map: Arc<StreamMap>,
 }
 
 /// What each client holds in a container, and its connections to the host. Clients that hold nothing are left out.

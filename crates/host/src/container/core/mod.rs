@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Progress, Replicated, Room, Urgency};
 use anabranch_model::{
-    ClientId, ContainerId, Error, EventHeader, Lsn, QuotaTable, Resource, Result, SegmentId, ShadowId,
+    ClientId, ContainerId, Error, EventHeader, Lsn, QuotaTable, Resource, Result, SegmentId, StreamId,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Outcome, Source};
@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 
-use super::admission::{Admission, Lane};
+use super::admission::{Admission, Kind, Lane};
 use super::bypass::Bypass;
 use super::cache::Cache;
 use super::gathering::Gathering;
@@ -39,7 +39,7 @@ pub(super) struct Core {
     id: ContainerId,
     env: Env,
     settings: Arc<Settings>,
-    voucher_key: VoucherKey,
+    voucher_key: watch::Receiver<VoucherKey>,
     limits: Limits,
     machine: Replicated<State>,
     standing: Standing,
@@ -74,6 +74,8 @@ pub(super) enum News {
     Work,
     /// It is the first to be held for an object.
     Held,
+    /// It is the first to wait for its stream to be opened.
+    Closed,
 }
 
 enum Waiter {
@@ -87,7 +89,7 @@ impl Core {
         machine: Replicated<State>,
         env: &Env,
         settings: &Arc<Settings>,
-        voucher_key: VoucherKey,
+        voucher_key: watch::Receiver<VoucherKey>,
         quotas: Option<watch::Receiver<Arc<QuotaTable>>>,
     ) -> Self {
         let room = machine.log().progress().room;
@@ -154,6 +156,11 @@ impl Core {
             .collect()
     }
 
+    pub fn streams_to_open(&self) -> Vec<StreamId> {
+        let waiting = self.admission.waiting().filter(|lane| awaits_opening(self.state(), *lane));
+        waiting.map(|lane| lane.stream).collect()
+    }
+
     pub fn appended(&self) -> Appended {
         self.loads.values().fold(self.ended_loads, Load::add_to)
     }
@@ -185,35 +192,37 @@ impl Core {
 
     /// Takes an append: into the log, now or when there is room, or into an object if it has the `leisure` for that.
     pub fn submit(&mut self, pending: Pending, leisure: Duration) -> Option<News> {
-        if let Err(error) = self.require_storable(&pending.events) {
+        if let Err(error) = self.require_storable(&pending) {
             pending.slot.fail(error);
             return None;
         }
-        let Some(party) = self.party(&pending) else { return self.take_in(pending).then_some(News::Work) };
+        let Some(party) = self.party(&pending) else { return self.take_in(pending) };
         let was_holding = self.bypass.held_bytes() > 0;
         match self.hold(party, pending, leisure) {
-            Some(pending) => (self.divert(party) | self.take_in(pending)).then_some(News::Work),
+            Some(pending) => {
+                let diverted = self.divert(party).then_some(News::Work);
+                self.take_in(pending).or(diverted)
+            }
             None => (!was_holding).then_some(News::Held),
         }
     }
 
     /// Only the first event is looked at, since an append that is too large is cut down until that one leads it. Events
-    /// that would bypass the log are refused too, because they may have to take it after all.
-    fn require_storable(&self, events: &[u8]) -> Result<()> {
+    /// that would bypass the log are refused too, because they may have to take it after all. What is pulled has been
+    /// committed, and so waits for a larger budget.
+    fn require_storable(&self, Pending { append, events, .. }: &Pending) -> Result<()> {
         let limit_bytes = self.largest_event_bytes.unwrap_or(u64::MAX) as usize;
-        if events.len() <= limit_bytes {
+        if events.len() <= limit_bytes || matches!(append.source, Source::Pulled { .. }) {
             return Ok(());
         }
         let bytes = EventHeader::peek(events).map_or(0, |header| header.event_bytes());
         Error::require_size("with the log servers' present --budget, an event", bytes, limit_bytes)
     }
 
-    /// Gives whether [`Core::step`] has anything new to think about.
-    fn take_in(&mut self, pending: Pending) -> bool {
-        let segment = self.state().segment(pending.append.segment);
-        let lane = match segment {
+    fn take_in(&mut self, pending: Pending) -> Option<News> {
+        let lane = match self.state().destination(&pending.append) {
             _ if !self.is_serving() => Err(Error::NotOwner(self.id)),
-            segment => segment.map(|segment| Lane::of(segment.stream, &pending.append)),
+            destination => destination.map(|(stream, _)| Lane::of(stream, &pending.append)),
         };
         match lane {
             Ok(lane)
@@ -222,12 +231,15 @@ impl Core {
             {
                 let was_due = self.write_at();
                 self.admit(pending);
-                self.write_at() != was_due
+                (self.write_at() != was_due).then_some(News::Work)
             }
-            Ok(lane) => self.admission.push(lane, pending, &self.env),
+            Ok(lane) => {
+                let news = if awaits_opening(self.state(), lane) { News::Closed } else { News::Work };
+                self.admission.push(lane, pending, &self.env).then_some(news)
+            }
             Err(error) => {
                 pending.slot.fail(error);
-                false
+                None
             }
         }
     }
@@ -267,9 +279,11 @@ impl Core {
             self.env.count(if outcome == Outcome::Stale { "append_stale" } else { "append_not_stored" });
             self.machine.barrier_at(Urgency::Data)
         };
-        self.gathering.add(matches!(append.source, Source::Carried { .. }));
-        if matches!(append.source, Source::Writer(_)) {
+        self.gathering.add(false);
+        if append.shadow().is_none() {
             self.reveal(append.segment, lsn);
+        }
+        if matches!(append.source, Source::Writer(_)) {
             self.evict_writers(append.caller.client);
             self.state()
                 .marks()
@@ -291,11 +305,12 @@ impl Core {
     }
 
     fn vouched(&self, append: &Append, mut outcome: Outcome) -> Outcome {
-        if let Source::Shadow { txn, participant, .. } = append.source
-            && let Outcome::Shadow { mark, voucher, .. } = &mut outcome
+        if let Some((shadow, _)) = append.shadow()
+            && let Outcome::Shadow { mark, voucher, throttled, .. } = &mut outcome
+            && let Ok((_, keys)) = self.state().destination(append)
         {
-            *voucher =
-                Some(self.voucher_key.vouch(ShadowId { txn, origin: append.segment, participant }, *mark));
+            *voucher = self.voucher_key.borrow().vouch(shadow, self.id, keys, *mark);
+            *throttled = self.throttle.is_limiting();
         }
         outcome
     }
@@ -397,20 +412,26 @@ impl Core {
     }
 }
 
-/// What an append counts towards: nothing if it is only being carried, or if its segment is sealed.
+/// What an append counts towards: nothing if it is a detour or is being pulled, or if its segment is sealed.
 fn load_of<'a>(
     loads: &'a mut FxHashMap<SegmentId, Load>,
     state: &State,
     append: &Append,
 ) -> Option<&'a mut Load> {
-    let counts = !matches!(append.source, Source::Carried { .. })
+    let counts = matches!(append.source, Source::Writer(_) | Source::Shadow { .. })
         && state.segment(append.segment).is_ok_and(|segment| !segment.is_sealed());
     counts.then(|| loads.entry(append.segment).or_default())
 }
 
 fn has_room_for(machine: &Replicated<State>, throttle: &Throttle, window: &Window, lane: Lane) -> bool {
-    let window_bytes = if lane.is_direct { window.direct_bytes() } else { window.bytes() };
+    let window_bytes = if lane.kind == Kind::Writer { window.direct_bytes() } else { window.bytes() };
     throttle.allows()
+        && !awaits_opening(machine.state(), lane)
         && machine.allowance().is_some()
         && machine.log().unacknowledged_bytes() + (machine.open_bytes() as u64) < window_bytes
+}
+
+/// A writer's append to a closed stream could overtake a commit that has been answered, and is not merged yet.
+fn awaits_opening(state: &State, lane: Lane) -> bool {
+    lane.kind == Kind::Writer && state.is_closed(lane.stream)
 }

@@ -48,6 +48,7 @@ crate::service! {
         25: Abort -> (),
         26: GetOutcome -> TxnStatus,
         27: ListTxns -> Vec<TxnSummary>,
+        28: AwaitMerges -> CommitNumber,
 
         40: JoinGroup -> Membership,
         41: Poll -> Share,

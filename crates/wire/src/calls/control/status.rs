@@ -1,5 +1,7 @@
 //! The state of the cluster.
 
+use std::time::Duration;
+
 use anabranch_model::{Address, Latencies, LogId, Machine, NodeName, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,10 @@ pub struct Status {
     pub open_transactions: u64,
     /// Of all the commits that this controller has answered since it started.
     pub commits: Latencies,
+    /// From their decisions to their last merges.
+    pub merges: Latencies,
+    /// How long ago the oldest commit that is not merged everywhere was decided.
+    pub merge_delay: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

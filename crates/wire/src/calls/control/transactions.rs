@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, CommitNumber, Offset, Participant, Position, SegmentId, Timestamp, TxnId,
+    AbortReason, CommitNumber, ContainerId, Offset, Participant, Position, SegmentId, ShadowPart, Timestamp,
+    TxnId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +51,24 @@ pub struct Receipt {
     pub participant: Participant,
     /// The length of its shadow of each segment that it wrote to, all acknowledged.
     pub shadows: Vec<(SegmentId, Offset)>,
+    pub detours: Vec<Detour>,
     pub advances: Vec<Advance>,
+}
+
+/// A later part of a shadow, all acknowledged, whose events follow those of the parts before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Detour {
+    pub origin: SegmentId,
+    pub part: ShadowPart,
+    pub holder: ContainerId,
+    pub length: Offset,
+}
+
+impl Receipt {
+    /// The segments that it has events for, some perhaps more than once.
+    pub fn origins(&self) -> impl Iterator<Item = SegmentId> {
+        self.shadows.iter().map(|&(origin, _)| origin).chain(self.detours.iter().map(|detour| detour.origin))
+    }
 }
 
 /// Moves a group's committed position, for keys that `member` holds. Both positions cover the same keys.
@@ -68,20 +86,27 @@ pub struct Advance {
 pub struct HandIn {
     pub txn: TxnId,
     pub receipt: Receipt,
-    /// The sum of those for the receipt's shadows. Without it they are verified, which takes longer.
-    pub voucher: Option<Voucher>,
+    /// The sum of those for the receipt's shadows and detours. A wrong one aborts the transaction.
+    pub voucher: Voucher,
 }
 
 /// Hands in a receipt, closes joining, and commits once every participant has handed one in. Any number of
 /// participants may call it.
 ///
-/// The answer is the commit's number, once all of it can be read, or `Error::Aborted`, or `Error::Forgotten`.
+/// The answer is the commit's number, or `Error::Aborted`, or `Error::Forgotten`. It comes once the decision is durable,
+/// and no later write can overtake the commit. In a stream that writers use outside transactions, that takes its merges.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {
     pub txn: TxnId,
     pub receipt: Option<Receipt>,
     /// As in [`HandIn`].
-    pub voucher: Option<Voucher>,
+    pub voucher: Voucher,
+}
+
+/// Answered as [`Commit`] is, but only once all of the transaction has been merged. It changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitMerges {
+    pub txn: TxnId,
 }
 
 /// Succeeds if the transaction is now aborted, for whatever reason. Gives `Error::Closed` if it has committed.
@@ -100,7 +125,7 @@ pub enum TxnStatus {
     Open,
     /// A commit has been asked for, and is not decided. It may wait for other participants, and may still be aborted.
     Preparing,
-    /// It is decided, and cannot be aborted, but not all of it can be read yet. Only [`ListTxns`] says this, since
+    /// It is decided, and cannot be aborted, but its commit cannot be answered yet. Only [`ListTxns`] says this, since
     /// [`GetOutcome`] waits for the rest.
     Committing,
     Committed(CommitNumber),
@@ -108,7 +133,7 @@ pub enum TxnStatus {
     Forgotten,
 }
 
-/// The transactions that have not ended.
+/// The transactions that are neither aborted nor merged everywhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListTxns;
 

@@ -1,0 +1,114 @@
+//! From a commit's decision to its last merge, and when it may be answered.
+//!
+//! Nothing can undo a decision, and cuts, seals and later commits all queue behind its merges. Only a writer's append
+//! could overtake them. So a stream is *closed* to writers until the first one comes, and its opening queues behind the
+//! merges too. A commit is answered at its decision, unless it wrote to a stream that was open by then. There it waits
+//! for its merges, and for the publication of their epoch, until which a writer could still append to a predecessor.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anabranch_model::{CommitNumber, ContainerId, StreamId, Timestamp, TxnId};
+use anabranch_wire::calls::control::Attempt;
+use anabranch_wire::calls::orders::{Order, Piece};
+use serde::{Deserialize, Serialize};
+
+use super::commit::PIECE_BYTES;
+use super::{Change, Record, State, Uptime};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Merging {
+    pub commit: CommitNumber,
+    pub began: Timestamp,
+    pub attempts: Vec<Attempt>,
+    pub decided: Uptime,
+    pub merges_left: usize,
+    /// Those of its streams that were open at the decision.
+    pub open_streams: BTreeSet<StreamId>,
+    /// The merges and publications in those that the answer is waiting for.
+    pub awaited: usize,
+}
+
+impl State {
+    pub fn admit_open(&self, stream: StreamId) -> Option<Record> {
+        self.streams.get(stream).ok().filter(|it| !it.is_open).map(|_| Record::OpenStream(stream))
+    }
+
+    pub(super) fn open_stream(&mut self, id: StreamId) {
+        let stream = self.streams.stream_mut(id);
+        stream.is_open = true;
+        let planned = stream.plan.iter().flat_map(|plan| &plan.successors);
+        let segments = stream.latest.segments.iter().chain(planned);
+        for container in BTreeSet::from_iter(segments.map(|segment| segment.container)) {
+            self.queues.push(container, Order::Open { stream: id });
+        }
+    }
+
+    /// Counts a merge order that is about to be queued.
+    pub(super) fn expect_merge(&mut self, id: StreamId, pieces: &[Piece]) {
+        let txn = pieces[0].shadow.txn;
+        self.charge_transaction(txn, PIECE_BYTES * pieces.len() as u64);
+        let stream = self.streams.get(id).expect("a commit's streams exist");
+        let is_new = |piece: &Piece| {
+            self.streams.segment(piece.segment).is_some_and(|it| it.created == stream.latest.epoch)
+        };
+        let awaits_publication = stream.is_open && !stream.is_published() && pieces.iter().any(is_new);
+
+        let (stream, merging) = (self.streams.stream_mut(id), self.transactions.merging_mut(txn));
+        stream.pulling += usize::from(has_pulls(pieces));
+        merging.merges_left += 1;
+        if stream.is_open {
+            merging.open_streams.insert(id);
+            merging.awaited += 1;
+        }
+        if awaits_publication && stream.awaiting_publication.insert(txn) {
+            merging.awaited += 1;
+        }
+    }
+
+    pub(super) fn note_merged(&mut self, id: StreamId, pieces: &[Piece]) {
+        if let Some(stream) = self.streams.find_mut(id).filter(|_| has_pulls(pieces)) {
+            stream.pulling -= 1;
+            if stream.pulling == 0 && stream.plan.is_some() {
+                self.changes.push(Change::Stream(id));
+            }
+        }
+        let txn = pieces[0].shadow.txn;
+        self.refund_transaction(txn, PIECE_BYTES * pieces.len() as u64);
+        let merging = self.transactions.merging_mut(txn);
+        merging.merges_left -= 1;
+        merging.awaited -= usize::from(merging.open_streams.contains(&id));
+        self.follow_merging(txn);
+    }
+
+    /// For the commits that were waiting for an epoch that has been published, or whose stream has been deleted.
+    pub(super) fn note_published(&mut self, waiting: BTreeSet<TxnId>) {
+        for txn in waiting {
+            self.transactions.merging_mut(txn).awaited -= 1;
+            self.follow_merging(txn);
+        }
+    }
+
+    pub(super) fn follow_merging(&mut self, txn: TxnId) {
+        let &mut Merging { merges_left, awaited, decided, .. } = self.transactions.merging_mut(txn);
+        if awaited > 0 {
+            return;
+        }
+        self.changes.push(Change::Outcome(txn));
+        if merges_left == 0 {
+            self.end_merging(txn);
+            self.changes.push(Change::Merged(self.clock.uptime.since(decided)));
+        }
+    }
+
+    /// For each container that has anything to merge, how long ago the oldest of that was decided.
+    pub fn merge_delays(&self, now: Uptime) -> impl Iterator<Item = (ContainerId, Duration)> {
+        self.queues.iter().filter_map(move |(container, queue)| {
+            Some((container, now.since(self.transactions.merging[&queue.oldest_unmerged()?].decided)))
+        })
+    }
+}
+
+fn has_pulls(pieces: &[Piece]) -> bool {
+    !pieces.iter().all(Piece::is_in_place)
+}

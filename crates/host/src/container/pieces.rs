@@ -1,0 +1,74 @@
+//! Gives other containers the pieces that they pull from this one's shadows.
+//!
+//! What a decision names is durable, never changes, and stays until its last merge. So any owner may answer with it,
+//! even one that has been replaced. Only to say that it is lost must the owner prove that it is the latest.
+
+use std::sync::Arc;
+
+use anabranch_ledger::Urgency;
+use anabranch_model::{Error, Offset, Result};
+use anabranch_wire::calls::events::{Pull, Pulled, ShadowRange};
+use bytes::Bytes;
+
+use super::core::Core;
+use super::{Container, Origin};
+
+impl Container {
+    pub async fn serve_pull(self: &Arc<Self>, request: &Pull) -> Result<(Vec<Pulled>, Vec<Bytes>)> {
+        drop(self.serving()?);
+        let (mut answers, mut body, mut left_bytes) =
+            (Vec::new(), Vec::new(), u64::from(request.limit_bytes));
+        for range in &request.ranges {
+            answers.push(match self.read_piece(range, left_bytes, &mut body).await {
+                Ok((through, bytes)) => {
+                    left_bytes = left_bytes.saturating_sub(bytes);
+                    Pulled::Events { through, bytes: bytes as u32 }
+                }
+                Err(error) if self.is_lost(range, &error).await => Pulled::Lost,
+                Err(_) => Pulled::Unavailable,
+            });
+            if left_bytes == 0 {
+                break;
+            }
+        }
+        Ok((answers, body))
+    }
+
+    /// Returns how far it got and the bytes that it added to `body`. It fails only if it got nowhere.
+    async fn read_piece(
+        self: &Arc<Self>,
+        &ShadowRange { shadow, keys, from, to }: &ShadowRange,
+        limit_bytes: u64,
+        body: &mut Vec<Bytes>,
+    ) -> Result<(Offset, u64)> {
+        let (mut through, mut bytes) = (from, 0);
+        while through < to && bytes < limit_bytes.max(1) {
+            let events = match self
+                .read_events(Origin::Shadow(shadow), through..to, limit_bytes - bytes, true)
+                .await
+            {
+                Ok(events) => events,
+                Err(error) if through == from => return Err(error),
+                Err(_) => break,
+            };
+            let parts = events.select(keys, through).parts;
+            bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+            body.extend(parts);
+            through = events.range.end;
+        }
+        Ok((through, bytes))
+    }
+
+    /// A shadow that was swept, or deleted with its stream, is not lost: the puller will soon hear why.
+    async fn is_lost(&self, &ShadowRange { shadow, to, .. }: &ShadowRange, error: &Error) -> bool {
+        let is_lost = |core: &Core| {
+            let state = core.state();
+            let is_needed = !state.open_transactions().has_ended(shadow.txn)
+                && (shadow.is_detour() || state.segment(shadow.origin).is_ok());
+            let is_missing = state.shadow(shadow).is_none_or(|run| run.length < to.0);
+            is_needed && (is_missing || matches!(error, Error::Damaged(_)))
+        };
+        is_lost(&self.core.lock())
+            && self.durably(Urgency::Control, |core| Ok(is_lost(core))).await == Ok(true)
+    }
+}

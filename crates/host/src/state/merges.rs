@@ -1,0 +1,178 @@
+//! Keeps each segment's merges in the order of their commits, though some must wait for their pieces.
+//!
+//! A piece that does not lie beside its segment is *pulled*: its events are copied here after the decision, from a
+//! detour or from the shadow of a segment that has been replaced. All waiting pieces are pulled at once. Whatever the
+//! controller ordered later for the same segment waits behind them, and no other segment waits at all.
+
+use anabranch_ledger::BodyPlace;
+use anabranch_model::{
+    CommitNumber, ContainerId, Offset, OrderNumber, Segment, SegmentId, ShadowId, StreamId,
+};
+use anabranch_wire::calls::events::{PieceId, ShadowRange};
+use anabranch_wire::calls::orders::Piece;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use super::orders::ORDERED;
+use super::run::RunId;
+
+/// One segment's part in an order.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Step {
+    Merge { commit: CommitNumber, runs: Vec<RunId>, unpulled: usize },
+    Measure,
+    Seal(Vec<Segment>),
+    Open,
+}
+
+/// A piece that has been copied as far as `done` of its shadow.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Pull {
+    segment: SegmentId,
+    shadow: ShadowId,
+    length: Offset,
+    done: Offset,
+    run: RunId,
+}
+
+impl Step {
+    fn is_ready(&self) -> bool {
+        !matches!(self, Self::Merge { unpulled: 1.., .. })
+    }
+}
+
+impl State {
+    pub fn is_closed(&self, stream: StreamId) -> bool {
+        self.closed.contains_key(&stream)
+    }
+
+    /// The containers that have anything to pull.
+    pub fn holders(&self) -> Vec<ContainerId> {
+        let first_from = |holder| Some(self.pulls.range(first_piece_of(holder)..).next()?.0.holder);
+        std::iter::successors(first_from(ContainerId(0)), |holder| first_from(holder.next())).collect()
+    }
+
+    /// What is left to pull from one container, and for which segments, oldest first.
+    pub fn pulls_from(&self, holder: ContainerId) -> impl Iterator<Item = (PieceId, SegmentId, ShadowRange)> {
+        let pulls = self.pulls.range(first_piece_of(holder)..first_piece_of(holder.next()));
+        pulls.map(|(&piece, &Pull { segment, shadow, length, done, .. })| {
+            (
+                piece,
+                segment,
+                ShadowRange { shadow, keys: self.segments[&segment].range, from: done, to: length },
+            )
+        })
+    }
+
+    pub(super) fn is_pulled_to(&self, piece: PieceId, offset: Offset) -> bool {
+        self.pulls.get(&piece).is_some_and(|pull| pull.done == offset)
+    }
+
+    pub(super) fn accept_merge(&mut self, commit: CommitNumber, pieces: &[Piece]) {
+        let mut indexes = 0..;
+        for pieces in pieces.chunk_by(|a, b| a.segment == b.segment) {
+            let before = self.pulls.len();
+            let runs = pieces.iter().zip(&mut indexes).map(|(piece, index)| self.take_piece(piece, index));
+            let (runs, unpulled) = (runs.collect(), self.pulls.len() - before);
+            self.enqueue(pieces[0].segment, Step::Merge { commit, runs, unpulled });
+        }
+    }
+
+    /// Returns the run that has, or will have, exactly the piece's events. No late append or sweep can reach it.
+    ///
+    /// A shadow that should be here and is not is pulled like any other, and so found to be lost.
+    fn take_piece(&mut self, piece: &Piece, index: u32) -> RunId {
+        let &Piece { segment, shadow, holder, length } = piece;
+        if piece.is_in_place() && self.shadow(shadow).is_some_and(|run| run.length >= length.0) {
+            let shadow = self.shadows.remove(&shadow).expect("it was just found");
+            self.shadows_held.change(shadow.client, shadow.weight, 0);
+            self.runs.cut_to(shadow.run, length.0);
+            return shadow.run;
+        }
+        let run = self.runs.create(self.segments.get(&segment).expect(ORDERED).stream, segment);
+        let pull = Pull { segment, shadow, length, done: Offset(0), run };
+        self.pulls.insert(PieceId { holder, order: self.obeyed, index }, pull);
+        run
+    }
+
+    pub(super) fn append_pulled(&mut self, piece: PieceId, through: Offset, body: BodyPlace) {
+        let pull = self.pulls.get_mut(&piece).expect("a pulled append was validated");
+        pull.done = through;
+        let &mut Pull { segment, length, run, .. } = pull;
+        if body.bytes > 0 {
+            self.append_to_run(run, body);
+        }
+        if through == length {
+            self.pulls.remove(&piece);
+            let Some(Step::Merge { unpulled, .. }) = self.steps.get_mut(&(segment, piece.order)) else {
+                unreachable!("a piece is pulled for a merge")
+            };
+            *unpulled -= 1;
+            self.take_ready_steps(segment);
+        }
+    }
+
+    /// Adds a step of the order that is being accepted.
+    pub(super) fn enqueue(&mut self, segment: SegmentId, step: Step) {
+        if step.is_ready() && self.first_step(segment).is_none() {
+            return self.take_step(segment, self.obeyed, step);
+        }
+        self.steps.insert((segment, self.obeyed), step);
+    }
+
+    fn first_step(&self, segment: SegmentId) -> Option<(OrderNumber, &Step)> {
+        let mut steps = self.steps.range((segment, OrderNumber(0))..(segment.next(), OrderNumber(0)));
+        steps.next().map(|(&(_, order), step)| (order, step))
+    }
+
+    fn take_ready_steps(&mut self, segment: SegmentId) {
+        while let Some((order, _)) = self.first_step(segment).filter(|(_, step)| step.is_ready()) {
+            let step = self.steps.remove(&(segment, order)).expect("it was just found");
+            self.take_step(segment, order, step);
+        }
+    }
+
+    fn take_step(&mut self, id: SegmentId, order: OrderNumber, step: Step) {
+        let segment = self.segments.get_mut(&id).expect(ORDERED);
+        let stream = segment.stream;
+        match step {
+            Step::Merge { commit, runs, .. } => {
+                for run in runs {
+                    match self.runs.get(run).length {
+                        0 => self.runs.remove(run),
+                        _ => segment.merge(run, commit, &mut self.runs),
+                    }
+                }
+            }
+            Step::Measure => self.lengths.push_back((order, id, segment.length)),
+            Step::Seal(successors) => {
+                segment.successors = Some(successors);
+                self.lengths.push_back((order, id, segment.length));
+                self.stop_holding_writers(stream, id);
+            }
+            Step::Open => self.stop_holding_writers(stream, id),
+        }
+    }
+
+    fn stop_holding_writers(&mut self, stream: StreamId, segment: SegmentId) {
+        if self.closed.get_mut(&stream).is_some_and(|closed| closed.remove(&segment) && closed.is_empty()) {
+            self.closed.remove(&stream);
+        }
+    }
+
+    /// Completes the waiting steps of a stream that is being deleted. Their holders may have deleted it already.
+    pub(super) fn cancel_steps(&mut self, stream: StreamId) {
+        self.pulls.retain(|_, pull| self.segments[&pull.segment].stream != stream);
+        let cancelled = self.steps.extract_if(.., |(segment, _), _| self.segments[segment].stream == stream);
+        for ((segment, order), step) in cancelled.collect::<Vec<_>>() {
+            match step {
+                Step::Merge { runs, .. } => runs.into_iter().for_each(|run| self.runs.remove(run)),
+                other => self.take_step(segment, order, other),
+            }
+        }
+    }
+}
+
+fn first_piece_of(holder: ContainerId) -> PieceId {
+    PieceId { holder, order: OrderNumber(0), index: 0 }
+}
