@@ -29,7 +29,7 @@ type Examiner = Box<dyn Fn() -> Option<Checkup> + Send>;
 #[derive(Default)]
 pub struct Vitals {
     counts: Mutex<BTreeMap<&'static str, u64>>,
-    timings: [Mutex<Latencies>; 4],
+    timings: [Mutex<Latencies>; Timing::Sync as usize + 1],
     examiner: Mutex<Option<Examiner>>,
 }
 
