@@ -146,7 +146,10 @@ impl State {
         self.changes.clear();
         match record {
             Record::Clock(clock) => self.clock = clock,
-            Record::Placement(change) => self.placement.apply(change, self.clock.uptime),
+            Record::Placement(change) => {
+                self.placement.apply(change, self.clock.uptime);
+                self.placement.seats.keys().for_each(|&container| self.queues.add(container));
+            }
             Record::Progress(progress) => self.note_progress(progress),
 
             Record::NewRequestId { memory_bytes } => self.requests.issue(memory_bytes),

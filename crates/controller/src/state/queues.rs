@@ -150,6 +150,11 @@ impl Queues {
         (progress.accepted > queue.accepted || !progress.completed.is_empty()).then_some(progress)
     }
 
+    /// A container without segments needs sweeps too, since it may hold detours.
+    pub(super) fn add(&mut self, container: ContainerId) {
+        self.0.entry(container).or_default();
+    }
+
     pub(super) fn push(&mut self, container: ContainerId, order: Order) -> OrderNumber {
         self.push_merge(container, order, 0)
     }
