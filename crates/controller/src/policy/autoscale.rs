@@ -4,7 +4,7 @@
 //! moment. A burst that comes early doubles a window for a moment, so splits go by load that has lasted a few
 //! samples, or by half the latest window. Merges go by the busiest recent window, at a threshold far below.
 //! Whatever the keys do, a stream is held to a few times the segments that its busiest recent window needed.
-//! A stream that gets its events in rare commits is scaled at the next one, when there is nothing to carry.
+//! A stream that gets its events in rare commits is scaled at the next one, when there is nothing to pull.
 //! History is kept by key range, and so outlives the segments that it was measured in. A long window is
 //! kept in a few points, each the mean of several samples, so it costs no more time or memory than a short one.
 
@@ -15,7 +15,7 @@ use anabranch_model::{Autoscale, KeyRange};
 
 use crate::state::merge_cheapest;
 
-/// Each scale makes open transactions carry, so there are this many samples between two, or else half a window.
+/// Each scale has open transactions' events copied, so there are this many samples between two, or else half a window.
 const SAMPLES_BETWEEN_SCALES: usize = 3;
 const MAX_WINDOW_POINTS: usize = 16;
 /// For how many samples a window can hold one burst too many.

@@ -1,7 +1,7 @@
 //! How long a container's open batch waits for company.
 //!
 //! Each write to the log costs the cluster as much as a few dozen appends, so a busy container writes on a beat. It
-//! writes on the half beat too for the controller and for carrying, and at once for a caller that has the log to itself.
+//! writes on the half beat too for the controller, and at once for a caller that has the log to itself.
 
 use std::time::{Duration, Instant};
 
