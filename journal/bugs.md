@@ -111,7 +111,7 @@ operator only scaled, so nothing there was configured, or deleted and made again
 ## Destroyed data and mismatched formats
 
 - A second cluster that was given the same `--long-term` deleted the first one's objects as orphans within 8 s, and would have overwritten them with its own. Names did not include the cluster, and each cluster's badge lay happily beside the other's. Found by an independent check; `a_second_cluster_on_the_same_storage_neither_deletes_nor_overwrites_the_first_ones_objects`. Every test and every simulated world had one cluster, and the badge's tests gave a host the wrong storage, never the storage a second cluster. Two siblings were found by reading: an etcd prefix such as `x/keys/hosts` lay among the keys of the prefix `x` (`no_prefix_lies_among_the_keys_of_another`), and hosts that started together left badges for ever (`hosts_that_start_together_leave_one_badge`).
-- A merge whose shadow was missing stopped its host, and then each host that took the container over. Found by reading, in an independent check; `a_merge_whose_shadow_is_missing_halts_its_container_where_it_is_and_no_other`. Our checks treat a panic as the end of a run, so they asked whether an invariant can break, and never what happens afterwards. See [halting](halting.md).
+- A merge whose shadow was missing stopped its host, and then each host that took the container over. Found by reading, in an independent check; `an_order_that_cannot_be_obeyed_halts_its_container_where_it_is_and_no_other`. Our checks treat a panic as the end of a run, so they asked whether an invariant can break, and never what happens afterwards. See [halting](halting.md).
 - One index page that could not be read stopped the deletion of objects for every stream in its container, and said so only at the debug level. So did one object that could not be deleted. A ledger's failed repair was as quiet, and a registry record that could not be decoded was asked for again without a word. Found by reading, in an independent check; `an_unreadable_index_page_is_reported_and_keeps_only_what_it_may_refer_to`. The tests that damage objects watch only readers, and the simulator's storage always recovers before it checks that objects are gone.
 - A host that was killed during an upload to a folder left a half-written file there for ever, since the library that writes it neither lists nor deletes such files. Found by reading, in an independent check; `what_a_killed_host_left_half_written_in_a_directory_is_listed_and_deleted_but_never_read`. Every fault test used the file store, which removes its drafts.
 - Builds with different wire formats shook hands, and then failed with a decoder's message. Found by an independent check; `formats_have_not_changed_without_their_versions`, and `commands_and_nodes_that_call_an_older_build_stop_and_say_so`. Every test runs one build against itself, and the test of the handshake made up a version, so it showed that versions are compared and not that they are ever raised. See [formats](formats.md).

@@ -31,8 +31,8 @@ struct Scene<'a> {
     share: Share,
     txn: TxnId,
     receipt: Receipt,
-    /// One for each of the receipt's shadows.
-    vouchers: BTreeMap<SegmentId, Voucher>,
+    /// One for each of the receipt's shadows and detours.
+    vouchers: BTreeMap<(SegmentId, ShadowPart), Voucher>,
     calls: u64,
     request_id: RequestId,
 }
@@ -85,7 +85,12 @@ impl<'a> Scene<'a> {
             member: Membership { group: name("group"), member: name("a"), generation: Generation(1) },
             share: Share { version: 0, position, wanted: Vec::new() },
             txn: TxnId(0),
-            receipt: Receipt { participant: Participant(0), shadows: Vec::new(), advances: Vec::new() },
+            receipt: Receipt {
+                participant: Participant(0),
+                shadows: Vec::new(),
+                detours: Vec::new(),
+                advances: Vec::new(),
+            },
             vouchers: BTreeMap::new(),
             calls: 0,
             request_id: RequestId::default(),
@@ -93,20 +98,20 @@ impl<'a> Scene<'a> {
     }
 
     async fn write(&mut self) -> Option<()> {
-        let Segment { id: segment, container, range } = self.caller.dice.pick(&self.segments);
+        let Segment { id: segment, mut container, range } = self.caller.dice.pick(&self.segments);
         let (events, dice) = (event_in(range), &mut self.caller.dice);
         let (txn, participant, bytes) = (self.txn, self.receipt.participant, events.len() as u32);
         let written = self.receipt.shadows.iter().find(|it| it.0 == segment);
-        let (offset, origin) = (written.map_or(Offset(0), |it| it.1), dice.pick(&self.segments).id);
+        let (offset, holder) = (written.map_or(Offset(0), |it| it.1), dice.pick(&self.segments).container);
         let writer = dice
             .pick(&[WriterId::Named(WriterName([1; 16]), WriterGeneration(0)), WriterId::Anonymous([1; 16])]);
         let source = match dice.below(5) {
             0 | 1 => Source::Shadow { txn, participant, offset },
-            2 => Source::Carried {
-                shadow: ShadowId { txn, origin, participant },
-                from: Offset(0),
-                to: Offset(bytes.into()),
-            },
+            2 => {
+                container = holder;
+                let part = ShadowPart(self.receipt.detours.len() as u32 + 1);
+                Source::Detour { txn, participant, part, keys: range, offset: Offset(0) }
+            }
             _ => Source::Writer(Sequenced {
                 writer,
                 previous: Sequence(0),
@@ -124,13 +129,19 @@ impl<'a> Scene<'a> {
             appends: vec![Append { container, segment, bytes, source, caller: Default::default() }; 2],
         };
         let written = self.caller.call_with(write, events.repeat(2).into()).await?;
-        if let (Source::Shadow { .. }, Outcome::Shadow { length, voucher, .. }) =
-            (source, written.outcomes.first()?)
-        {
-            self.receipt.shadows.retain(|it| it.0 != segment);
-            self.receipt.shadows.push((segment, *length));
-            self.vouchers.insert(segment, voucher.filter(|_| length.0 > 0).unwrap_or_default());
-        }
+        let &Outcome::Shadow { mark: length, voucher, .. } = written.outcomes.first()? else { return None };
+        let part = match source {
+            Source::Detour { part, .. } => {
+                self.receipt.detours.push(Detour { origin: segment, part, holder, length });
+                part
+            }
+            _ => {
+                self.receipt.shadows.retain(|it| it.0 != segment);
+                self.receipt.shadows.push((segment, length));
+                ShadowPart(0)
+            }
+        };
+        self.vouchers.insert((segment, part), if length.0 > 0 { voucher } else { Voucher::default() });
         Some(())
     }
 
@@ -138,7 +149,7 @@ impl<'a> Scene<'a> {
         let Self { caller, positions, .. } = self;
         let Segment { id: segment, container, range } = caller.dice.pick(&self.segments);
         let (relayed, name, segments) = (false, WriterName([1; 16]), vec![segment; 2]);
-        match caller.dice.below(8) {
+        match caller.dice.below(9) {
             0 => caller.call(GetMarks { relayed, container, name, segments }).await.map(drop),
             1 => {
                 let register = WriterChange::Register {
@@ -163,6 +174,12 @@ impl<'a> Scene<'a> {
                 let request =
                     Subscribe { relayed, container, segment, range, from, until, linger_ms: 0, ticks };
                 caller.subscribe(request).await.map(drop)
+            }
+            5 => {
+                let (participant, part) = (self.receipt.participant, ShadowPart(caller.dice.pick(&[0, 1])));
+                let shadow = ShadowId { txn: self.txn, origin: segment, participant, part };
+                let ranges = vec![ShadowRange { shadow, keys: range, from: Offset(0), to: Offset(56) }; 2];
+                caller.call(Pull { no_relay: false, container, ranges, limit_bytes: 100 }).await.map(drop)
             }
             _ => {
                 let ends = [(); 2].map(|()| caller.dice.pick(positions));
@@ -198,7 +215,7 @@ impl<'a> Scene<'a> {
         let to = if caller.dice.one_in(4) { caller.dice.pick(&self.positions) } else { further };
         let advancing = member.clone().filter(|_| caller.dice.one_in(2));
         receipt.advances = Vec::from_iter(advancing.map(|member| Advance { member, from, to }));
-        let voucher = self.calls.is_multiple_of(2).then(|| self.vouchers.values().copied().sum());
+        let voucher = self.vouchers.values().copied().sum();
         let enlisted = match caller.dice.below(12) {
             0 => return caller.call(Renew { request_id, txn, timeout }).await,
             1 => return caller.call(HandIn { txn, receipt: receipt.clone(), voucher }).await,
@@ -206,12 +223,14 @@ impl<'a> Scene<'a> {
             3 => return caller.call(GetOutcome { txn }).await.map(drop),
             4 => return caller.call(ListTxns).await.map(drop),
             5 => caller.call(JoinTxn { attempt, txn, member }).await?,
+            6 => return caller.call(AwaitMerges { txn }).await.map(drop),
             _ => {
                 caller.call(Commit { txn, receipt: Some(receipt.clone()), voucher }).await;
                 caller.call(Begin { attempt, timeout, member, round }).await?
             }
         };
-        (self.txn, receipt.participant, receipt.shadows) = (enlisted.txn, enlisted.participant, Vec::new());
+        (self.txn, receipt.participant) = (enlisted.txn, enlisted.participant);
+        (receipt.shadows, receipt.detours) = Default::default();
         self.vouchers.clear();
         Some(())
     }

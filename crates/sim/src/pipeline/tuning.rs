@@ -96,6 +96,7 @@ fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Se
             retention_cuts: rng.pick(&[2, 2048]),
             open_transactions: rng.pick(&[12, 100_000]),
             queue_weight: rng.pick(&[16, 1_000_000, 1_000_000]),
+            unmerged_bytes: rng.pick(&[1, 2000, 1 << 30]),
             batch_weight: rng.pick(&[1, 5, 20_000]),
             ..Limits::default()
         },

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use anabranch_client::{Event, Transaction};
-use anabranch_model::{Offset, Participant, Segment, ShadowId};
+use anabranch_model::{Offset, Participant, Segment};
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_storage::file_store::Conditions;
 use anabranch_wire::calls::events::{Append, Outcome, Source, Write};
-use anabranch_wire::calls::orders::Verify;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Node, World};
 use bytes::BytesMut;
@@ -146,9 +145,9 @@ fn wait_for_commit(victim: usize, strike_after: Duration, strike: fn(&World, &No
     })
 }
 
-/// A client may hand in its receipt without waiting for the answer, and the commit would then rest on this alone.
+/// A commit rests on the voucher alone. A repeat of the append is told the shadow's length too, with a voucher for it.
 #[test]
-fn events_in_an_object_are_neither_acknowledged_nor_verified_until_the_log_has_their_record() {
+fn events_in_an_object_are_neither_acknowledged_nor_vouched_for_until_the_log_has_their_record() {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
         tuning.host.object_bytes = 1;
@@ -167,8 +166,11 @@ fn events_in_an_object_are_neither_acknowledged_nor_verified_until_the_log_has_t
             source,
             caller: Default::default(),
         }];
-        let shadows = vec![(ShadowId { txn, origin: segment, participant }, Offset(body[0].len() as u64))];
-        let verify = Verify { container, shadows };
+        let repeat = Write { relayed: true, from_relay: false, leisure_ms: 0, appends: appends.clone() };
+        let ask_for_voucher = async || match host.call_with(&repeat, &body).await.unwrap().0.outcomes[0] {
+            Outcome::Shadow { mark, .. } => Ok(mark),
+            ref other => Err(format!("{other:?}")),
+        };
 
         rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.pause());
         let written =
@@ -176,12 +178,11 @@ fn events_in_an_object_are_neither_acknowledged_nor_verified_until_the_log_has_t
         while world.count("log_bypassed") == 0 {
             world.next_count().await;
         }
-        assert!(host.call(&verify).await.is_err(), "it was verified");
+        assert!(ask_for_voucher().await.is_err(), "it was vouched for");
         let (written, _) = written.await.unwrap();
         assert!(matches!(written.outcomes[..], [Outcome::Failed(_)]), "it was answered with {written:?}");
 
         rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.resume());
-        let is_verified = async || host.call(&verify).await.map_err(|error| error.to_string());
-        assert_eq!(rig.deployment.require("verification", is_verified).await, []);
+        assert_eq!(rig.deployment.require("a voucher", ask_for_voucher).await, Offset(body[0].len() as u64));
     });
 }

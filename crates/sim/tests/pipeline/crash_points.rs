@@ -24,7 +24,7 @@ enum Operation {
     PlanThenCommit,
     /// The receipt is handed in before the seals, and the commit is asked for just after them.
     SealDuringCommit,
-    /// The commit finds its segments sealed, and must carry, since the scale has not waited for that.
+    /// The commit finds its segments sealed, and its pieces must be pulled.
     ScaleThenCommit,
 }
 
@@ -45,9 +45,7 @@ enum Fault {
 
 /// Tells whether the fault struck before the operation was over.
 async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, steps: u64) -> bool {
-    let mut tuning = Tuning { hosts: HOSTS, ..Tuning::default() };
-    tuning.controller.scale_patience *= u32::from(operation != Operation::ScaleThenCommit);
-    let rig = Rig::start(&world, tuning, 3).await;
+    let rig = Rig::start(&world, Tuning { hosts: HOSTS, ..Tuning::default() }, 3).await;
     rig.write(KEYS, 10).await.unwrap();
     let (mut first, mut second) = (rig.begin_filled(AGES, KEYS).await, rig.begin_filled(AGES, KEYS).await);
     let victim = match victim {
@@ -56,13 +54,13 @@ async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, s
     };
     let lag = rig.deployment.cluster.conditions.latency * 2;
     let after = |is_second: bool| world.sleep(lag * u32::from(is_second));
-    let must_carry = matches!(operation, Operation::SealDuringCommit | Operation::ScaleThenCommit);
+    let must_pull = matches!(operation, Operation::SealDuringCommit | Operation::ScaleThenCommit);
     let commit = async {
         after(operation == Operation::PlanThenCommit).await;
         if operation == Operation::SealDuringCommit {
             first.hand_in().await?;
         }
-        while must_carry && world.count("scale_sealing") == 0 {
+        while must_pull && world.count("scale_sealing") == 0 {
             world.sleep(lag / 8).await;
         }
         OptionFuture::from((operation != Operation::Scale).then(|| rig.commit(&mut first))).await.transpose()
@@ -74,8 +72,8 @@ async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, s
     };
     let work = pin!(rig.deployment.finish("the operation", try_join(commit, scale)));
     let Either::Right(((), work)) = select(work, pin!(victim.node.pause_after(steps))).await else {
-        let has_carried = world.count("commit_carried") > 0;
-        assert_eq!(has_carried, must_carry, "the commit was decided on the wrong side of the seals");
+        let has_pulled = world.count("pieces_pulled") > 0;
+        assert_eq!(has_pulled, must_pull, "the commit was decided on the wrong side of the seals");
         return false;
     };
     let strike = async {

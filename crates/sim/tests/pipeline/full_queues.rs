@@ -14,21 +14,22 @@ use futures::future::{join_all, select};
 use crate::rig::{AGES, Rig, SECOND};
 
 #[test]
-fn a_carry_finishes_though_the_relay_takes_only_part_of_each_step() {
+fn pulls_finish_though_the_queue_of_appends_takes_only_part_of_each() {
     World::run(0, async |world| {
         let mut tuning = Tuning::default();
-        tuning.host.memory_bytes = 32 << 10;
+        (tuning.host.memory_bytes, tuning.host.bulk_window_bytes) = (32 << 10, 1);
         let rig = Rig::start(&world, tuning, 1).await;
         let mut transaction = rig.begin_filled(AGES, 200).await;
         rig.stream.scale(ScalePlan::To(24)).await.unwrap();
+        let turned_away = world.count("append_turned_away");
         rig.deployment.finish("the commit", rig.commit(&mut transaction)).await;
-        assert!(world.count("relay_turned_away") > 0);
         assert_eq!(rig.audit().await, 200);
+        assert!(world.count("append_turned_away") > turned_away);
     });
 }
 
 #[test]
-fn a_shadow_that_is_larger_than_the_log_is_carried() {
+fn a_shadow_that_is_larger_than_the_log_is_pulled() {
     World::run(0, async |world| {
         let mut tuning = Tuning::default();
         (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (512 << 10, 8 << 10);
@@ -43,8 +44,8 @@ fn a_shadow_that_is_larger_than_the_log_is_carried() {
         }
         rig.stream.scale(ScalePlan::To(1)).await.unwrap();
         rig.deployment.finish("the commit", rig.commit(&mut transaction)).await;
-        assert!(world.count("shadow_carried") > 0);
         assert_eq!(rig.audit().await, 150);
+        assert!(world.count("pieces_pulled") > 0);
     });
 }
 
@@ -85,7 +86,7 @@ fn a_leader_that_has_time_for_only_one_thing_in_each_turn_gets_everything_done()
         };
         let (commits, scales) = (pin!(commits), pin!(scales));
         rig.deployment.finish("the commits", select(commits, scales).map(Ok)).await;
-        assert!(world.count("turn_ran_out_of_time") > 100 && world.count("commit_awaited_publication") > 0);
+        assert!(world.count("turn_ran_out_of_time") > 100 && world.count("pieces_pulled") > 0);
         assert_eq!(rig.audit().await, 500);
     });
 }

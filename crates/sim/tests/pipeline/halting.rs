@@ -2,14 +2,14 @@
 
 use anabranch_client::NodeRole;
 use anabranch_model::{
-    CommitNumber, ContainerId, KeyHash, Offset, OrderNumber, Participant, Segment, ShadowId, TxnId,
+    CommitNumber, ContainerId, KeyHash, Offset, OrderNumber, Participant, Result, Segment, SegmentId,
+    ShadowId, ShadowPart, TxnId,
 };
 use anabranch_sim::pipeline::Tuning;
-use anabranch_wire::calls::control::{Commit, Receipt};
-use anabranch_wire::calls::orders::{ContainerReport, Obey, Order, Phase, Piece, Report};
+use anabranch_wire::calls::orders::{ContainerReport, Obey, Obeyed, Order, Phase, Piece};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 
 use crate::rig::{AGES, Rig, SECOND};
 
@@ -19,17 +19,20 @@ async fn owner_of(rig: &Rig, container: ContainerId) -> Peer {
     Peer::new(&rig.world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES })
 }
 
-/// Has the controller decide to merge a shadow that was never written, as a bug in it might. The proof of the
-/// shadow's length is forged with the owner's own key.
-async fn commit_a_missing_shadow(rig: &Rig, segment: Segment) -> impl Future<Output = ()> + use<> {
-    let owner = owner_of(rig, segment.container).await;
-    let (report, _) = owner.subscribe(&Report { interval_ms: 1000 }, 1).next().await.unwrap().unwrap();
-    let transaction = rig.begin_filled(AGES, 0).await;
-    let (txn, participant, length) = (transaction.id(), Participant(0), Offset(40));
-    let voucher = Some(report.voucher_key.vouch(ShadowId { txn, origin: segment.id, participant }, length));
-    let receipt = Some(Receipt { participant, shadows: vec![(segment.id, length)], advances: Vec::new() });
-    let answer = owner.call(&Commit { txn, receipt, voucher });
-    answer.map(move |answer| panic!("the commit of {} was answered: {answer:?}", transaction.id()))
+/// Offers the container an order in the place of the controller's next one, as a bug might.
+async fn slip_in(owner: &Peer, container: ContainerId, order: &Order) -> Result<Obeyed> {
+    let obey = |first, orders| Obey { container, first, orders, logged: OrderNumber(0) };
+    let next = owner.call(&obey(OrderNumber(0), Vec::new())).await?.through.next();
+    owner.call(&obey(next, vec![order.clone()])).await
+}
+
+/// Has the controller order a segment whose id is lower than one that the container has, and so can never create.
+async fn create_out_of_order(rig: &Rig, beside: Segment) -> impl Future<Output = ()> {
+    let segment = Segment { id: SegmentId(u64::MAX / 2), ..beside };
+    let order = Order::Create { stream: rig.stream.id(), segment, is_open: true };
+    slip_in(&owner_of(rig, beside.container).await, beside.container, &order).await.unwrap();
+    let creation = rig.client.create_stream("late", 24, Default::default());
+    creation.map(|answer| panic!("the creation was answered: {:?}", answer.err()))
 }
 
 /// Waits until the container has halted, and no other has.
@@ -46,7 +49,7 @@ async fn halted(rig: &Rig, container: ContainerId) -> ContainerReport {
 }
 
 #[test]
-fn a_merge_whose_shadow_is_missing_halts_its_container_where_it_is_and_no_other() {
+fn an_order_that_cannot_be_obeyed_halts_its_container_where_it_is_and_no_other() {
     World::run(0, async |world| {
         world.confine_panics();
         let mut tuning = Tuning::default();
@@ -57,12 +60,13 @@ fn a_merge_whose_shadow_is_missing_halts_its_container_where_it_is_and_no_other(
         rig.write(100, 10).await.unwrap();
         let (objects, map) = (rig.deployment.objects(), rig.stream.map().await.unwrap());
         let victim = map.segments[0];
-        let mut commit = commit_a_missing_shadow(&rig, victim).await.boxed_local();
+        let mut creation = create_out_of_order(&rig, victim).await.boxed_local();
+        assert!(world.env().timeout(SECOND, &mut creation).await.is_none());
 
         let report = halted(&rig, victim.container).await;
-        assert!(report.phase.to_string().contains("which is missing"), "{}", report.phase);
+        assert!(report.phase.to_string().contains("created in order"), "{}", report.phase);
         let (moves, mut writer) = (world.count("container_moved"), rig.stream.writer());
-        assert!(world.env().timeout(600 * SECOND, &mut commit).await.is_none());
+        assert!(world.env().timeout(600 * SECOND, &mut creation).await.is_none());
         assert_eq!((world.count("container_moved"), world.count("container_halted")), (moves, 1));
         assert!(objects.keys().all(|name| rig.deployment.objects().contains_key(name)), "an object is gone");
         for key in (0..100).map(|key: u32| key.to_string()) {
@@ -74,7 +78,7 @@ fn a_merge_whose_shadow_is_missing_halts_its_container_where_it_is_and_no_other(
         let mut pending = Vec::new();
         let whole = rig.client.wait_until_whole(1, |now| pending = now.to_vec());
         assert!(world.env().timeout(10 * SECOND, whole).await.is_none());
-        assert!(pending.iter().any(|it| it.contains("which is missing")), "{pending:?}");
+        assert!(pending.iter().any(|it| it.contains("created in order")), "{pending:?}");
 
         // The bad command never reached the log, so the next owner gets as far as serving before it is sent again.
         let status = rig.client.status().await.unwrap();
@@ -112,15 +116,14 @@ fn a_container_that_halts_half_way_through_an_order_under_load_loses_and_repeats
             let halt = async {
                 world.sleep(SECOND + SECOND * world.rng().u32(..1000) / 1000).await;
                 let Segment { id: segment, container, .. } = rig.stream.map().await.unwrap().segments[0];
-                let shadow = ShadowId { txn: TxnId(u64::MAX), origin: segment, participant: Participant(0) };
-                let pieces = vec![Piece { shadow, segment, length: Offset(1) }];
-                let (owner, mut first) = (owner_of(&rig, container).await, OrderNumber(0));
-                let orders = vec![Order::Merge { commit: CommitNumber(1), pieces }];
-                let obey = |first| Obey { container, first, orders: orders.clone(), logged: OrderNumber(0) };
+                let (txn, participant, part) = (TxnId(u64::MAX), Participant(0), ShadowPart(0));
+                let shadow = ShadowId { txn, origin: segment, participant, part };
+                let piece = |segment| Piece { shadow, segment, holder: container, length: Offset(1) };
+                let pieces = vec![piece(segment), piece(SegmentId(u64::MAX / 2))];
+                let order = Order::Merge { commit: CommitNumber(1), stream: rig.stream.id(), pieces };
+                let owner = owner_of(&rig, container).await;
                 // The controller's own next order may get in between.
-                while let Ok(obeyed) = owner.call(&obey(first)).await {
-                    first = obeyed.through.next();
-                }
+                while slip_in(&owner, container, &order).await.is_ok() {}
                 halted(&rig, container).await;
                 world.sleep(10 * SECOND).await;
                 let at = rig.deployment.host_addresses().iter().position(|it| it == owner.address()).unwrap();

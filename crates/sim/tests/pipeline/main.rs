@@ -1,7 +1,6 @@
 //! The whole store in the simulator: the failures that it was built for, one by one.
 
 mod bypass;
-mod carrying;
 mod collection;
 mod crash_points;
 mod distance;
@@ -12,6 +11,7 @@ mod late_datagrams;
 mod little_room;
 mod lull;
 mod moving_bytes;
+mod raw;
 mod refusals;
 mod rig;
 mod slow_storage;

@@ -1,13 +1,15 @@
 //! Requests that must be refused, with a clear error and no effect.
 
 use anabranch_client::{ScalePlan, Step, TxnStatus, WorkerOptions};
-use anabranch_model::{AbortReason, Error, KeyRange, Offset, Participant, Position, Result, TxnId};
+use anabranch_model::{AbortReason, Error, KeyRange, Offset, Position, Result, TxnId};
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_wire::calls::control::{Advance, Commit, HandIn, JoinGroup, Poll, Receipt};
 use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_wire::voucher::Voucher;
 use anabranch_world::World;
 use futures::future::join;
 
+use crate::raw::{Part, RawTransaction, commit_with, receipt_for};
 use crate::rig::{AGES, Rig, SECOND};
 
 const KEYS: u32 = 20;
@@ -39,7 +41,7 @@ fn a_commit_after_an_abort_is_refused() {
 }
 
 #[test]
-fn a_shadow_beyond_the_limit_is_refused_while_those_within_it_grow_and_are_carried() {
+fn a_shadow_beyond_the_limit_is_refused_while_those_within_it_grow_and_are_pulled() {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
         tuning.host.max_shadows = 2;
@@ -54,7 +56,7 @@ fn a_shadow_beyond_the_limit_is_refused_while_those_within_it_grow_and_are_carri
         rig.stream.scale(ScalePlan::To(1)).await.unwrap();
         rig.commit(&mut within).await.unwrap();
 
-        // Shadows that were carried stay until the next sweep.
+        // Shadows that were pulled stay until the next sweep.
         let fill_another = async || {
             let mut another = rig.begin_filled(AGES, 0).await;
             rig.fill(&mut another, KEYS).await.map(|()| another).map_err(|error| error.to_string())
@@ -81,20 +83,16 @@ fn a_commit_after_a_timeout_is_refused() {
 #[test]
 fn a_false_receipt_aborts_its_transaction_whether_or_not_the_segment_is_sealed() {
     with_rig(1, async |rig| {
-        let host = any_host(&rig);
         let commit_as = async |events: u64, scales: bool| {
-            let transaction = rig.begin_filled(AGES, KEYS).await;
-            let (txn, segment) = (transaction.id(), transaction.segments()[0]);
+            let (mut transaction, segment) = (RawTransaction::begin(&rig).await, rig.segments().await[0]);
+            transaction.write(Part::first(segment), KEYS as usize).await;
             if scales {
-                let plan = ScalePlan::Replace { seal: vec![segment], ranges: vec![KeyRange::ALL] };
+                let plan = ScalePlan::Replace { seal: vec![segment.id], ranges: vec![KeyRange::ALL] };
                 rig.stream.scale(plan).await.unwrap();
             }
-            let shadows = vec![(segment, Offset(events * EVENT_BYTES))];
-            let receipt = Some(Receipt { participant: Participant(0), shadows, advances: Vec::new() });
-            rig.history.ask_to_commit(txn);
-            let answer = host.call(&Commit { txn, receipt, voucher: None }).await;
-            rig.history.end(txn, &answer);
-            (txn, answer)
+            let (txn, receipt) =
+                (transaction.txn, receipt_for(vec![(segment.id, Offset(events * EVENT_BYTES))]));
+            (txn, commit_with(&rig, txn, receipt, transaction.receipt().1).await)
         };
         let written = u64::from(KEYS);
         for scales in [false, true] {
@@ -114,14 +112,14 @@ fn a_receipt_for_a_successor_that_is_only_planned_is_never_taken_on_trust() {
         with_rig(1, async |rig| {
             let (host, txn) = (any_host(&rig), rig.begin_filled(AGES, KEYS).await.id());
             let successor = rig.stream.map().await.unwrap().segments[0].id.next();
-            let shadows = vec![(successor, Offset(EVENT_BYTES))];
-            let receipt = Receipt { participant: Participant(0), shadows, advances: Vec::new() };
+            let (receipt, voucher) =
+                (receipt_for(vec![(successor, Offset(EVENT_BYTES))]), Voucher::default());
             let hand_in = async {
                 rig.world.sleep(rig.deployment.cluster.conditions.latency * moment).await;
-                host.call(&HandIn { txn, receipt, voucher: None }).await
+                host.call(&HandIn { txn, receipt, voucher }).await
             };
             join(rig.stream.scale(ScalePlan::To(2)), hand_in).await.0.unwrap();
-            let answer = host.call(&Commit { txn, receipt: None, voucher: None }).await;
+            let answer = host.call(&Commit { txn, receipt: None, voucher }).await;
             assert_eq!(answer, aborted(txn, AbortReason::FalseReceipt));
             assert_eq!(rig.audit().await, 0);
         });
@@ -175,8 +173,8 @@ fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
         let advance = async |from: &Position, to: &Position| {
             let txn = rig.client.begin(AGES).await.unwrap().id();
             let advances = vec![Advance { member: member.clone(), from: from.clone(), to: to.clone() }];
-            let receipt = Some(Receipt { participant: Participant(0), shadows: Vec::new(), advances });
-            (txn, host.call(&Commit { txn, receipt, voucher: None }).await)
+            let receipt = Some(Receipt { advances, ..receipt_for(Vec::new()) });
+            (txn, host.call(&Commit { txn, receipt, voucher: Voucher::default() }).await)
         };
         let (txn, skipping) = advance(&middle, &end).await;
         assert_eq!(skipping, aborted(txn, AbortReason::PositionConflict));

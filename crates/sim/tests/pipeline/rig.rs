@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{Client, Stream, Transaction, Writer};
-use anabranch_model::{CommitNumber, Result};
+use anabranch_model::{CommitNumber, Result, Segment};
 use anabranch_sim::Process;
 use anabranch_sim::pipeline::{Deployment, Draft, History, Tuning};
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
@@ -48,6 +48,10 @@ impl Rig {
     pub async fn containers(&self) -> Vec<ContainerReport> {
         let hosts = self.deployment.finish("status", self.client.status()).await.hosts;
         hosts.into_iter().flat_map(|host| host.containers).collect()
+    }
+
+    pub async fn segments(&self) -> Vec<Segment> {
+        self.deployment.finish("a map", self.stream.map()).await.segments.clone()
     }
 
     /// Hands the writer one event for each key, and gives something that waits until all are saved.

@@ -7,12 +7,13 @@ use anabranch_model::{Offset, Participant, Segment, TxnId};
 use anabranch_sim::Chance;
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_storage::file_store::Conditions;
-use anabranch_wire::calls::control::{Commit, Receipt};
 use anabranch_wire::calls::events::{Append, Outcome, Source, Write};
 use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_wire::voucher::Voucher;
 use anabranch_world::World;
 use bytes::{Bytes, BytesMut};
 
+use crate::raw::{commit_with, receipt_for};
 use crate::rig::{AGES, Rig, SECOND};
 
 const EVENTS: usize = 200;
@@ -41,13 +42,13 @@ impl Unruly {
         Offset(self.events[..event].iter().map(|event| event.len() as u64).sum())
     }
 
-    /// Gives the shadow's length, if the answer says.
+    /// Gives the shadow's length and its voucher, if the answer says.
     fn send(
         &self,
         to: Segment,
         events: Range<usize>,
         leisure_ms: u16,
-    ) -> impl Future<Output = Option<Offset>> + use<> {
+    ) -> impl Future<Output = Option<(Offset, Voucher)>> + use<> {
         let (offset, end) = (self.offset(events.start), self.offset(events.end));
         let source = Source::Shadow { txn: self.txn, participant: Participant(0), offset };
         let append = Append {
@@ -60,15 +61,15 @@ impl Unruly {
         let write = Write { relayed: true, from_relay: false, leisure_ms, appends: vec![append] };
         let reply = self.host.call_with(&write, &self.events[events]);
         async {
-            let Outcome::Shadow { mark, .. } = reply.await.ok()?.0.outcomes[0] else { return None };
-            Some(mark)
+            let Outcome::Shadow { mark, voucher, .. } = reply.await.ok()?.0.outcomes[0] else { return None };
+            Some((mark, voucher))
         }
     }
 
     /// Sends runs of stretches, most of which follow on, until all is acknowledged. Each also goes to `aside`.
-    async fn send_all(&self, world: &World, to: Segment, aside: Segment) {
+    async fn send_all(&self, world: &World, to: Segment, aside: Segment) -> Voucher {
         let (mut rng, mut stored) = (world.rng(), 0);
-        while stored < EVENTS {
+        loop {
             let (mut next, mut answers) = (stored, Vec::new());
             for _ in 0..rng.usize(1..12) {
                 let start = rng.pick(&[next, next, next, next / 2, next + 1]).min(EVENTS - 1);
@@ -79,8 +80,11 @@ impl Unruly {
                 answers.push(self.send(to, events, leisure_ms));
                 world.sleep(rng.span(SECOND / 20)).await;
             }
-            for mark in futures::future::join_all(answers).await.into_iter().flatten() {
+            for (mark, voucher) in futures::future::join_all(answers).await.into_iter().flatten() {
                 stored = (0..=EVENTS).find(|event| self.offset(*event) == mark).unwrap().max(stored);
+                if stored == EVENTS {
+                    return voucher;
+                }
             }
         }
     }
@@ -111,14 +115,10 @@ async fn commit_through_trouble(world: World) -> u64 {
         world.sleep(rng.span(9 * SECOND)).await;
         rig.deployment.finish("a scale", rig.stream.scale(ScalePlan::To(3))).await;
     };
-    futures::join!(unruly.send_all(&world, segment, aside), trouble);
+    let (voucher, ()) = futures::join!(unruly.send_all(&world, segment, aside), trouble);
 
-    let (txn, shadows) = (unruly.txn, vec![(segment.id, unruly.offset(EVENTS))]);
-    let receipt = Some(Receipt { participant: Participant(0), shadows, advances: Vec::new() });
-    let request = Commit { txn, receipt, voucher: None };
-    rig.history.ask_to_commit(txn);
-    let commit = async || unruly.host.call(&request).await.map_err(|error| error.to_string());
-    rig.history.end(txn, &Ok(rig.deployment.require("a commit", commit).await));
+    let receipt = receipt_for(vec![(segment.id, unruly.offset(EVENTS))]);
+    rig.deployment.finish("a commit", commit_with(&rig, unruly.txn, receipt, voucher)).await;
     restart(rig.deployment.cluster.processes());
     assert_eq!(rig.audit().await, EVENTS);
     world.count("log_bypassed")

@@ -1,74 +1,102 @@
-//! A receipt that hosts have vouched for is not verified again, and no other is taken on trust.
+//! A commit is decided on the hosts' vouchers alone, so a receipt must not be able to say anything that they did not.
 
-use anabranch_client::Event;
-use anabranch_model::{AbortReason, Error, Offset, Participant, Segment, TxnId};
+use anabranch_client::ScalePlan;
+use anabranch_model::{AbortReason, Error, KeyRange, Offset, Participant, Segment, ShadowPart};
 use anabranch_sim::pipeline::Tuning;
-use anabranch_wire::calls::control::{Attempt, Commit, HandIn, JoinTxn, Receipt};
-use anabranch_wire::calls::events::{Append, Outcome, Source, Write};
-use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_wire::calls::control::{Attempt, HandIn, JoinTxn};
 use anabranch_wire::voucher::Voucher;
-use anabranch_world::{Conditions, World};
-use bytes::BytesMut;
+use anabranch_world::World;
 
-use crate::rig::{AGES, Rig, SECOND};
+use crate::raw::{Part, RawTransaction, call, commit_with, receipt_for};
+use crate::rig::{Rig, SECOND};
 
-const KEYS: u32 = 50;
+const KEYS: usize = 25;
 
-fn first_host(rig: &Rig) -> Peer {
-    let address = rig.deployment.host_addresses().swap_remove(0);
-    Peer::new(&rig.world.env(), address, PeerSettings { cluster: None, patience: SECOND })
+#[derive(Clone, Copy, Debug)]
+enum Lie {
+    NoVoucher,
+    Transaction,
+    Participant,
+    Segment,
+    Longer,
+    Shorter,
+    Swapped,
+    Pooled,
+    Twice,
+    Holder,
+    Part,
+    /// The holder checked the events against other keys than the segment's.
+    Keys,
+    DetourLength,
+    DetourTwice,
+    /// The first part is named once as a shadow and once as a detour, so that its vouchers cancel.
+    FirstPartAsDetour,
 }
 
-/// An append at the wrong offset is not stored, but is told the shadow's length.
-async fn ask_for_voucher(rig: &Rig, host: &Peer, txn: TxnId, segment: Segment) -> (Offset, Voucher) {
-    let event = Event::encode(&mut BytesMut::new(), b"", b"", rig.world.env().wall_clock()).unwrap();
-    let source = Source::Shadow { txn, participant: Participant(0), offset: Offset(1) };
-    let bytes = event.encoded().len() as u32;
-    let appends = vec![Append {
-        container: segment.container,
-        segment: segment.id,
-        bytes,
-        source,
-        caller: Default::default(),
-    }];
-    let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends };
-    match host.call_with(&write, &[event.encoded().clone()]).await.unwrap().0.outcomes[0] {
-        Outcome::Shadow { mark, voucher: Some(voucher), .. } => (mark, voucher),
-        ref other => panic!("{other:?}"),
+async fn commit_is_refused(rig: &Rig, lie: Lie) {
+    let segments = rig.segments().await;
+    let (first, second) = (Part::first(segments[0]), Part::first(segments[1]));
+    let (mut filled, empty) = (RawTransaction::begin(rig).await, RawTransaction::begin(rig).await);
+    let origin = match lie {
+        Lie::Keys => Segment { range: KeyRange::ALL, ..first.origin },
+        _ => first.origin,
+    };
+    filled.write(first, KEYS).await;
+    let first_voucher = filled.receipt().1;
+    filled.write(second, KEYS + 1).await;
+    filled.write(Part { origin, ..first }.then(second.holder), KEYS).await;
+
+    let (mut txn, (mut receipt, mut voucher)) = (filled.txn, filled.receipt());
+    let [(_, length), (_, other_length)] = receipt.shadows[..] else { panic!("{receipt:?}") };
+    match lie {
+        Lie::NoVoucher => voucher = Voucher::default(),
+        Lie::Transaction => txn = empty.txn,
+        Lie::Participant => {
+            let joining = JoinTxn { attempt: Attempt(1), txn, member: None };
+            receipt.participant = call(rig, &joining).await.unwrap().participant;
+            let nothing = HandIn { txn, receipt: receipt_for(Vec::new()), voucher: Voucher::default() };
+            assert_ne!(receipt.participant, Participant(0));
+            call(rig, &nothing).await.unwrap();
+        }
+        Lie::Segment => {
+            let plan = ScalePlan::Replace { seal: vec![origin.id], ranges: vec![origin.range] };
+            let heir = rig.stream.scale(plan).await.unwrap().segments[0];
+            receipt.detours[0].origin = heir.id;
+        }
+        Lie::Longer => receipt.shadows[0].1 = length + 1,
+        Lie::Shorter => receipt.shadows[0].1 = Offset(length.0 / KEYS as u64),
+        Lie::Swapped => (receipt.shadows[0].1, receipt.shadows[1].1) = (other_length, length),
+        Lie::Pooled => receipt.shadows = vec![(origin.id, length + other_length.0)],
+        Lie::Twice => {
+            (txn, receipt, voucher) =
+                (empty.txn, receipt_for(vec![(origin.id, length); 2]), Voucher::default())
+        }
+        Lie::Holder => receipt.detours[0].holder = first.holder,
+        Lie::Part => receipt.detours[0].part = ShadowPart(2),
+        Lie::Keys => {}
+        Lie::DetourLength => receipt.detours[0].length += 1,
+        Lie::DetourTwice => receipt.detours.extend([receipt.detours[0]; 2]),
+        Lie::FirstPartAsDetour => {
+            let mut again = receipt.detours[0];
+            (again.part, again.holder, again.length) = (ShadowPart(0), first.holder, length);
+            receipt.detours.push(again);
+            voucher = [voucher, first_voucher].into_iter().sum();
+        }
     }
+    let answer = commit_with(rig, txn, receipt, voucher).await;
+    assert_eq!(answer, Err(Error::Aborted { txn, reason: AbortReason::FalseReceipt }), "{lie:?}");
 }
 
 #[test]
 fn a_voucher_is_good_only_for_its_own_shadow_and_length_whatever_is_added_to_it() {
     World::run(0, async |world| {
-        let rig = Rig::start(&world, Tuning { hosts: 1, ..Tuning::default() }, 2).await;
-        let (host, segments) = (first_host(&rig), rig.stream.map().await.unwrap().segments.clone());
-        for lie in ["transaction", "participant", "segment", "length", "swapped", "pooled", "twice"] {
-            let (filled, empty) = (rig.begin_filled(AGES, KEYS).await, rig.begin_filled(AGES, 0).await);
-            let (length, voucher) = ask_for_voucher(&rig, &host, filled.id(), segments[0]).await;
-            let (other_length, other) = ask_for_voucher(&rig, &host, filled.id(), segments[1]).await;
-            assert_ne!(length, other_length);
-            let (both, mut participant) = ([voucher, other].into_iter().sum(), Participant(0));
-            let (txn, shadows, voucher) = match lie {
-                "transaction" => (empty.id(), vec![(segments[0].id, length)], voucher),
-                "participant" => {
-                    let joining = JoinTxn { attempt: Attempt(1), txn: filled.id(), member: None };
-                    participant = host.call(&joining).await.unwrap().participant;
-                    let nothing = Receipt { participant: Participant(0), shadows: vec![], advances: vec![] };
-                    host.call(&HandIn { txn: filled.id(), receipt: nothing, voucher: None }).await.unwrap();
-                    (filled.id(), vec![(segments[0].id, length)], voucher)
-                }
-                "swapped" => {
-                    (filled.id(), vec![(segments[0].id, other_length), (segments[1].id, length)], both)
-                }
-                "pooled" => (filled.id(), vec![(segments[0].id, length + other_length.0)], both),
-                "segment" => (filled.id(), vec![(segments[1].id, length)], voucher),
-                "length" => (filled.id(), vec![(segments[0].id, length + 1)], voucher),
-                _ => (empty.id(), vec![(segments[0].id, length); 2], Voucher::default()),
-            };
-            let receipt = Some(Receipt { participant, shadows, advances: Vec::new() });
-            let answer = host.call(&Commit { txn, receipt, voucher: Some(voucher) }).await;
-            assert_eq!(answer, Err(Error::Aborted { txn, reason: AbortReason::FalseReceipt }), "{lie}");
+        use Lie::*;
+        let rig = Rig::start(&world, Tuning { hosts: 2, ..Tuning::default() }, 2).await;
+        for lie in [NoVoucher, Transaction, Participant, Longer, Shorter, Swapped, Pooled, Twice] {
+            commit_is_refused(&rig, lie).await;
+        }
+        for lie in [Holder, Part, Keys, DetourLength, DetourTwice, FirstPartAsDetour, Segment] {
+            commit_is_refused(&rig, lie).await;
         }
         assert_eq!(rig.audit().await, 0);
     });
@@ -77,49 +105,42 @@ fn a_voucher_is_good_only_for_its_own_shadow_and_length_whatever_is_added_to_it(
 #[test]
 fn an_old_voucher_commits_what_it_was_given_for_and_nothing_that_came_later() {
     World::run(0, async |world| {
-        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        let mut tuning = Tuning { hosts: 2, ..Tuning::default() };
         tuning.host.tier_after = SECOND;
-        let rig = Rig::start(&world, tuning, 1).await;
-        let (host, segment) = (first_host(&rig), rig.stream.map().await.unwrap().segments[0]);
-        let mut transaction = rig.begin_filled(AGES, KEYS).await;
-        let txn = transaction.id();
-        let (length, voucher) = ask_for_voucher(&rig, &host, txn, segment).await;
-        transaction.write(&rig.stream, "key", "later").await.unwrap();
-        transaction.flush().await.unwrap();
-        let is_tiered = async || rig.deployment.objects().pop_first().ok_or("no object".into());
+        let rig = Rig::start(&world, tuning, 2).await;
+        let segments = rig.segments().await;
+        let first = Part::first(segments[0]);
+        let mut transaction = RawTransaction::begin(&rig).await;
+        for part in [first, first.then(segments[1].container)] {
+            let events = transaction.draft(part.origin, KEYS);
+            transaction.add(part, &events).await;
+            transaction.send(part, transaction.length(part), &events).await.unwrap();
+        }
+        let is_tiered = async || (rig.deployment.objects().len() >= 2).then_some(()).ok_or("too few".into());
         rig.deployment.require("tiering", is_tiered).await;
 
-        let shadows = vec![(segment.id, length)];
-        let receipt = Some(Receipt { participant: Participant(0), shadows, advances: Vec::new() });
-        rig.history.ask_to_commit(txn);
-        rig.history.end(txn, &host.call(&Commit { txn, receipt, voucher: Some(voucher) }).await);
+        transaction.commit().await.unwrap();
         rig.deployment.cluster.processes().iter().for_each(|process| process.lose_power());
         rig.deployment.cluster.processes().iter().for_each(|process| process.start());
-        assert_eq!(rig.audit().await as u32, KEYS);
+        assert_eq!(rig.audit().await, 2 * KEYS);
     });
 }
 
 #[test]
-fn vouchers_spare_a_round_trip_unless_a_host_has_restarted_since() {
-    let commit_after = |restarts: bool| {
-        World::run(0, async |world| {
-            let rig = Rig::start(&world, Tuning::default(), 3).await;
-            let mut transaction = rig.begin_filled(AGES, KEYS).await;
-            if restarts {
-                let host = rig.deployment.hosts().swap_remove(0);
-                host.lose_power();
-                host.start();
-            }
-            rig.deployment.finish("writing", rig.write(KEYS, 0)).await;
-            world.sleep(30 * SECOND).await;
-            world.set_conditions(Conditions { latency: SECOND / 20, ..Conditions::default() });
-            let began = world.elapsed();
-            rig.commit(&mut transaction).await.unwrap();
-            let took = world.elapsed() - began;
-            assert_eq!(world.count("voucher_did_not_add_up"), u64::from(restarts));
-            assert_eq!(rig.audit().await as u32, 2 * KEYS);
-            took
-        })
-    };
-    assert!(commit_after(false) < commit_after(true));
+fn vouchers_outlive_their_hosts_and_the_leader() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 3).await;
+        let segments = rig.segments().await;
+        let mut transaction = RawTransaction::begin(&rig).await;
+        transaction.write(Part::first(segments[0]), KEYS).await;
+        transaction.write(Part::first(segments[0]).then(segments[1].container), KEYS).await;
+
+        rig.leader().await.lose_for_good();
+        rig.deployment.hosts()[0].lose_for_good();
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        transaction.write(Part::first(segments[2]), KEYS).await;
+        rig.deployment.finish("the commit", transaction.commit()).await;
+        assert_eq!(rig.audit().await, 3 * KEYS);
+    });
 }
