@@ -96,6 +96,7 @@ impl Link {
         let link = Self { way, address, hello, picked: Mutex::default() };
         let mut answers = Box::pin(link.pass_answers(host.reader, &mut client.writer));
         let is_silent = tokio::select! {
+            biased;
             ended = &mut answers => return ended,
             held = link.pass_calls(&mut client.reader, host.writer) => held.map(|()| fastrand::u8(..4) == 0),
         };
