@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use super::transactions::Transactions;
 use super::{Breach, Findings};
-use crate::history::{Answer, AttemptId, EventId, History, Moment, Reader, Seen, Sent};
+use crate::history::{Answer, AttemptId, Cut, EventId, History, Moment, Reader, Seen, Sent};
 use crate::workload::Workload;
 
 /// Numbers the events of one stream. It is the event's id, except in the audit stream, which has one for each stage.
@@ -26,6 +26,9 @@ pub struct Expected<'a> {
     sent: Vec<Option<&'a Sent>>,
     /// For each stage and event, the committed attempt that took it in.
     consumers: Vec<Vec<AttemptId>>,
+    /// For each stream and item, when any reader first got it. Only a run with retention needs it.
+    first_read: Vec<Vec<Moment>>,
+    cuts: &'a [Cut],
 }
 
 impl<'a> Expected<'a> {
@@ -38,10 +41,32 @@ impl<'a> Expected<'a> {
         let mut sent =
             vec![None; history.sent.iter().map(|sent| sent.event.0 as usize + 1).max().unwrap_or(0)];
         history.sent.iter().for_each(|event| sent[event.event.0 as usize] = Some(event));
-        let mut expected = Self { workload, transactions, sent, consumers: Vec::new() };
+        let mut expected = Self {
+            workload,
+            transactions,
+            sent,
+            consumers: Vec::new(),
+            first_read: Vec::new(),
+            cuts: &history.notes.cuts,
+        };
         let stages = (1..=workload.last_stream()).into_par_iter();
         expected.consumers = stages.map(|stage| expected.consumers_in(stage, history, findings)).collect();
+        if workload.retention.is_some() {
+            let streams = (0..=workload.audit_stream()).into_par_iter();
+            expected.first_read = streams.map(|stream| expected.first_read_in(stream, history)).collect();
+        }
         expected
+    }
+
+    fn first_read_in(&self, stream: u32, history: &History) -> Vec<Moment> {
+        let mut first = vec![Moment::NEVER; self.items(stream)];
+        let readings = history.readings.iter().filter(|reading| reading.stream == stream);
+        for seen in readings.flat_map(|reading| reading.events()) {
+            if let Some(item) = self.item(stream, seen) {
+                first[item] = first[item].min(seen.at);
+            }
+        }
+        first
     }
 
     fn consumers_in(&self, stage: u32, history: &History, findings: &Findings) -> Vec<AttemptId> {
@@ -103,14 +128,17 @@ impl<'a> Expected<'a> {
         written.then_some(Due { origin, required: true })
     }
 
-    /// The earliest and the latest time at which it can have become readable.
-    pub fn readable(&self, item: Item, due: Due) -> (Moment, Moment) {
+    /// The earliest and the latest time at which it can have become readable, in a run with retention. The answer to a
+    /// commit may come before its merges. It promises only that the commit is in every later cut.
+    pub fn readable(&self, stream: u32, item: Item, due: Due) -> (Moment, Moment) {
         let Some(txn) = self.transactions.of(due.origin) else {
             let sent = self.sent(item).expect("what is due was sent");
             return (sent.intended, sent.answered);
         };
-        let attempts = txn.attempts.iter();
-        attempts.fold((Moment(0), Moment::NEVER), |(tick, told), a| (tick.max(a.tick), told.min(a.answered)))
+        let last_tick = txn.attempts.iter().map(|attempt| attempt.tick).fold(Moment(0), Moment::max);
+        let told = txn.attempts.iter().map(|attempt| attempt.answered).fold(Moment::NEVER, Moment::min);
+        let later_cuts = self.cuts.iter().filter(|cut| cut.at > told).map(|cut| cut.answered);
+        (last_tick, later_cuts.fold(self.first_read[stream as usize][item], Moment::min))
     }
 
     pub fn name(&self, stream: u32, item: Item) -> String {

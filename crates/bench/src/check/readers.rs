@@ -28,8 +28,9 @@ pub fn check(shards: &[&Reading], expected: &Expected, order: &Order, findings: 
     let retention = expected.workload.retention.filter(|_| late_start);
     let at_head = shards.iter().map(|shard| shard.at_head).max();
     let expired = |item| {
-        let earliest = expected.due(stream, item).map(|due| expected.readable(item, due).0);
-        retention.zip(earliest).is_some_and(|(retention, earliest)| Some(earliest + retention) <= at_head)
+        retention.zip(expected.due(stream, item)).is_some_and(|(retention, due)| {
+            Some(expected.readable(stream, item, due).0 + retention) <= at_head
+        })
     };
     if !expected.is_audit(stream) {
         order.check(&reader.to_string(), &delivered.ranks, expired, findings);
@@ -74,7 +75,7 @@ fn deliveries(shards: &[&Reading], expected: &Expected, findings: &Findings) -> 
 fn check_ages(shard: &Reading, retention: Duration, expected: &Expected, findings: &Findings) {
     for item in shard.events().filter_map(|seen| admit(shard.stream, seen, expected).ok()) {
         let due = expected.due(shard.stream, item).expect("it was admitted");
-        let latest = expected.readable(item, due).1;
+        let latest = expected.readable(shard.stream, item, due).1;
         if latest + retention + RETENTION_SLACK < shard.started {
             let (name, age_s) =
                 (|| expected.name(shard.stream, item), shard.started.seconds() - latest.seconds());

@@ -53,7 +53,11 @@ fn correct() -> History {
         Reading { balances: vec![(0, 40), (1, 30)], ..reading(Reader::Final, 1, outputs) },
         reading(Reader::Inspector(2), 2, (0..6).map(|event| seen(event, consumer(event), 4, event))),
     ];
-    let cut = Cut { at: at(9), streams: vec![vec![(0, 9), (1, 9)], vec![(2, 4), (3, 4)], vec![(4, 4)]] };
+    let cut = Cut {
+        at: at(9),
+        answered: at(9),
+        streams: vec![vec![(0, 9), (1, 9)], vec![(2, 4), (3, 4)], vec![(4, 4)]],
+    };
     History {
         sent: (0..7).map(sent).collect(),
         attempts: [(1, Request::Abort), (2, Request::Commit), (3, Request::Commit)].map(attempt).into(),
@@ -253,4 +257,21 @@ fn retention_may_take_only_old_events_and_must_take_the_oldest() {
     assert_eq!(from_head(4, 12), [Breach::Lost]);
     assert_eq!(from_head(3, 74), []);
     assert_eq!(from_head(3, 75), [Breach::Overkept]);
+}
+
+#[test]
+fn the_age_of_a_committed_event_counts_from_its_first_reading_or_a_later_cut_and_not_from_the_answer() {
+    let from_head = |first_read_s, started_s| {
+        breaches_with("retention_s = 10", |history| {
+            history.notes.cuts.push(Cut { at: at(10), answered: at(40), streams: Vec::new() });
+            let late = |seen: &Seen| Seen { at: at(started_s), ..*seen };
+            let audit = of(history, Reader::Inspector(2));
+            let again = reading(Reader::Catchup(0), 2, audit.iter().map(late));
+            audit.iter_mut().for_each(|seen| seen.at = at(first_read_s));
+            history.readings.push(Reading { started: at(started_s), at_head: at(started_s), ..again });
+        })
+    };
+    assert_eq!([from_head(9, 79), from_head(9, 80)], [vec![], vec![Breach::Overkept]]);
+    assert_eq!([from_head(30, 100), from_head(30, 101)], [vec![], vec![Breach::Overkept]]);
+    assert_eq!([from_head(90, 110), from_head(90, 111)], [vec![], vec![Breach::Overkept]]);
 }

@@ -310,10 +310,8 @@ impl<'a> Director<'a> {
                 position.places.iter().map(|place| (place.segment.id.0 as u32, place.offset.0)).collect()
             };
             if let Ok(cut) = self.cut().await {
-                self.notes
-                    .borrow_mut()
-                    .cuts
-                    .push(Cut { at, streams: cut.positions.iter().map(places).collect() });
+                let streams = cut.positions.iter().map(places).collect();
+                self.notes.borrow_mut().cuts.push(Cut { at, answered: self.clock.now(), streams });
             }
         };
         join_all(cut_times(self.workload).map(take)).await;

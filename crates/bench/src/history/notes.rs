@@ -109,6 +109,7 @@ pub struct Ending {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cut {
     pub at: Moment,
+    pub answered: Moment,
     /// For each stream, its segments and the offsets in them.
     pub streams: Vec<Vec<(u32, u64)>>,
 }
