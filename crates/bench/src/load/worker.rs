@@ -223,8 +223,11 @@ impl Worker {
         if chance < workload.stages.abort_share { Request::Abort } else { Request::LateCommit }
     }
 
+    /// A commit flushes by itself. Its latency runs from the tick, and so includes that.
     async fn end_attempt(&mut self, member: &mut store::Worker, request: Request) -> store::Result<()> {
-        member.flush().await?;
+        if request == Request::Abort {
+            member.flush().await?;
+        }
         self.attempt().request = request;
         let outcome = if request == Request::Abort {
             member.abort().await
