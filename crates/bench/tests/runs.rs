@@ -1,5 +1,6 @@
 //! Whole runs against real processes. They use the `anabranch` program that `cargo test --workspace` builds.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -123,21 +124,77 @@ fn every_event_is_verified_through_faults_with_tls_and_a_token() {
     assert!((0..3).any(|index| log(index).contains("creating a token")));
 }
 
-#[test]
-fn parts_that_are_started_one_by_one_merge_into_one_report() {
-    let folder = with_workload(MEDLEY);
-    // All of 127.0.0.0/8 is this machine. These addresses are this test's own, so their ports are free.
+/// Starts three storage machines and two client machines. Each test that does so has a `network` of its own.
+fn start_parts(folder: &TempDir, network: u16) -> Vec<Child> {
+    // All of 127.0.0.0/8 is this machine. These addresses are this process's own, so their ports are free.
     let [_, high, middle, low] = (std::process::id() << 2).to_be_bytes();
     let [a, b, c, director] = [0, 1, 2, 3].map(|index| format!("127.{high}.{middle}.{}", low + index));
+    let port = 7400 + 100 * network;
     let start = |part: String| {
-        bench(&folder, &format!("{part} workload.toml --director {director}:7399 --history out"))
+        bench(folder, &format!("{part} workload.toml --director {director}:{port} --history out"))
             .spawn()
             .unwrap()
     };
-    let servers =
-        (0..3).map(|index| start(format!("servers --index {index} --machines {a},{b},{c} --dir data")));
-    let loads = (0..2).map(|index| start(format!("load --index {index} --hosts {a}:7400,{b}:7400,{c}:7400")));
-    let parts: Vec<Child> = servers.chain(loads).collect();
+    let servers = (0..3).map(|index| {
+        start(format!("servers --index {index} --machines {a},{b},{c} --port {port} --dir data"))
+    });
+    let loads =
+        (0..2).map(|index| start(format!("load --index {index} --hosts {a}:{port},{b}:{port},{c}:{port}")));
+    servers.chain(loads).collect()
+}
+
+/// For each process that works in `place`, by id, whether it is frozen now.
+fn frozen_processes(place: &Path) -> impl Iterator<Item = (u64, bool)> {
+    fs::read_dir("/proc").unwrap().filter_map(move |entry| {
+        let folder = entry.ok()?.path();
+        let pid = folder.file_name()?.to_str()?.parse().ok()?;
+        fs::read_link(folder.join("cwd")).ok().filter(|it| it.starts_with(place))?;
+        Some((pid, fs::read_to_string(folder.join("stat")).ok()?.contains(") T ")))
+    })
+}
+
+#[test]
+fn a_stutter_freezes_the_same_processes_over_and_over_on_separate_machines() {
+    let folder = with_workload(
+        r#"duration_s = 8
+        client_machines = 2
+        load = [[0, 200]]
+        stages = [[2, 300, "worker", true]]
+        faults = [
+          { at_s = 1, on = "commit", role = "host", action = "stutter", stop_ms = 150, every_ms = 300, for_s = 6 },
+          { at_s = 1, role = "controller", action = "stutter", for_s = 6 },
+        ]
+        ack_p99_ms = 0
+        commit_p99_ms = 0
+        stall_s = 0"#,
+    );
+    let (mut parts, mut states) = (start_parts(&folder, 1), BTreeMap::<u64, Vec<bool>>::new());
+    let ended = wait_for("the run", || {
+        for (pid, frozen) in frozen_processes(folder.path()) {
+            states.entry(pid).or_default().push(frozen);
+        }
+        Ok(parts.iter_mut().all(|part| part.try_wait().unwrap().is_some()).then_some(()))
+    });
+    ended.unwrap();
+    let code = exit_code(bench(&folder, "merge out --report report.json"));
+    let report = report(&folder);
+    assert_eq!(code, 0, "{} {}", report["violations"], report["misses"]);
+    assert!(report["faults"][0]["triggered_s"].is_f64() && report["commit_stall_s"].as_f64() > Some(0.0));
+
+    let hit = report["faults"].as_array().unwrap().iter().flat_map(|fault| fault["pids"].as_array().unwrap());
+    let hit: BTreeSet<_> = hit.map(|pid| pid.as_u64().unwrap()).collect();
+    assert_eq!(hit.len(), 3);
+    assert!(hit.iter().all(|pid| states.contains_key(pid)));
+    for (pid, states) in states {
+        let resumed = states.windows(2).filter(|pair| pair == &[true, false]).count();
+        assert!(if hit.contains(&pid) { resumed >= 3 } else { resumed == 0 }, "{pid}: {resumed} times");
+    }
+}
+
+#[test]
+fn parts_that_are_started_one_by_one_merge_into_one_report() {
+    let folder = with_workload(MEDLEY);
+    let parts = start_parts(&folder, 0);
     let ended: Vec<_> = parts.into_iter().map(|mut part| part.wait().unwrap().code()).collect();
     assert_eq!(ended, [Some(0); 5]);
     assert!(!remains(&folder.path().join("data")));

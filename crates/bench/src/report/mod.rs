@@ -64,6 +64,7 @@ pub struct Latencies {
     pub read_p99_ms: f64,
     pub end_to_end_p99_ms: f64,
     pub stall_s: f64,
+    pub commit_stall_s: f64,
     pub ack_samples: usize,
     pub commit_samples: usize,
     pub read_samples: usize,
@@ -158,6 +159,7 @@ impl Report {
             ("read_p99_ms", measured.read_p99_ms, limits.read_p99.map(millis)),
             ("end_to_end_p99_ms", measured.end_to_end_p99_ms, limits.end_to_end_p99.map(millis)),
             ("stall_s", measured.stall_s, limits.stall.map(seconds)),
+            ("commit_stall_s", measured.commit_stall_s, limits.commit_stall.map(seconds)),
             ("log_budget_mb", self.peak_log_mb, log_budget_bytes.map(megabytes)),
             ("memory_mb", self.peak_memory_mb, workload.memory_bytes.map(megabytes)),
         ];
@@ -179,6 +181,7 @@ impl Latencies {
             read_p99_ms: millis(read.counted.per_mille(990)),
             end_to_end_p99_ms: millis(end_to_end.counted.per_mille(990)),
             stall_s: seconds(ack.longest.max(commit.longest)),
+            commit_stall_s: seconds(commit.longest),
             ack_samples: ack.counted.count(),
             commit_samples: commit.counted.count(),
             read_samples: read.counted.count(),
@@ -218,7 +221,7 @@ fn seconds(span: Duration) -> f64 {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Latencies { ack_p50_ms, ack_p99_ms, ack_p999_ms, commit_p99_ms, stall_s, .. } = self.latencies;
-        let Latencies { read_p99_ms, end_to_end_p99_ms, .. } = self.latencies;
+        let Latencies { read_p99_ms, end_to_end_p99_ms, commit_stall_s, .. } = self.latencies;
         let Self { events_verified, events_sent, run_s, score, server_cpu_s, client_cpu_s, .. } = self;
         let Self { transactions_committed, widest_commit_segments, commits_across_scale, takeovers, .. } =
             self;
@@ -227,7 +230,7 @@ impl fmt::Display for Report {
         writeln!(f, "score       {score:.0} (servers {server_cpu_s:.1} CPU s, clients {client_cpu_s:.1})")?;
         writeln!(
             f,
-            "ack         p50 {ack_p50_ms} ms, p99 {ack_p99_ms}, p99.9 {ack_p999_ms}; stall {stall_s} s"
+            "ack         p50 {ack_p50_ms} ms, p99 {ack_p99_ms}, p99.9 {ack_p999_ms}; stall {stall_s} s, of a commit {commit_stall_s}"
         )?;
         writeln!(
             f,

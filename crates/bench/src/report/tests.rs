@@ -107,6 +107,39 @@ fn a_commit_is_excused_only_by_a_fault_of_its_own_worker() {
 }
 
 #[test]
+fn a_commit_stall_is_the_longest_commit_outside_outages_and_no_acknowledgement() {
+    let mut history = history(&[(10.0, 19.0)]);
+    history.notes.hits.push(hit(Target::Log(0), 20.0, 25.0));
+    for ((tick_s, answered_s), id) in [(4.0, 12.0), (21.0, 23.0), (50.0, 50.5)].into_iter().zip(1..) {
+        history.attempts.push(Attempt {
+            id: AttemptId(id),
+            stage: 1,
+            worker: 0,
+            txn: Some(id.into()),
+            began: at(tick_s - 1.0),
+            tick: at(tick_s),
+            request: Request::Commit,
+            answered: at(answered_s),
+            answer: Answer::Ok,
+        });
+    }
+    let measured = |grace, limit| {
+        let toml = format!(
+            "stages = [[1, 1000, 'worker', true]]
+            faults = [{{ at_s = 20, role = 'log', action = 'stutter', grace = '{grace}' }}]
+            {limit}"
+        );
+        let report = report(&toml, &history);
+        (report.latencies.commit_stall_s, report.misses.iter().any(|miss| miss.starts_with("commit_stall_s")))
+    };
+    assert_eq!(measured("start", ""), (2.0, false));
+    assert_eq!(measured("start", "commit_stall_s = 2"), (2.0, false));
+    assert_eq!(measured("start", "commit_stall_s = 1.9"), (2.0, true));
+    assert_eq!(measured("outage", "commit_stall_s = 1.9"), (0.5, false));
+    assert_eq!(measured("pipeline", "commit_stall_s = 0.4"), (0.5, true));
+}
+
+#[test]
 fn a_row_of_segments_has_its_time_again_after_a_grace_window() {
     let passes = |toml: &str, reached_s| {
         let mut history = history(&[]);

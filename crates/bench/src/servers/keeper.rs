@@ -95,7 +95,7 @@ impl Keeper {
         State {
             down: has(Action::Crash) || has(Action::Wipe),
             wiped: has(Action::Wipe),
-            frozen: has(Action::Pause),
+            frozen: self.faults.is_frozen(),
             isolated: has(Action::Isolate),
             cap_bytes_per_s: self.faults.cap_bytes_per_s(),
         }

@@ -6,11 +6,14 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::numbers::{Count, Megabytes, Seconds};
+use super::numbers::{Count, Megabytes, Millis, Seconds};
 use super::{CONTROLLERS, Workload};
 
+/// A shorter phase of a stutter could not be timed.
+const TIMER_STEP: Duration = Duration::from_millis(1);
+
 #[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(from = "Fields")]
+#[serde(try_from = "Fields")]
 pub struct Fault {
     /// The earliest start.
     pub at: Duration,
@@ -20,7 +23,25 @@ pub struct Fault {
     pub count: u32,
     pub lasts: Duration,
     pub cap_bytes_per_s: u64,
+    /// Only a stutter has one.
+    pub rhythm: Option<Rhythm>,
     pub grace: Grace,
+}
+
+/// The target is frozen for the first `stop` of every `every`, counted from the fault's start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rhythm {
+    pub stop: Duration,
+    pub every: Duration,
+}
+
+impl Rhythm {
+    /// Whether the target is frozen when the fault is `age` old, and the age at which that next changes.
+    pub fn phase(self, age: Duration) -> (bool, Duration) {
+        let into_period = Duration::from_nanos((age.as_nanos() % self.every.as_nanos()) as u64);
+        let frozen = into_period < self.stop;
+        (frozen, age - into_period + if frozen { self.stop } else { self.every })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +72,7 @@ pub enum Action {
     Crash,
     Wipe,
     Pause,
+    Stutter,
     Isolate,
     Slow,
     Drop,
@@ -79,14 +101,37 @@ struct Fields {
     for_s: Seconds,
     #[serde(default)]
     mb_s: Megabytes,
+    stop_ms: Option<Millis>,
+    every_ms: Option<Millis>,
     #[serde(default)]
     grace: Grace,
 }
 
-impl From<Fields> for Fault {
-    fn from(Fields { at_s, on, role, action, count, for_s, mb_s, grace }: Fields) -> Self {
+impl TryFrom<Fields> for Fault {
+    type Error = anyhow::Error;
+    fn try_from(fields: Fields) -> Result<Self> {
+        let Fields { at_s, on, role, action, count, for_s, mb_s, stop_ms, every_ms, grace } = fields;
+        let stutters = action == Action::Stutter;
+        ensure!(stutters || stop_ms.or(every_ms).is_none(), "stop_ms and every_ms are only for stutter");
+        let stop = stop_ms.map_or(Duration::from_millis(300), |stop| stop.0);
+        let every = every_ms.map_or(Duration::from_millis(500), |every| every.0);
+        ensure!(
+            stop >= TIMER_STEP && every >= stop + TIMER_STEP,
+            "stop_ms must be at least 1, and every_ms at least 1 more"
+        );
+        let rhythm = stutters.then_some(Rhythm { stop, every });
         let count = count.map_or(1, |count| count.0);
-        Self { at: at_s.0, on, role, action, count, lasts: for_s.0, cap_bytes_per_s: mb_s.0, grace }
+        Ok(Self {
+            at: at_s.0,
+            on,
+            role,
+            action,
+            count,
+            lasts: for_s.0,
+            cap_bytes_per_s: mb_s.0,
+            rhythm,
+            grace,
+        })
     }
 }
 
@@ -95,12 +140,12 @@ impl Fault {
     pub const PATIENCE: Duration = Duration::from_secs(15);
 
     pub(super) fn validate(&self, workload: &Workload) -> Result<()> {
-        use Action::{Crash, Drop, Isolate, Pause, Slow, Wipe};
+        use Action::{Crash, Drop, Isolate, Pause, Slow, Stutter, Wipe};
         let (actions, most): (&[Action], u32) = match self.role {
-            Role::Owner => (&[Crash, Pause], workload.hosts),
-            Role::Log => (&[Crash, Wipe, Pause, Slow], workload.hosts),
-            Role::Host => (&[Crash, Wipe, Pause, Isolate], workload.hosts),
-            Role::Controller => (&[Crash, Pause], CONTROLLERS),
+            Role::Owner => (&[Crash, Pause, Stutter], workload.hosts),
+            Role::Log => (&[Crash, Wipe, Pause, Stutter, Slow], workload.hosts),
+            Role::Host => (&[Crash, Wipe, Pause, Stutter, Isolate], workload.hosts),
+            Role::Controller => (&[Crash, Pause, Stutter], CONTROLLERS),
             Role::All => (&[Crash], 1),
             Role::LongTerm => (&[Slow], 1),
             Role::Clients => (&[Drop], workload.terminals.clients),

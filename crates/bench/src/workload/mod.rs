@@ -136,6 +136,7 @@ pub struct Limits {
     pub read_p99: Option<Duration>,
     pub end_to_end_p99: Option<Duration>,
     pub stall: Option<Duration>,
+    pub commit_stall: Option<Duration>,
     pub recover: Duration,
 }
 

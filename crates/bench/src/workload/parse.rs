@@ -45,6 +45,7 @@ const DEFAULTS: &str = r#"
     read_p99_ms = 0
     end_to_end_p99_ms = 0
     stall_s = 3
+    commit_stall_s = 0
     recover_s = 10
 "#;
 
@@ -230,6 +231,7 @@ fn limits(keys: &mut Keys) -> Result<Limits> {
         read_p99: millis("read_p99_ms")?,
         end_to_end_p99: millis("end_to_end_p99_ms")?,
         stall: unless_zero(keys.take::<Seconds>("stall_s")?.0),
+        commit_stall: unless_zero(keys.take::<Seconds>("commit_stall_s")?.0),
         recover: keys.take::<Seconds>("recover_s")?.0,
     })
 }

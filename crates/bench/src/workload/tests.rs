@@ -40,6 +40,19 @@ fn the_load_factor_multiplies_only_the_two_rates() {
 }
 
 #[test]
+fn every_kind_of_server_can_stutter_and_by_default_is_frozen_for_300_ms_of_500() {
+    for role in ["owner", "log", "host", "controller"] {
+        let toml = format!("faults = [{{ at_s = 1, role = '{role}', action = 'stutter' }}]");
+        let rhythm = Workload::from_toml(&toml).unwrap().faults[0].rhythm.unwrap();
+        let phases = [0, 299, 300, 499, 500, 1850].map(|age_ms| rhythm.phase(Duration::from_millis(age_ms)));
+        assert_eq!(
+            phases.map(|(frozen, until)| (frozen, until.as_millis())),
+            [(true, 300), (true, 300), (false, 500), (false, 500), (true, 800), (false, 2000)]
+        );
+    }
+}
+
+#[test]
 fn what_cannot_be_honoured_is_an_error() {
     let cases = r#"speed = 1
         hosts = 2
@@ -71,6 +84,14 @@ fn what_cannot_be_honoured_is_an_error() {
         faults = [{ at_s = 1, role = "host", action = "isolate" }]
         faults = [{ at_s = 1, role = "host", action = "crash", count = 4 }]
         faults = [{ at_s = 1, role = "stage4", action = "crash" }]
+        faults = [{ at_s = 1, role = "stage1", action = "stutter" }]
+        faults = [{ at_s = 1, role = "all", action = "stutter" }]
+        faults = [{ at_s = 1, role = "log", action = "pause", stop_ms = 100 }]
+        faults = [{ at_s = 1, role = "log", action = "pause", every_ms = 900 }]
+        faults = [{ at_s = 1, role = "log", action = "stutter", stop_ms = 0 }]
+        faults = [{ at_s = 1, role = "log", action = "stutter", stop_ms = 500 }]
+        faults = [{ at_s = 1, role = "log", action = "stutter", every_ms = 300 }]
+        commit_stall_s = -1
         faults = [{ at_s = 500, role = "all", action = "crash" }]"#;
     for case in cases.lines() {
         assert!(Workload::from_toml(case).is_err(), "accepted {case}");
