@@ -2,9 +2,12 @@
 
 use anabranch_client::Client;
 use anabranch_client::Stream;
-use anabranch_model::KeyHash;
+use anabranch_model::{Event, KeyHash, Segment, Sequence, Timestamp, WriterId};
 use anabranch_sim::pipeline::Tuning;
+use anabranch_wire::calls::events::{Append, Sequenced, Source, Write};
+use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
+use bytes::BytesMut;
 
 use crate::rig::{AGES, Rig, SECOND};
 
@@ -97,5 +100,40 @@ fn a_retry_can_be_checked_for_as_long_as_is_promised_even_if_the_last_answer_was
         world.heal();
         unheard.await.unwrap();
         assert_eq!(rig.audit().await, 2);
+    });
+}
+
+/// Without security there is no other token to turn to.
+#[test]
+fn a_stamp_from_the_end_of_time_does_not_stop_the_writers_of_an_insecure_cluster() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        tuning.host.marks_for = 8 * SECOND;
+        let (rig, env) = (Rig::start(&world, tuning, 1).await, world.env());
+        let other = rig.client.create_stream("other", 1, Default::default()).await.unwrap();
+        let Segment { id: segment, container, .. } = other.map().await.unwrap().segments[0];
+        let address = rig.deployment.host_addresses().swap_remove(0);
+        let host = Peer::new(&env, address, PeerSettings { cluster: None, patience: AGES });
+        for (writer, stamp) in (0..).zip([u64::MAX, u64::MAX - 1000, u64::MAX / 2, u64::MAX].map(Timestamp)) {
+            let event = Event::encode(&mut BytesMut::new(), b"", b"", stamp).unwrap().encoded().clone();
+            let source = Source::Writer(Sequenced {
+                writer: WriterId::Anonymous([writer; 16]),
+                previous: Sequence(0),
+                first: Sequence(1),
+                last: Sequence(1),
+                acknowledged: Sequence(0),
+                oldest_stamp: stamp,
+                newest_stamp: stamp,
+            });
+            let bytes = event.len() as u32;
+            let appends = vec![Append { container, segment, bytes, source, caller: Default::default() }];
+            let write = Write { relayed: true, from_relay: false, leisure_ms: 0, appends };
+            host.call_with(&write, &[event]).await.unwrap();
+            for _ in 0..2 {
+                world.sleep(20 * SECOND).await;
+                rig.deployment.finish("an honest write", rig.write(1, 0)).await;
+            }
+        }
+        assert!(world.count("silent_token_expired") > 0);
     });
 }

@@ -5,9 +5,11 @@
 //!
 //! A client can put any stamp on an append. But an anonymous writer uses one token for all its life, so each token has
 //! its own writers and its own `forgotten`. A false stamp can therefore affect no one but the bearers of that token.
+//! Callers without a token cannot be given another, so they must never be able to use up all the stamps.
 
 use std::collections::BTreeMap;
 use std::iter::repeat_n;
+use std::time::Duration;
 
 use anabranch_model::{CallerId, ClientId, SegmentId, Sequence, StreamId, Timestamp, TokenId};
 use anabranch_wire::calls::events::Sequenced;
@@ -18,6 +20,10 @@ use super::{MarkUpdate, WriterMarks};
 use crate::state::holdings::{Holdings, Limit};
 
 type Key = (StreamId, [u8; 16]);
+
+/// No clock shows a later time than this. Beyond it, stamps without a token go forward by `MAX_STEP` at a time.
+const LAST_TRUE_STAMP: Timestamp = Timestamp(u64::MAX / 2);
+const MAX_STEP: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct AnonymousWriters {
@@ -55,7 +61,8 @@ impl AnonymousWriters {
         &self.held
     }
 
-    /// The mark to judge `append` by, or `None` if one that would have shown it to be a repeat may be gone.
+    /// The mark to judge `append` by, or `None` if one that would have shown it to be a repeat may be gone. It is
+    /// also `None` for a stamp that is too far ahead to be taken.
     pub fn mark_for(
         &self,
         caller: CallerId,
@@ -63,6 +70,11 @@ impl AnonymousWriters {
         segment: SegmentId,
         append: &Sequenced,
     ) -> Option<Sequence> {
+        let newest = append.newest_stamp.max(append.oldest_stamp);
+        let is_leap = newest > LAST_TRUE_STAMP && Some(newest - MAX_STEP) > self.forgotten(caller).max(Some(LAST_TRUE_STAMP));
+        if is_leap && caller == CallerId::default() {
+            return None;
+        }
         let writer = self.tokens.get(&caller).and_then(|token| token.writers.get(&key));
         let acknowledged = writer.map_or(Sequence(0), |writer| writer.marks.acknowledged);
         let is_checkable = Some(append.oldest_stamp) > self.forgotten(caller) || append.first <= acknowledged;
