@@ -7,10 +7,18 @@ use anabranch_model::{ClientId, Error, QuotaTable, Resource, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+/// Each writer and shadow is in every snapshot, at some 40 to 60 bytes. A log server must keep room for two snapshots
+/// of each of its logs, so a container holds one of each kind for this much of a server's budget.
+const BUDGET_BYTES_PER_ENTRY: u64 = 2000;
+/// A server whose disk has filled early may report next to no budget, and that must not stop ordinary work.
+const MIN_ENTRIES: u64 = 4000;
+
 /// What a container may hold, in total and for each client.
 pub(crate) struct Limits {
     pub max_writers: usize,
     pub max_shadows: usize,
+    /// Of the fullest server that has the container's log.
+    pub budget_bytes: u64,
     pub quotas: Option<watch::Receiver<Arc<QuotaTable>>>,
 }
 
@@ -26,9 +34,10 @@ pub(crate) struct Limit {
 impl Limits {
     pub fn of(&self, client: ClientId, resource: Resource) -> Limit {
         let total = if resource == Resource::Shadows { self.max_shadows } else { self.max_writers };
+        let total = (total as u64).min((self.budget_bytes / BUDGET_BYTES_PER_ENTRY).max(MIN_ENTRIES));
         let quotas = self.quotas.as_ref().filter(|_| client != ClientId::default());
         let quota = quotas.map(|quotas| quotas.borrow().limit(client, resource));
-        Limit { resource, total: total as u64, quota }
+        Limit { resource, total, quota }
     }
 }
 
@@ -67,7 +76,7 @@ impl Holdings {
     /// which leaves room for those that hold less.
     pub fn require_room(&self, client: ClientId, Limit { resource, total, quota }: Limit) -> Result<()> {
         let (held, free) = (self.of(client), total.saturating_sub(self.total));
-        let advice = "free some, or give its host more --memory";
+        let advice = "free some, or give its host more --memory and its log servers more --budget";
         match quota {
             Some(limit) if held >= limit => Err(Error::OverQuota { resource, limit }),
             _ if free == 0 => {

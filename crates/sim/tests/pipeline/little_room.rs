@@ -7,6 +7,7 @@ use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_storage::file_store::Conditions;
 use anabranch_wire::calls::events::MAX_APPEND_BYTES;
 use anabranch_world::World;
+use futures::future::try_join_all;
 
 use crate::rig::{AGES, Rig, SECOND};
 
@@ -137,5 +138,44 @@ fn a_backlog_that_is_larger_than_the_cache_is_not_read_again_for_every_entry() {
         };
         rig.deployment.require("an empty backlog", has_drained).await;
         assert!(world.count("entry_fetched") > 0);
+    });
+}
+
+async fn with_a_budget_that_is_small_beside_the_hosts_memory(world: &World, segments: u32) -> Rig {
+    let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+    (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (8 << 20, 256 << 10);
+    (tuning.host.object_bytes, tuning.host.tier_after) = (256 << 10, SECOND);
+    Rig::start(world, tuning, segments).await
+}
+
+/// Each request over HTTP is such a writer.
+#[test]
+fn short_lived_writers_do_not_grow_a_snapshot_that_the_log_cannot_hold() {
+    World::run(0, async |world| {
+        let rig = with_a_budget_that_is_small_beside_the_hosts_memory(&world, 1).await;
+        let write = async || rig.stream.writer().write("key", "").await?.await;
+        for round in 0..300 {
+            let writes = try_join_all((0..1000).map(|_| write()));
+            rig.deployment.finish(&format!("round {round}"), writes).await;
+        }
+    });
+}
+
+#[test]
+fn open_transactions_do_not_grow_a_snapshot_that_the_log_cannot_hold() {
+    World::run(0, async |world| {
+        let rig = with_a_budget_that_is_small_beside_the_hosts_memory(&world, 1000).await;
+        let mut open = Vec::new();
+        let mut fill = async || {
+            let mut transaction = rig.client.begin(AGES).await?;
+            for key in 0..4000_u32 {
+                transaction.write(&rig.stream, key.to_le_bytes(), "").await?;
+            }
+            let flushed = transaction.flush().await;
+            open.push(transaction);
+            Ok(flushed)
+        };
+        while rig.deployment.finish("a transaction, or its refusal", fill()).await.is_ok() {}
+        rig.deployment.finish("writing", rig.write(2 * EVENTS, 10 * FILLER_BYTES)).await;
     });
 }

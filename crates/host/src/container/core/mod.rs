@@ -94,7 +94,7 @@ impl Core {
         let mut core = Self {
             id,
             voucher_key,
-            limits: Limits { max_writers: settings.max_writers, max_shadows: settings.max_shadows, quotas },
+            limits: Limits { max_writers: settings.max_writers, max_shadows: settings.max_shadows, budget_bytes: room.budget_bytes, quotas },
             env: env.clone(),
             settings: settings.clone(),
             standing: Standing::Serving,
@@ -307,6 +307,9 @@ impl Core {
         self.window.note_durable(progress.acknowledged, now);
         self.note_quorum(progress.has_quorum);
         self.largest_event_bytes = Some(progress.room.largest_event_bytes).filter(|bytes| *bytes > 0);
+        if progress.room.budget_bytes > 0 {
+            self.limits.budget_bytes = progress.room.budget_bytes;
+        }
 
         self.update_throttle(now, progress.room);
         while let Some((lane, pending)) =

@@ -66,7 +66,7 @@ impl Bench {
 
     fn limits(&self) -> Limits {
         let quotas = Some(tokio::sync::watch::channel(self.quotas.clone().into()).1);
-        Limits { max_writers: MAX_HELD, max_shadows: MAX_HELD, quotas }
+        Limits { max_writers: MAX_HELD, max_shadows: MAX_HELD, budget_bytes: u64::MAX, quotas }
     }
 
     fn append(&mut self, segment: u64, source: Source, events: &[u8]) -> Result<Outcome> {
