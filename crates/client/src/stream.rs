@@ -6,8 +6,8 @@ use anabranch_model::{
     Error, Position, Result, StreamId, StreamMap, StreamName, StreamSettings, WriterGeneration,
 };
 use anabranch_wire::calls::control::{
-    ConfigureStream, DeleteStream, DescribeStream, GetHead, OpenStream, Scale, ScalePlan, StreamDescription,
-    TakeCut,
+    ConfigureStream, DeleteStream, DescribeStream, GetHead, NewRequestId, OpenStream, Scale, ScalePlan,
+    StreamDescription, TakeCut,
 };
 
 use crate::append::{Atlas, Name};
@@ -100,8 +100,28 @@ impl Stream {
         Ok(description)
     }
 
+    /// Replaces all its settings.
     pub async fn configure(&self, settings: StreamSettings) -> Result<()> {
-        self.hosts().change(|request_id| ConfigureStream { request_id, stream: self.id(), settings }).await
+        let request =
+            |request_id| ConfigureStream { request_id, stream: self.id(), settings, replaces: None };
+        self.hosts().change(request).await
+    }
+
+    /// Changes some of its settings. If someone else changes any meanwhile, `change` is applied again, to theirs.
+    pub async fn change_settings<E: From<Error>>(
+        &self,
+        mut change: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
+    ) -> Result<(), E> {
+        loop {
+            let current = self.describe().await?.summary.settings;
+            let (settings, request_id) = (change(current)?, self.hosts().query(&NewRequestId).await?);
+            let request =
+                ConfigureStream { request_id, stream: self.id(), settings, replaces: Some(current) };
+            match self.hosts().change_as_given(&request).await {
+                Err(Error::Superseded) => {}
+                settled => return Ok(settled?),
+            }
+        }
     }
 
     /// Splits or merges segments. Writers, readers and open transactions follow by themselves.

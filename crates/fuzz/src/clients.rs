@@ -265,7 +265,7 @@ impl<'a> Scene<'a> {
             }
             7 => positions.push(caller.call(GetHead { stream }).await?),
             8 if caller.dice.one_in(4) => caller.call(DeleteStream { request_id, stream }).await?,
-            8..11 => caller.call(ConfigureStream { request_id, stream, settings }).await?,
+            8..11 => caller.call(ConfigureStream { request_id, stream, settings, replaces: None }).await?,
             11..14 => {
                 let streams = vec![stream; caller.dice.pick(&[1, 1, 0, 2])];
                 positions.extend(caller.call(TakeCut { streams }).await?.positions);

@@ -154,7 +154,7 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
         }
         Action::Configure { stream, changes } => {
             let stream = open(stream).await?;
-            stream.configure(changes.apply(stream.describe().await?.summary.settings)?).await?;
+            stream.change_settings(|settings| changes.apply(settings)).await?;
             stream
         }
         Action::Scale { stream, segments, seal, into } => {

@@ -24,6 +24,19 @@ fn a_stream_is_created_configured_and_deleted() {
 }
 
 #[test]
+fn commands_that_configure_different_things_at_once_all_have_their_way() {
+    let shell = Shell::with_streams(&["s"]);
+    for round in 1..=10 {
+        let changes = [format!("--retain-for {round}h"), format!("--retain-bytes {round}GB")];
+        for mut command in changes.map(|change| shell.start(&format!("stream configure s {change}"))) {
+            assert!(command.0.wait().unwrap().success());
+        }
+        let listed = shell.run("stream list");
+        assert!(listed.contains(&format!("{round}h or {round}.0 GB")), "{listed}");
+    }
+}
+
+#[test]
 fn a_scale_with_a_gap_or_an_overlap_changes_nothing() {
     let shell = Shell::with_streams(&["s"]);
     let first = shell.json("stream describe s")[0]["active"][0].clone();

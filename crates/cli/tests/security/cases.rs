@@ -244,7 +244,7 @@ impl Scene {
             (Request::of(TakeCut { streams: vec![stream] }), READERS),
             (Request::of(ListStreams), Holder::ALL),
             (Request::of(NewRequestId), Holder::ALL),
-            (Request::of(ConfigureStream { request_id, stream, settings }), ADMINS),
+            (Request::of(ConfigureStream { request_id, stream, settings, replaces: None }), ADMINS),
             (Request::of(Scale { request_id, stream, plan: ScalePlan::To(3) }), ADMINS),
             (Request::of(DeleteStream { request_id, stream }), ADMINS),
         ]

@@ -143,9 +143,11 @@ impl Leader {
     }
 
     pub(super) fn configure_stream(&mut self, Inbound { request, responder, .. }: Inbound<ConfigureStream>) {
-        let ConfigureStream { request_id, stream, settings } = request;
+        let ConfigureStream { request_id, stream, settings, replaces } = request;
         let result = self.once_on_stream(request_id, stream, Some(StreamPart::Settings), |leader| {
-            leader.state().streams.admit_configure(stream, settings, &leader.around.settings.limits)
+            let streams = &leader.state().streams;
+            streams.get(stream)?.require_settings(replaces)?;
+            streams.admit_configure(stream, settings, &leader.around.settings.limits)
         });
         self.journal.answer(responder, result);
     }

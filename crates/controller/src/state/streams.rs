@@ -107,6 +107,11 @@ impl Stream {
         self.steps_left == 0
     }
 
+    /// Settings that were made from earlier ones would undo whatever has changed since.
+    pub fn require_settings(&self, expected: Option<StreamSettings>) -> Result<()> {
+        expected.is_none_or(|expected| expected == self.settings).then_some(()).ok_or(Error::Superseded)
+    }
+
     pub fn may_scale(&self) -> bool {
         self.is_published() && self.plan.is_none()
     }

@@ -67,6 +67,22 @@ fn a_late_configuration_does_not_bring_back_a_short_retention() {
 }
 
 #[test]
+fn administrators_that_change_different_settings_at_once_do_not_undo_each_other() {
+    run(1, 1, async |Cluster { client, .. }| {
+        let stream = client.create_stream("payments", 1, retaining(1)).await.unwrap();
+        let change = |edit: fn(&mut Retention)| {
+            stream.change_settings(move |mut settings| {
+                edit(&mut settings.retention);
+                Result::<_>::Ok(settings)
+            })
+        };
+        futures::try_join!(change(|it| it.age = None), change(|it| it.bytes = Some(1 << 40))).unwrap();
+        let retention = stream.describe().await.unwrap().summary.settings.retention;
+        assert_eq!(retention, Retention { age: None, bytes: Some(1 << 40) });
+    });
+}
+
+#[test]
 fn a_late_copy_is_harmless_under_a_new_leader_and_after_its_outcome_is_forgotten() {
     for fate in Fate::ALL {
         run(1, 2, async |cluster| {

@@ -75,7 +75,11 @@ pub async fn configure(target: Target, id: GivenId, body: Received) -> Answer<St
     let id = id.bound_to(&body.bytes);
     let settings = body.json::<Settings>()?.get()?;
     let stream = target.open().await?.id();
-    target.caller.client.change(id, |request_id| ConfigureStream { request_id, stream, settings }).await?;
+    target
+        .caller
+        .client
+        .change(id, |request_id| ConfigureStream { request_id, stream, settings, replaces: None })
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -94,7 +94,12 @@ impl Core {
         let mut core = Self {
             id,
             voucher_key,
-            limits: Limits { max_writers: settings.max_writers, max_shadows: settings.max_shadows, budget_bytes: room.budget_bytes, quotas },
+            limits: Limits {
+                max_writers: settings.max_writers,
+                max_shadows: settings.max_shadows,
+                budget_bytes: room.budget_bytes,
+                quotas,
+            },
             env: env.clone(),
             settings: settings.clone(),
             standing: Standing::Serving,

@@ -71,7 +71,8 @@ impl AnonymousWriters {
         append: &Sequenced,
     ) -> Option<Sequence> {
         let newest = append.newest_stamp.max(append.oldest_stamp);
-        let is_leap = newest > LAST_TRUE_STAMP && Some(newest - MAX_STEP) > self.forgotten(caller).max(Some(LAST_TRUE_STAMP));
+        let is_leap = newest > LAST_TRUE_STAMP
+            && Some(newest - MAX_STEP) > self.forgotten(caller).max(Some(LAST_TRUE_STAMP));
         if is_leap && caller == CallerId::default() {
             return None;
         }

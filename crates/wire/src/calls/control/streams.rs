@@ -80,6 +80,8 @@ pub struct ConfigureStream {
     pub request_id: RequestId,
     pub stream: StreamId,
     pub settings: StreamSettings,
+    /// The settings that these were made from, if any. The request is superseded if the stream now has others.
+    pub replaces: Option<StreamSettings>,
 }
 
 /// Deletes its groups too. Deleting a deleted stream succeeds.
