@@ -184,7 +184,6 @@ impl<'a> Scene<'a> {
     }
 
     async fn transact(&mut self) -> Option<()> {
-        let request_id = self.request_id;
         let Self { caller, receipt, .. } = self;
         let (attempt, txn, timeout) = (Attempt(self.calls), self.txn, 10 * SECOND);
         let (member, round) = caller.dice.pick(&[(false, None), (true, None), (true, Some(1))]);
@@ -200,7 +199,10 @@ impl<'a> Scene<'a> {
         receipt.advances = Vec::from_iter(advancing.map(|member| Advance { member, from, to }));
         let voucher = self.calls.is_multiple_of(2).then(|| self.vouchers.values().copied().sum());
         let enlisted = match caller.dice.below(12) {
-            0 => return caller.call(Renew { request_id, txn, timeout }).await,
+            0 => {
+                let request_id = self.request_id().await;
+                return self.caller.call(Renew { request_id, txn, timeout }).await;
+            }
             1 => return caller.call(HandIn { txn, receipt: receipt.clone(), voucher }).await,
             2 => return caller.call(Abort { txn }).await,
             3 => return caller.call(GetOutcome { txn }).await.map(drop),

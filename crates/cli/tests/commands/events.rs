@@ -116,7 +116,8 @@ fn a_follower_gets_new_events_and_ends_quietly_when_its_pipe_is_closed() {
 fn an_oversized_event_stops_the_writing_and_keeps_what_came_before() {
     let shell = Shell::with_streams(&["s"]);
     let input = format!("before\n{}\nafter\n", "x".repeat(MAX_PAYLOAD_BYTES + 1));
-    shell.fails(
+    shell.fails_with(
+        &[4],
         input,
         "write s",
         "event 2 (all before it are stored): a payload of 8388609 bytes is over the limit",
@@ -140,6 +141,6 @@ fn every_command_says_so_when_no_cluster_is_running() {
     let port = Port::reserve().unwrap();
     let shell = Shell::at(port.address());
     for words in ["status", "stream list", "write s", "read s", "cut s", "txn list", "group list"] {
-        shell.fails("", words, &format!("no host answers at {}", port.address()));
+        shell.fails_with(&[3], "", words, &format!("no host answers at {}", port.address()));
     }
 }

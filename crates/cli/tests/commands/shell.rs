@@ -70,11 +70,21 @@ impl Shell {
         self.run(&format!("{words} --json")).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
+    /// The command is refused, or misused.
     #[track_caller]
     pub fn fails(&self, input: impl AsRef<[u8]>, words: &str, saying: &str) {
+        self.fails_with(&[1, 2], input, words, saying);
+    }
+
+    #[track_caller]
+    pub fn fails_with(&self, codes: &[i32], input: impl AsRef<[u8]>, words: &str, saying: &str) {
         let output = self.output(input.as_ref(), words);
         let said = String::from_utf8_lossy(&output.stderr);
-        assert!(matches!(output.status.code(), Some(1..=4)), "{words}: {}: {said}", output.status);
+        assert!(
+            output.status.code().is_some_and(|it| codes.contains(&it)),
+            "{words}: {}: {said}",
+            output.status
+        );
         assert!(said.contains(saying) && output.stdout.is_empty(), "{words}: {said}");
     }
 

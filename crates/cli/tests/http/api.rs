@@ -180,6 +180,10 @@ fn an_append_finds_the_new_stream_that_has_taken_a_name() {
         assert_eq!(data(&administering.succeeds("GET /s/events", "")), [life]);
         administering.succeeds("DELETE /s", "");
     }
+    // Without a generation, only the old stream's refusal tells the host that the name has passed on.
+    administering.succeeds("POST", r#"{"name": "s"}"#);
+    writing.succeeds("POST /s/events", "third");
+    assert_eq!(data(&administering.succeeds("GET /s/events", "")), ["third"]);
 }
 
 /// An append that arrives once its owner knows of the loss is turned away. An earlier one is in the log, and in doubt.

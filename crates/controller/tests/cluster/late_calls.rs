@@ -102,6 +102,15 @@ fn a_late_copy_is_harmless_under_a_new_leader_and_after_its_outcome_is_forgotten
 }
 
 #[test]
+fn the_repeat_of_a_creation_gets_the_stream_that_it_made() {
+    with_gateway(async |_, gateway, _| {
+        let create = gateway.client.create_stream("refunds", 1, Default::default());
+        let (copy, stream) = gateway.copy::<CreateStream, _>(Fate::Answered, create).await;
+        assert_eq!(gateway.deliver(&copy).await.unwrap().stream, stream.unwrap().id());
+    });
+}
+
+#[test]
 fn a_late_deletion_of_a_group_spares_its_next_life() {
     for_each_fate(async |cluster, gateway, stream, fate| {
         stream.worker("scoring", named("ann")).await.unwrap().leave().await.unwrap();

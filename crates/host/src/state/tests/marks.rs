@@ -96,7 +96,7 @@ fn a_writer_costs_one_mark_however_many_segments_it_has_written_to() {
     for number in 1..=100 {
         assert_eq!(bench.offer(number, send(number)), (mark(number), true));
     }
-    assert!(codec::encode(bench.state.marks()).len() - bytes_before < 32);
+    assert!(codec::encode(bench.state.marks()).len() - bytes_before < 28);
     assert_eq!(bench.offer(7, send(7)), (mark(99), false), "a late copy is still known for a repeat");
 }
 
