@@ -412,6 +412,7 @@ impl State {
         let own = self.groups.groups.iter().filter(|(_, group)| group.bill.owner == *owner);
         for name in own.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
             self.remove_members(&name, AbortReason::MemberReplaced);
+            self.requests.fence(Subject::Group(name.clone(), None));
             if deletes {
                 self.delete_group(&name);
             }

@@ -233,6 +233,29 @@ fn a_late_join_does_not_bring_back_a_deleted_group() {
 }
 
 #[test]
+fn a_late_join_does_not_bring_back_a_group_of_a_client_that_has_been_freed() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap().id();
+        let ann = Caller::new(cluster, "ann", &[(Right::Read, "payments")]).await;
+        let join = async |member: &str| JoinGroup {
+            request_id: ann.request_id().await,
+            group: "scoring".parse().unwrap(),
+            stream,
+            member: member.parse().unwrap(),
+            start: None,
+            timeout: 60 * SECOND,
+        };
+        ann.call(&join("first").await).await.unwrap();
+        let late = join("second").await;
+        let (request_id, name) = (client.request_id().await.unwrap(), "ann".parse().unwrap());
+        let free = FreeClient { request_id, client: name, tokens: 0, deletes_groups: true };
+        cluster.peer(&cluster.leader().await).call(&free).await.unwrap();
+        assert_eq!(ann.call(&late).await, Err(Error::Superseded));
+        assert_eq!(client.groups().await.unwrap(), []);
+    });
+}
+
+#[test]
 fn a_client_that_may_read_nothing_can_neither_supersede_a_join_nor_answer_for_it() {
     run(1, 1, async |cluster @ Cluster { client, .. }| {
         let stream = client.create_stream("payments", 1, Default::default()).await.unwrap().id();
