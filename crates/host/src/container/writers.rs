@@ -44,7 +44,8 @@ impl Container {
     }
 
     /// A client can make any number of these calls, so they keep out of the log's reserve, as its appends do.
+    /// A refusal waits for the log too, since an owner that has been replaced may not know that room has been made.
     async fn for_client<T>(&self, act: impl FnOnce(&mut Core) -> Result<T>) -> Result<T> {
-        self.durably(Urgency::Data, |core| core.require_room_for_data().and_then(|()| act(core))).await
+        self.durably(Urgency::Data, |core| core.require_room_for_data().map(|()| act(core))).await?
     }
 }

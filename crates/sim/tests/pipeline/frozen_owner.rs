@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use anabranch_client::{Event, Writer};
-use anabranch_model::{Segment, Sequence, WriterId, WriterName};
+use anabranch_model::{Segment, Sequence, WriterGeneration, WriterId, WriterName, WritersRevision};
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_wire::calls::control::HostStatus;
-use anabranch_wire::calls::events::{Append, Outcome, Sequenced, Source, Write, Written};
+use anabranch_wire::calls::events::{
+    Append, ChangeWriter, Outcome, Sequenced, Source, Write, WriterChange, Written,
+};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 use bytes::BytesMut;
@@ -155,5 +157,34 @@ fn an_owner_that_has_been_replaced_does_not_call_a_writer_forgotten_that_it_neve
         world.heal();
         let outcomes = answer.await.unwrap().outcomes;
         assert!(matches!(&outcomes[..], [Outcome::Failed(error)] if !error.is_refusal()), "{outcomes:?}");
+    });
+}
+
+#[test]
+fn an_owner_that_has_been_replaced_does_not_refuse_a_writer_for_which_room_has_been_made() {
+    World::run(1, |world| async move {
+        let mut tuning = Tuning::default();
+        tuning.host.max_writers = 1;
+        let rig = Rig::start(&world, tuning, 1).await;
+        rig.stream.named_writer("old").await.unwrap();
+        let Segment { id: segment, container, .. } = rig.stream.map().await.unwrap().segments[0];
+        let hosts = rig.client.status().await.unwrap().hosts;
+        let owns = |host: &&HostStatus| host.containers.iter().any(|it| it.container == container);
+        let HostStatus { name, address, .. } = hosts.iter().find(owns).unwrap();
+        let former = world.node(name.as_str());
+        former.pause();
+        rig.deployment.cluster.processes().iter().for_each(|other| world.cut(&former, &other.node));
+        rig.deployment.finish("forgetting", rig.stream.forget_writer("old")).await;
+
+        let host = Peer::new(&world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES });
+        let change = WriterChange::Register { generation: WriterGeneration(3), seen: WritersRevision(2) };
+        let (client, name) = (Default::default(), WriterName::of("new"));
+        let answer = host.call(&ChangeWriter { relayed: true, container, segment, client, name, change });
+        world.sleep(SECOND).await;
+        former.resume();
+        world.sleep(SECOND / 10).await;
+        world.heal();
+        let error = answer.await.unwrap_err();
+        assert!(!error.is_refusal(), "{error}");
     });
 }
