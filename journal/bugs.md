@@ -155,6 +155,17 @@ An independent check found the first four. The decisions are in [stuck-without-a
 - An HTTP body that found no room was cut off, so its sender could see a reset in place of a 503. Found by the new test of quotas. The earlier test accepted a closed connection as an answer.
 - A commit whose carry was refused would have been aborted as having a false receipt, whatever the cause. An event that is too large now has a reason of its own; `a_commit_is_aborted_with_the_reason_if_the_log_has_become_too_small_to_carry_one`.
 
+## Found by a hostile review of administrative calls
+
+- Two `anabranch stream configure` commands at once undid each other, in 7 of 10 tries, and so could bring back a short retention. The command read the settings, changed one and wrote them all, and a request id orders only the write.
+  It now names the settings that it read. `administrators_that_change_different_settings_at_once_do_not_undo_each_other` and `commands_that_configure_different_things_at_once_all_have_their_way`. Our racing administrators all used the library's call that replaces every setting.
+- Honest writers could stop a container with a small `--budget`. Its limits on writers and shadows followed the host's memory, so their snapshot filled the log: 110,000 short-lived writers did it at 8 MiB, and every HTTP request without a name is such a writer.
+  `short_lived_writers_do_not_grow_a_snapshot_that_the_log_cannot_hold` and its neighbour. The tests with many writers had large logs, and those with small logs had few writers.
+- Without security, one append with the last possible stamp stopped a container's anonymous writers for good, once it had been dropped. The advice was to use another token, and there are none.
+  `a_stamp_from_the_end_of_time_does_not_stop_the_writers_of_an_insecure_cluster`. Every test of false stamps had tokens, and the fuzzer does not wait the hour after which a stamp is dropped.
+- An owner that had been replaced refused to open a named writer, for want of room that its successor had made. `an_owner_that_has_been_replaced_does_not_refuse_a_writer_for_which_room_has_been_made`. The same had been mended for appends, and no test had both a full container and a replaced owner.
+- A join that had been given up could bring back a group after its client was freed. `a_late_join_does_not_bring_back_a_group_of_a_client_that_has_been_freed`. Freeing was ordered against other requests to free, and not against those about the things that it removes.
+
 ## Found by delivering calls again in the simulator
 
 The [`redelivery` scenario](simulator.md#the-redelivery-scenario) was written after the first late calls were reported. The `pipeline` scenario had missed that whole class for two reasons. A simulated

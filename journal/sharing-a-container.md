@@ -27,7 +27,8 @@ Three details were needed.
 - **Tokens come and go.** A token with no writers is folded into one stamp for the container, but only once the host's clock has passed its stamp by `--marks-for`. A token that lied keeps about 30 bytes,
   and only an administrator can make tokens.
 
-Without security all callers count as one, as they did before.
+Without security all callers count as one, and cannot be given another token. So for them a stamp beyond half of the range, which is 290,000 years away, is taken only if it is within a day
+of that point or of the forgotten stamp. A fixed ceiling would not do, since a false stamp at the ceiling would leave none above it.
 
 ## Quotas
 
@@ -42,4 +43,5 @@ One token registered 400,000 named writers in a second, and so blocked every oth
 ## What is left
 
 The pieces that a scale copies from open shadows are never refused, since commits need them. They count towards a container's total and against no client, so they can fill it until their
-transactions end. And the totals follow a host's memory, not its log servers' budgets, so on a small budget a container that is full of writers and shadows can have a snapshot too large for its log.
+transactions end. The totals follow the log servers' budget as well as the host's memory, but not the number of containers that share a server. With one of each kind for every 2 KB,
+we estimate a full container's snapshot at 6% of the budget, and up to a quarter if every shadow is in 32 parts.
