@@ -201,7 +201,6 @@ impl<'a> Scene<'a> {
     }
 
     async fn transact(&mut self) -> Option<()> {
-        let request_id = self.request_id;
         let Self { caller, receipt, .. } = self;
         let (attempt, txn, timeout) = (Attempt(self.calls), self.txn, 10 * SECOND);
         let (member, round) = caller.dice.pick(&[(false, None), (true, None), (true, Some(1))]);
@@ -217,7 +216,10 @@ impl<'a> Scene<'a> {
         receipt.advances = Vec::from_iter(advancing.map(|member| Advance { member, from, to }));
         let voucher = self.vouchers.values().copied().sum();
         let enlisted = match caller.dice.below(12) {
-            0 => return caller.call(Renew { request_id, txn, timeout }).await,
+            0 => {
+                let request_id = self.request_id().await;
+                return self.caller.call(Renew { request_id, txn, timeout }).await;
+            }
             1 => return caller.call(HandIn { txn, receipt: receipt.clone(), voucher }).await,
             2 => return caller.call(Abort { txn }).await,
             3 => return caller.call(GetOutcome { txn }).await.map(drop),
@@ -284,7 +286,7 @@ impl<'a> Scene<'a> {
             }
             7 => positions.push(caller.call(GetHead { stream }).await?),
             8 if caller.dice.one_in(4) => caller.call(DeleteStream { request_id, stream }).await?,
-            8..11 => caller.call(ConfigureStream { request_id, stream, settings }).await?,
+            8..11 => caller.call(ConfigureStream { request_id, stream, settings, replaces: None }).await?,
             11..14 => {
                 let streams = vec![stream; caller.dice.pick(&[1, 1, 0, 2])];
                 positions.extend(caller.call(TakeCut { streams }).await?.positions);

@@ -67,6 +67,22 @@ fn a_late_configuration_does_not_bring_back_a_short_retention() {
 }
 
 #[test]
+fn administrators_that_change_different_settings_at_once_do_not_undo_each_other() {
+    run(1, 1, async |Cluster { client, .. }| {
+        let stream = client.create_stream("payments", 1, retaining(1)).await.unwrap();
+        let change = |edit: fn(&mut Retention)| {
+            stream.change_settings(move |mut settings| {
+                edit(&mut settings.retention);
+                Result::<_>::Ok(settings)
+            })
+        };
+        futures::try_join!(change(|it| it.age = None), change(|it| it.bytes = Some(1 << 40))).unwrap();
+        let retention = stream.describe().await.unwrap().summary.settings.retention;
+        assert_eq!(retention, Retention { age: None, bytes: Some(1 << 40) });
+    });
+}
+
+#[test]
 fn a_late_copy_is_harmless_under_a_new_leader_and_after_its_outcome_is_forgotten() {
     for fate in Fate::ALL {
         run(1, 2, async |cluster| {
@@ -83,6 +99,15 @@ fn a_late_copy_is_harmless_under_a_new_leader_and_after_its_outcome_is_forgotten
             assert_eq!(stream.describe().await.unwrap().summary.settings, retaining(2));
         });
     }
+}
+
+#[test]
+fn the_repeat_of_a_creation_gets_the_stream_that_it_made() {
+    with_gateway(async |_, gateway, _| {
+        let create = gateway.client.create_stream("refunds", 1, Default::default());
+        let (copy, stream) = gateway.copy::<CreateStream, _>(Fate::Answered, create).await;
+        assert_eq!(gateway.deliver(&copy).await.unwrap().stream, stream.unwrap().id());
+    });
 }
 
 #[test]
@@ -204,6 +229,29 @@ fn a_late_join_does_not_bring_back_a_deleted_group() {
         gateway.client.delete_group("scoring").await.unwrap();
         gateway.deliver(&copy).await.unwrap_err();
         assert_eq!(cluster.client.groups().await.unwrap(), []);
+    });
+}
+
+#[test]
+fn a_late_join_does_not_bring_back_a_group_of_a_client_that_has_been_freed() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap().id();
+        let ann = Caller::new(cluster, "ann", &[(Right::Read, "payments")]).await;
+        let join = async |member: &str| JoinGroup {
+            request_id: ann.request_id().await,
+            group: "scoring".parse().unwrap(),
+            stream,
+            member: member.parse().unwrap(),
+            start: None,
+            timeout: 60 * SECOND,
+        };
+        ann.call(&join("first").await).await.unwrap();
+        let late = join("second").await;
+        let (request_id, name) = (client.request_id().await.unwrap(), "ann".parse().unwrap());
+        let free = FreeClient { request_id, client: name, tokens: 0, deletes_groups: true };
+        cluster.peer(&cluster.leader().await).call(&free).await.unwrap();
+        assert_eq!(ann.call(&late).await, Err(Error::Superseded));
+        assert_eq!(client.groups().await.unwrap(), []);
     });
 }
 
