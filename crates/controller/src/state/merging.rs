@@ -22,10 +22,11 @@ pub(super) struct Merging {
     pub began: Timestamp,
     pub attempts: Vec<Attempt>,
     pub decided: Uptime,
-    pub merges_left: usize,
+    /// Its merges, and the publications of their epochs. Until those, no reader can reach all of it.
+    pub steps_left: usize,
     /// Those of its streams that were open at the decision.
     pub open_streams: BTreeSet<StreamId>,
-    /// The merges and publications in those that the answer is waiting for.
+    /// The steps in those streams, which the answer waits for.
     pub awaited: usize,
 }
 
@@ -52,17 +53,15 @@ impl State {
         let is_new = |piece: &Piece| {
             self.streams.segment(piece.segment).is_some_and(|it| it.created == stream.latest.epoch)
         };
-        let awaits_publication = stream.is_open && !stream.is_published() && pieces.iter().any(is_new);
+        let awaits_publication = !stream.is_published() && pieces.iter().any(is_new);
 
         let (stream, merging) = (self.streams.stream_mut(id), self.transactions.merging_mut(txn));
         stream.pulling += usize::from(has_pulls(pieces));
-        merging.merges_left += 1;
+        let steps = 1 + usize::from(awaits_publication && stream.awaiting_publication.insert(txn));
+        merging.steps_left += steps;
         if stream.is_open {
             merging.open_streams.insert(id);
-            merging.awaited += 1;
-        }
-        if awaits_publication && stream.awaiting_publication.insert(txn) {
-            merging.awaited += 1;
+            merging.awaited += steps;
         }
     }
 
@@ -75,27 +74,28 @@ impl State {
         }
         let txn = pieces[0].shadow.txn;
         self.refund_transaction(txn, PIECE_BYTES * pieces.len() as u64);
+        self.note_step(id, txn);
+    }
+
+    /// For the commits that were waiting for an epoch that has been published, or whose stream is gone everywhere.
+    pub(super) fn note_published(&mut self, id: StreamId, waiting: BTreeSet<TxnId>) {
+        waiting.into_iter().for_each(|txn| self.note_step(id, txn));
+    }
+
+    fn note_step(&mut self, id: StreamId, txn: TxnId) {
         let merging = self.transactions.merging_mut(txn);
-        merging.merges_left -= 1;
+        merging.steps_left -= 1;
         merging.awaited -= usize::from(merging.open_streams.contains(&id));
         self.follow_merging(txn);
     }
 
-    /// For the commits that were waiting for an epoch that has been published, or whose stream has been deleted.
-    pub(super) fn note_published(&mut self, waiting: BTreeSet<TxnId>) {
-        for txn in waiting {
-            self.transactions.merging_mut(txn).awaited -= 1;
-            self.follow_merging(txn);
-        }
-    }
-
     pub(super) fn follow_merging(&mut self, txn: TxnId) {
-        let &mut Merging { merges_left, awaited, decided, .. } = self.transactions.merging_mut(txn);
+        let &mut Merging { steps_left, awaited, decided, .. } = self.transactions.merging_mut(txn);
         if awaited > 0 {
             return;
         }
         self.changes.push(Change::Outcome(txn));
-        if merges_left == 0 {
+        if steps_left == 0 {
             self.end_merging(txn);
             self.changes.push(Change::Merged(self.clock.uptime.since(decided)));
         }

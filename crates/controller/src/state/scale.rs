@@ -144,7 +144,7 @@ impl State {
         if *steps_left == 0 {
             stream.published = Some(stream.latest.clone());
             let waiting = std::mem::take(&mut stream.awaiting_publication);
-            self.note_published(waiting);
+            self.note_published(id, waiting);
             self.changes.push(Change::Stream(id));
         }
     }

@@ -306,7 +306,6 @@ impl State {
             self.queues.push(container, Order::Delete { stream: id });
         }
         self.groups.reading(id).iter().for_each(|group| self.delete_group(group));
-        self.note_published(stream.awaiting_publication);
         self.changes.push(Change::Stream(id));
     }
 

@@ -345,7 +345,7 @@ impl State {
         let bill = self.transactions.bill_mut(txn);
         self.accounts.set(bill, TransactionBytes, outcome_bytes(bill, &attempts) + UNFINISHED_BYTES);
         let (decided, open_streams) = (self.clock.uptime, BTreeSet::new());
-        let merging = Merging { commit, began, attempts, decided, merges_left: 0, open_streams, awaited: 0 };
+        let merging = Merging { commit, began, attempts, decided, steps_left: 0, open_streams, awaited: 0 };
         self.transactions.merging.insert(txn, merging);
     }
 
