@@ -19,10 +19,10 @@ use anabranch_wire::rpc::Call;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::hosts::Hosts;
+use crate::hosts::{Hosts, Probe};
 use crate::stream::StreamState;
 use crate::writer::Buffer;
-use crate::{Credentials, Settings, Stream, Transaction};
+use crate::{Credentials, Settings, Stream, Transaction, transaction};
 
 /// A cluster's client. Clones share its connections, batches and buffer.
 #[derive(Clone)]
@@ -81,13 +81,13 @@ impl Client {
     /// transaction may commit long after `timeout` has passed on your clock. To rule that out, abort it.
     pub async fn begin(&self, timeout: Duration) -> Result<Transaction> {
         let request = Begin { attempt: self.hosts.attempt(), timeout, member: None, round: None };
-        Ok(Transaction::new(&self.hosts, self.hosts.insist(&request).await?))
+        Ok(Transaction::new(&self.hosts, self.hosts.insist_promptly(&request, Probe::Controller).await?))
     }
 
     /// Takes part in a transaction begun elsewhere. It then cannot commit until this part is handed in.
     pub async fn join_transaction(&self, txn: TxnId) -> Result<Transaction> {
         let request = JoinTxn { attempt: self.hosts.attempt(), txn, member: None };
-        Ok(Transaction::new(&self.hosts, self.hosts.insist(&request).await?))
+        Ok(Transaction::new(&self.hosts, self.hosts.insist_promptly(&request, Probe::Gateway).await?))
     }
 
     /// The transactions that have not ended.
@@ -115,6 +115,14 @@ impl Client {
                 error => error.in_doubt(),
             }
         })
+    }
+
+    /// Waits until a transaction has committed, and readers can get all of it without waiting for any merge. While a
+    /// host that it wrote to is down, that takes longer than the commit does. It changes nothing, and is safe to cancel.
+    ///
+    /// It gives [`Error::Aborted`] if the transaction never will commit.
+    pub async fn wait_until_readable(&self, txn: TxnId) -> Result<CommitNumber> {
+        transaction::wait_until_readable(&self.hosts, txn).await
     }
 
     pub async fn abort(&self, txn: TxnId) -> Result<()> {

@@ -11,7 +11,7 @@ use anabranch_wire::calls::control::{
 };
 
 use crate::append::{Atlas, Name};
-use crate::hosts::Hosts;
+use crate::hosts::{Hosts, Probe};
 use crate::writer::{Buffer, Outlet};
 use crate::{NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer};
 
@@ -133,6 +133,12 @@ impl Stream {
     /// Deletes the stream, its events and its groups. No write that begins after this returns is acknowledged.
     pub async fn delete(&self) -> Result<()> {
         self.hosts().change(|request_id| DeleteStream { request_id, stream: self.id() }).await
+    }
+
+    /// One try at [`Stream::map`], which waits for no slow host.
+    pub(crate) async fn refresh_map(&self, probe: Probe) {
+        let map = self.hosts().call_hedged(&OpenStream { name: self.name().clone() }, probe).await;
+        map.ok().filter(|map| map.stream == self.id()).map(|map| self.0.atlas.learn(map));
     }
 
     pub(crate) fn hosts(&self) -> &Arc<Hosts> {

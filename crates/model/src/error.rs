@@ -31,6 +31,8 @@ pub enum Error {
     NotOwner(ContainerId),
     #[error("the log has room for appends of at most {limit_bytes} bytes at present; try again")]
     NoRoom { limit_bytes: u64 },
+    #[error("the stream is being throttled; try again")]
+    Throttled,
 
     #[error("lost the connection to {address} ({reason}); the request may have taken effect")]
     ConnectionLost { address: Address, reason: String },
@@ -118,7 +120,8 @@ impl Error {
             | Self::Unavailable(_)
             | Self::NotLeader
             | Self::NotOwner(_)
-            | Self::NoRoom { .. } => ErrorKind::NotApplied,
+            | Self::NoRoom { .. }
+            | Self::Throttled => ErrorKind::NotApplied,
             Self::ConnectionLost { .. } | Self::Interrupted(_) | Self::Forgotten(_) | Self::Undone(_) => {
                 ErrorKind::Unknown
             }

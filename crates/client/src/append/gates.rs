@@ -117,6 +117,12 @@ impl<L: Copy + Ord> Gates<L> {
         }
     }
 
+    /// Forgets a lane that has left its container.
+    pub fn withdraw(&mut self, container: ContainerId, lane: L) {
+        self.ready.retain(|&(_, other, _)| other != lane);
+        self.held.get_mut(&container).map(|held| held.remove(lane));
+    }
+
     pub fn hurry(&mut self, due: Instant) {
         if !self.ready.is_empty() {
             self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));

@@ -20,9 +20,14 @@ pub use gates::{Dose, Gates};
 pub use pump::Pump;
 pub use registration::{Name, Named};
 
+/// Given a container and how long it has been waited for, gives another to write to if it is late.
+pub type FindHolder<'a> = &'a mut dyn FnMut(ContainerId, Duration) -> Option<ContainerId>;
+
 pub trait Appender: Send + 'static {
     /// When [`Appender::take`] will next have something.
     fn due(&self) -> Option<Instant>;
+    /// Called before each [`Appender::take`], for an appender whose appends can go around a slow container.
+    fn detour(&mut self, _now: Instant, _holder_instead_of: FindHolder) {}
     fn take(&mut self, now: Instant) -> Vec<Parcel>;
     /// Each parcel taken is answered once, in any order.
     fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome);

@@ -3,7 +3,6 @@
 //! Its task exists only while something is unacknowledged. A call holds one container's appends to one stream, so
 //! neither a failed host nor a throttled stream delays the answers of others.
 
-use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,7 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Ticket};
-use crate::hosts::{Awaited, Hosts, Need, Wait};
+use crate::hosts::{Answer, Awaited, Hosts, Need, Wait};
 
 /// A backlog goes in several calls, so that the first is being stored while the next travels.
 const FULL_CALL_BYTES: usize = 1 << 20;
@@ -97,6 +96,7 @@ impl<A: Appender> Pump<A> {
         let hosts = &self.atlas.hosts;
         let mut flights = FuturesUnordered::new();
         let mut later_layout = Fuse::terminated();
+        let (mut alarm, mut alarm_at) = (Fuse::terminated(), None);
         let next_check = |now| hosts.settings.write_deadline.map(|limit| now + limit / CHECKS_PER_DEADLINE);
         let mut check_at = next_check(hosts.env.now());
         loop {
@@ -111,18 +111,16 @@ impl<A: Appender> Pump<A> {
                 later_layout = self.atlas.layout_after(epoch, self.named.as_deref()).boxed().fuse();
             }
             let wake_at = due.into_iter().chain(check_at).min();
-            let alarm = async {
-                match wake_at {
-                    Some(at) => hosts.env.sleep_until(at).await,
-                    None => pending().await,
-                }
-            };
+            if wake_at != alarm_at || alarm.is_terminated() {
+                alarm_at = wake_at;
+                alarm = wake_at.map_or(Fuse::terminated(), |at| hosts.env.sleep_until(at).fuse());
+            }
             tokio::select! {
                 biased;
                 layout = &mut later_layout => self.adopt(layout),
                 Some((tickets, sent, reply)) = flights.next() => self.answer(tickets, sent, reply),
                 () = self.nudge.notified() => {}
-                () = alarm => {}
+                () = &mut alarm => {}
             }
         }
     }
@@ -133,6 +131,10 @@ impl<A: Appender> Pump<A> {
         self.progress.notify_waiters();
         state.running = !(all_landed && state.appender.is_idle());
         let State { appender, running, .. } = &mut *state;
+        let hosts = &self.atlas.hosts;
+        appender.detour(now, &mut |slow, waited| {
+            hosts.holder_instead_of(slow, waited).inspect(|_| hosts.env.count("shadow_detoured"))
+        });
         running.then(|| (appender.take(now), appender.due(), appender.outdated()))
     }
 
@@ -237,22 +239,48 @@ fn call(
     }
     let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;
     let leisure_ms = if is_large { leisure.as_millis().try_into().unwrap_or(u16::MAX) } else { 0 };
+    let timer = appends[0]
+        .shadow()
+        .map(|_| hosts.time_call(appends[0].container, Duration::from_millis(leisure_ms.into())));
     let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
         let call = if leisure_ms > 0 { Peer::call_at_leisure } else { Peer::call_with };
         let write = Write { relayed: route.direct, from_relay: false, leisure_ms, appends };
         (call(&route.peer, &write, body), route)
     });
     Either::Right(async move {
-        let (reply, route) = sent?;
-        let wait = if leisure_ms > 0 { Wait::Expected } else { Wait::Suspicious };
-        let (written, _) = hosts.attend(&route, wait, reply).await?;
-        written.outcomes.iter().find_map(failure).inspect(|error| hosts.note_failed_append(&route, error));
-        Ok(written)
+        let written = async {
+            let (reply, route) = sent?;
+            let wait = if leisure_ms > 0 { Wait::Expected } else { Wait::Suspicious };
+            let (written, _) = hosts.attend(&route, wait, reply).await?;
+            written
+                .outcomes
+                .iter()
+                .find_map(failure)
+                .inspect(|error| hosts.note_failed_append(&route, error));
+            Ok(written)
+        };
+        let written = written.await;
+        if let Some(stop) = timer {
+            stop(&hosts, judge(&written));
+        }
+        written
     })
 }
 
+fn judge(reply: &Result<Written>) -> Answer {
+    let is_throttled = |outcome: &Outcome| match outcome {
+        Outcome::Shadow { throttled, .. } => *throttled,
+        _ => matches!(failure(outcome), Some(Error::Throttled | Error::NoRoom { .. })),
+    };
+    match reply {
+        Ok(written) if written.outcomes.iter().any(is_throttled) => Answer::Throttled,
+        Ok(written) if written.outcomes.iter().all(|outcome| failure(outcome).is_none()) => Answer::Served,
+        _ => Answer::Failed,
+    }
+}
+
 /// Probes are not traffic, or an outage would make every terminal heavy. Transactions are always heavy.
-fn need(first: Ticket, bytes: usize) -> Need {
+fn need(first: Ticket, bytes: usize) -> Need<'static> {
     let container = first.append.container;
     match (first.append.source, first.pass) {
         (Source::Writer(_), Some(_)) => Need::Traffic(container, bytes),

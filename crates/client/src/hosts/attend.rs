@@ -75,7 +75,7 @@ impl Hosts {
     /// Notes that an append has failed, in a call that was answered. Being throttled says nothing against a route.
     pub fn note_failed_append(self: &Arc<Self>, route: &Route, error: &Error) {
         self.waits.record_failure(route, error);
-        if route.direct || !matches!(error, Error::Unavailable(_) | Error::NoRoom { .. }) {
+        if route.direct || !matches!(error, Error::Unavailable(_) | Error::Throttled | Error::NoRoom { .. }) {
             self.note_error(route, error);
         }
     }

@@ -3,12 +3,14 @@
 //! A request is given a [`Route`] here, and `attend` waits for its reply. A small write may go by `datagrams` instead.
 //! Either has `lookout` ask for newer routes when there is cause. Those four files share [`State`], under one lock.
 //! What is in it does no I/O: `routing`, `shortcuts`, `wariness` and `adviser`. The datagram socket is in `post`.
-//! A long wait is logged by `waits`.
+//! A long wait is logged by `waits`. Transactions avoid slow hosts, which `health` finds, with detours and by `hedge`.
 
 mod adviser;
 mod attend;
 mod changes;
 mod datagrams;
+mod health;
+mod hedge;
 mod lookout;
 mod post;
 mod retry;
@@ -32,6 +34,9 @@ use crate::Settings;
 use crate::append::StoreClock;
 use adviser::Adviser;
 pub use attend::Wait;
+use health::Health;
+pub use health::{Answer, LATE_FLOOR};
+pub use hedge::Probe;
 use lookout::FollowedHint;
 use post::Post;
 pub use retry::{Trouble, retry, retry_query};
@@ -63,12 +68,40 @@ struct State {
     wariness: Wariness,
     shortcuts: Shortcuts,
     followed_hint: Option<FollowedHint>,
+    health: Health,
+    /// The last that was slow or failed with a call on a commit's path.
+    slow_gateway: Option<Address>,
+}
+
+impl State {
+    /// A host that has just answered a transaction, and the home if that is one. Failing that, any that is sound.
+    fn gateway(&mut self, except: Option<&Address>, env: &Env) -> Address {
+        let (home, dice) = (self.routing.home(|| env.random()), env.random());
+        let wanted = |host: &Address| Some(host) != except && Some(host) != self.slow_gateway.as_ref();
+        let owners =
+            self.health.prompt(env.now()).into_iter().filter_map(|it| self.routing.supposed_owner(it));
+        let prompt = Vec::from_iter(owners.filter(|host| wanted(host) && !self.routing.has_failed(host)));
+        match prompt.get(dice as usize % prompt.len().max(1)) {
+            Some(&host) if !prompt.contains(&&home) => host.clone(),
+            _ if wanted(&home) => home,
+            _ => self.routing.choose(|host| Some(host) != except && *host != home, dice).unwrap_or(home),
+        }
+    }
+
+    /// Routing has its own rule for leaving a home that gives errors.
+    fn avoid_unless_home(&mut self, gateway: &Address) {
+        if !self.routing.is_home(gateway) {
+            self.slow_gateway = Some(gateway.clone());
+        }
+    }
 }
 
 /// What a request is for.
 #[derive(Clone, Copy)]
-pub enum Need {
+pub enum Need<'a> {
     Controller,
+    /// The controller, through a host that is quick, and not through this one if there is any other.
+    Gateway(Option<&'a Address>),
     /// Not worth a socket to the owner.
     Relay(ContainerId),
     /// Worth one if the container's traffic is heavy, with these bytes counted.
@@ -77,6 +110,7 @@ pub enum Need {
     Owner(ContainerId),
 }
 
+#[derive(Clone)]
 pub struct Route {
     pub peer: Peer,
     /// The peer is taken for the owner. It should refuse rather than relay, so that a mistake is found out.
@@ -107,6 +141,8 @@ impl Hosts {
             wariness: Wariness::default(),
             shortcuts: Shortcuts::default(),
             followed_hint: None,
+            health: Health::default(),
+            slow_gateway: None,
         };
         let (state, waits) = (Mutex::new(state), Waits::new(env));
         let hosts = Arc::new(Self { env: env.clone(), settings, waits, state, post: Post::default() });
@@ -191,7 +227,7 @@ impl Hosts {
             return Err(Error::Unavailable("the client has been told to stay off the network".into()));
         }
         let (container, heavy) = match need {
-            Need::Controller => (None, false),
+            Need::Controller | Need::Gateway(_) => (None, false),
             Need::Relay(id) => (Some(id), false),
             Need::Traffic(id, bytes) => (Some(id), state.routing.is_heavy_with(id, bytes, now)),
             Need::Owner(id) => (Some(id), true),
@@ -199,8 +235,9 @@ impl Hosts {
         let owner =
             container.filter(|_| heavy).map(|id| state.routing.owner(id, now, self.settings.patience));
         let direct = matches!(owner, Some(Owner::At(_)));
-        let address = match &owner {
-            Some(Owner::At(owner)) => owner.clone(),
+        let address = match (&owner, need) {
+            (Some(Owner::At(owner)), _) => owner.clone(),
+            (_, Need::Gateway(except)) => state.gateway(except, &self.env),
             _ => state.routing.home(|| self.env.random()),
         };
         let peer = state.peers.entry(address).or_insert_with_key(|address| self.peer(address)).clone();
@@ -224,6 +261,22 @@ impl Hosts {
             _ => {}
         }
         Ok(Route { peer, direct, container })
+    }
+
+    /// Times a call with a transaction's appends. What it gives must be called with the answer.
+    pub fn time_call(&self, container: ContainerId, leisure: Duration) -> impl FnOnce(&Self, Answer) + use<> {
+        let sent = self.env.now();
+        self.state.lock().health.note_sent(container, sent, leisure);
+        move |hosts, answer| {
+            hosts.state.lock().health.note_answer(container, (sent, leisure), answer, hosts.env.now());
+        }
+    }
+
+    /// A container to hold the appends that `slow` has kept waiting, if it is late.
+    pub fn holder_instead_of(&self, slow: ContainerId, waited: Duration) -> Option<ContainerId> {
+        let state = self.state.lock();
+        let holders = state.health.stand_ins(slow, waited, &state.routing.apart_from(slow), self.env.now());
+        (!holders.is_empty()).then(|| holders[self.env.random() as usize % holders.len()])
     }
 
     fn peer(&self, address: &Address) -> Peer {

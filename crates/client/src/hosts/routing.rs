@@ -97,6 +97,12 @@ impl Routing {
         self.owners.get(&container)
     }
 
+    /// The containers of the other hosts that are not known to have failed.
+    pub fn apart_from(&self, container: ContainerId) -> Vec<ContainerId> {
+        let is_apart = |host| Some(host) != self.owners.get(&container) && !self.has_failed(host);
+        self.owners.iter().filter(|(_, host)| is_apart(host)).map(|(&other, _)| other).collect()
+    }
+
     pub fn owner(&mut self, container: ContainerId, now: Instant, check_every: Duration) -> Owner {
         let Some(owner) = self.owners.get(&container) else { return Owner::Unknown };
         match self.failed.get_mut(owner) {
@@ -149,6 +155,10 @@ impl Routing {
         self.owners.remove(&container);
     }
 
+    pub fn is_home(&self, host: &Address) -> bool {
+        self.home.as_ref() == Some(host)
+    }
+
     pub fn leave_home(&mut self) {
         self.home = None;
     }
@@ -193,7 +203,7 @@ impl Routing {
         !self.has_failed(host) || self.home.as_ref() == Some(host)
     }
 
-    fn has_failed(&self, host: &Address) -> bool {
+    pub fn has_failed(&self, host: &Address) -> bool {
         self.failed.contains_key(host)
     }
 }

@@ -159,7 +159,9 @@ impl Awaited {
             (_, Error::NotOwner(_)) | (Self::Writes | Self::Reads, Error::Interrupted(_)) => {
                 "a log has no quorum of log servers, or is being taken over"
             }
-            (_, Error::NoRoom { .. }) => "writes are throttled, since the log is short of room",
+            (_, Error::NoRoom { .. } | Error::Throttled) => {
+                "writes are throttled, since the log is short of room"
+            }
             (
                 Self::Controller,
                 Error::NotLeader | Error::Unreachable { .. } | Error::ConnectionLost { .. },

@@ -1,11 +1,14 @@
 //! One shadow, as its participant sees it: what is acknowledged, what is in the window, and what is being gathered.
 //!
 //! An append names its offset in the shadow, so it may be sent any number of times and is stored once.
+//!
+//! A shadow may be in several *parts*, each in one container, of which only the last grows. A receipt names what is
+//! acknowledged of each, and a merge takes no more, so it does not matter whether the rest ever arrives there.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, EventHeader, Offset, SegmentId};
+use anabranch_model::{ContainerId, EventHeader, Offset, Segment, SegmentId, ShadowPart};
 use anabranch_wire::calls::control::Enlisted;
 use anabranch_wire::calls::events::{Append, Source};
 use anabranch_wire::voucher::Voucher;
@@ -13,11 +16,30 @@ use bytes::Bytes;
 
 use crate::append::{Dose, Parcel, Pass, Ticket};
 
-pub struct Lane {
+/// Each part is one more piece for the commit, and for a container to pull.
+pub const LAST_PART: ShadowPart = ShadowPart(6);
+
+/// What is acknowledged of one part of a shadow.
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub number: ShadowPart,
     pub container: ContainerId,
-    pub acknowledged: Offset,
-    /// For what is acknowledged.
-    pub voucher: Option<Voucher>,
+    pub length: Offset,
+    pub voucher: Voucher,
+}
+
+impl Part {
+    fn new(number: ShadowPart, container: ContainerId) -> Self {
+        Self { number, container, length: Offset(0), voucher: Voucher::default() }
+    }
+}
+
+pub struct Lane {
+    pub segment: Segment,
+    earlier: Vec<Part>,
+    pub part: Part,
+    /// Since when the part has had appends in the window, and none of them acknowledged.
+    pub stalled_since: Option<Instant>,
     /// The appends in the window, which follow what is acknowledged, and how many of them this pass has sent.
     appends: VecDeque<Bytes>,
     sent: usize,
@@ -29,12 +51,13 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub fn new(container: ContainerId) -> Self {
+    pub fn new(segment: Segment) -> Self {
         let (appends, pass) = (VecDeque::new(), Pass::default());
         Self {
-            container,
-            acknowledged: Offset(0),
-            voucher: None,
+            segment,
+            earlier: Vec::new(),
+            part: Part::new(ShadowPart(0), segment.container),
+            stalled_since: None,
             appends,
             sent: 0,
             pass,
@@ -45,12 +68,23 @@ impl Lane {
 
     /// Keeps only how much is acknowledged.
     pub fn abandon(&mut self) {
-        *self = Self { acknowledged: self.acknowledged, ..Self::new(self.container) };
+        *self =
+            Self { earlier: std::mem::take(&mut self.earlier), part: self.part, ..Self::new(self.segment) };
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = Part> {
+        self.earlier.iter().copied().chain([self.part])
+    }
+
+    /// Ends the part at what is acknowledged. All the rest goes in a later one.
+    pub fn begin_part(&mut self, number: ShadowPart, holder: ContainerId, now: Instant) {
+        self.earlier.push(std::mem::replace(&mut self.part, Part::new(number, holder)));
+        self.stalled_since = self.stalled_since.map(|_| now);
     }
 
     /// Whether any append has entered the window.
     pub fn is_begun(&self) -> bool {
-        self.acknowledged > Offset(0) || !self.appends.is_empty()
+        self.parts().any(|part| part.length > Offset(0)) || !self.appends.is_empty()
     }
 
     /// Makes an append of what has been gathered, and gives its size.
@@ -62,14 +96,14 @@ impl Lane {
         bytes
     }
 
-    pub fn enter_window(&mut self, append: Bytes) {
+    pub fn enter_window(&mut self, append: Bytes, now: Instant) {
+        self.stalled_since.get_or_insert(now);
         self.appends.push_back(append);
     }
 
     pub fn send(
         &mut self,
-        who: Enlisted,
-        segment: SegmentId,
+        Enlisted { txn, participant }: Enlisted,
         dose: Dose,
         leisure: Duration,
         parcels: &mut Vec<Parcel>,
@@ -84,13 +118,16 @@ impl Lane {
             Dose::Probe => (0..1, None),
         };
         self.is_at_leisure = !leisure.is_zero();
-        let mut offset = self.acknowledged;
+        let Part { number: part, container, length: mut offset, .. } = self.part;
         for (index, bytes) in self.appends.iter().enumerate().take(wanted.end) {
             if index >= wanted.start {
-                let source = Source::Shadow { txn: who.txn, participant: who.participant, offset };
+                let source = match part {
+                    ShadowPart(0) => Source::Shadow { txn, participant, offset },
+                    _ => Source::Detour { txn, participant, part, keys: self.segment.range, offset },
+                };
                 let append = Append {
-                    container: self.container,
-                    segment,
+                    container,
+                    segment: self.segment.id,
                     bytes: bytes.len() as u32,
                     source,
                     caller: Default::default(),
@@ -136,15 +173,16 @@ impl Lane {
     }
 
     /// Gives the bytes newly acknowledged. Appends are never joined, so a mark never splits one.
-    pub fn acknowledge_through(&mut self, mark: Offset, voucher: Option<Voucher>) -> usize {
-        let before = self.acknowledged;
-        while let Some(end) = self.appends.front().map(|bytes| self.acknowledged + bytes.len() as u64)
+    pub fn acknowledge_through(&mut self, mark: Offset, voucher: Voucher, now: Instant) -> usize {
+        let before = self.part.length;
+        while let Some(end) = self.appends.front().map(|bytes| self.part.length + bytes.len() as u64)
             && end <= mark
         {
             self.appends.pop_front();
-            (self.acknowledged, self.voucher) = (end, voucher);
+            (self.part.length, self.part.voucher) = (end, voucher);
+            self.stalled_since = (!self.appends.is_empty()).then_some(now);
             self.sent = self.sent.saturating_sub(1);
         }
-        (self.acknowledged - before) as usize
+        (self.part.length - before) as usize
     }
 }

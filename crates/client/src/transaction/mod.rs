@@ -10,22 +10,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{AbortReason, CommitNumber, Error, Event, Offset, Result, SegmentId, StreamId, TxnId};
+use anabranch_model::{AbortReason, CommitNumber, Error, Event, Result, SegmentId, StreamId, TxnId};
 use anabranch_wire::calls::control::{
-    Abort, Advance, Commit, Enlisted, GetOutcome, HandIn, NewRequestId, Receipt, Renew, TxnStatus,
+    Abort, Advance, AwaitMerges, Commit, Enlisted, GetOutcome, HandIn, NewRequestId, Receipt, Renew,
+    TxnStatus,
 };
 use anabranch_wire::voucher::Voucher;
 use bytes::BytesMut;
 
 use crate::append::Pump;
 use crate::doubt::Doubt;
-use crate::hosts::{Hosts, Wait};
+use crate::hosts::{Hosts, Probe, Wait};
 use crate::{Settings, Stream};
 use pacing::Pacing;
 use shadows::{Halt, Shadows};
 
 /// A transaction that begins with an older map than this asks for the latest, and waits so long for it. Otherwise
-/// it might gather megabytes for segments that are sealed already, all of which would have to be carried.
+/// it might gather megabytes for segments that are sealed already, all of which would have to be pulled.
 const OLDEST_MAP: Duration = Duration::from_secs(2);
 const MAP_WAIT: Duration = Duration::from_millis(200);
 
@@ -49,7 +50,7 @@ pub struct Transaction {
 enum Phase {
     Writing,
     /// The receipt may have reached the controller, so it can no longer change.
-    Final(Receipt),
+    Final(Receipt, Voucher),
     Aborted(AbortReason),
 }
 
@@ -88,7 +89,7 @@ impl Transaction {
 
     /// The segments that this participant has written to.
     pub fn segments(&self) -> Vec<SegmentId> {
-        self.lengths().into_iter().map(|(segment, _)| segment).collect()
+        self.gather(|shadows| Vec::from_iter(shadows.lengths().map(|(segment, _)| segment)))
     }
 
     /// Adds an event, timed now. This waits only if the store is behind, and is safe to cancel.
@@ -107,12 +108,12 @@ impl Transaction {
     pub async fn write_event(&mut self, stream: &Stream, event: &Event) -> Result<()> {
         match self.phase {
             Phase::Writing => {}
-            Phase::Final(_) => return Err(Error::Closed(self.id())),
+            Phase::Final(..) => return Err(Error::Closed(self.id())),
             Phase::Aborted(reason) => return Err(Error::Aborted { txn: self.id(), reason }),
         }
         let atlas = &stream.0.atlas;
         if !self.streams.contains_key(&stream.id()) && atlas.age() > OLDEST_MAP {
-            self.hosts.env.timeout(MAP_WAIT, stream.map()).await;
+            self.hosts.env.timeout(MAP_WAIT, stream.refresh_map(self.probe())).await;
         }
         let open = || Pump::new(atlas, None, Shadows::new(self.who, atlas.map(), self.pacing));
         let pump = self.streams.entry(stream.id()).or_insert_with(open);
@@ -149,19 +150,25 @@ impl Transaction {
 
     /// Flushes and finishes this part, and leaves the commit to another participant.
     pub async fn hand_in(&mut self) -> Result<()> {
-        let receipt = self.receipt().await?;
-        let request = HandIn { txn: self.id(), receipt, voucher: self.voucher() };
-        self.handed_in.track(self.hosts.insist(&request)).await
+        let (receipt, voucher) = self.receipt().await?;
+        let request = HandIn { txn: self.id(), receipt, voucher };
+        self.handed_in.track(self.hosts.insist_promptly(&request, self.probe())).await
     }
 
-    /// Flushes, waits for every other participant to finish, and commits. On success, all of it can be read.
+    /// Flushes, waits for every other participant to finish, and commits. On success it is durable, and all of it
+    /// is in every later cut. Readers may get it a little later: see [`Transaction::wait_until_readable`].
     ///
     /// If this is cancelled, or its outcome is unknown, call it again: a transaction has one outcome. From then on, the
     /// only error that is not of the unknown kind is [`Error::Aborted`].
     pub async fn commit(&mut self) -> Result<CommitNumber> {
-        let receipt = Some(self.receipt().await?);
-        let request = Commit { txn: self.id(), receipt, voucher: self.voucher() };
-        self.handed_in.track(self.hosts.insist(&request)).await
+        let (receipt, voucher) = self.receipt().await?;
+        let request = Commit { txn: self.id(), receipt: Some(receipt), voucher };
+        self.handed_in.track(self.hosts.insist_promptly(&request, self.probe())).await
+    }
+
+    /// As [`Client::wait_until_readable`](crate::Client::wait_until_readable).
+    pub async fn wait_until_readable(&self) -> Result<CommitNumber> {
+        wait_until_readable(&self.hosts, self.id()).await
     }
 
     /// Aborts the whole transaction. Gives [`Error::Closed`] if it is too late.
@@ -193,9 +200,9 @@ impl Transaction {
             || self.streams.values().any(|pump| pump.look(|shadows| shadows.halt().is_some()))
     }
 
-    async fn receipt(&mut self) -> Result<Receipt> {
-        if let Phase::Final(receipt) = &self.phase {
-            return Ok(receipt.clone());
+    async fn receipt(&mut self) -> Result<(Receipt, Voucher)> {
+        if let Phase::Final(receipt, voucher) = &self.phase {
+            return Ok((receipt.clone(), *voucher));
         }
         self.flush().await?;
         let thin = self.streams.values().filter(|pump| pump.look(Shadows::may_keep_map));
@@ -203,23 +210,21 @@ impl Transaction {
         let advances = std::mem::take(&mut self.advances);
         let receipt = Receipt {
             participant: self.who.participant,
-            shadows: self.lengths(),
-            detours: Vec::new(),
+            shadows: self.gather(|shadows| shadows.lengths().collect()),
+            detours: self.gather(|shadows| shadows.detours().collect()),
             advances,
         };
-        self.phase = Phase::Final(receipt.clone());
-        Ok(receipt)
+        let voucher = self.streams.values().map(|pump| pump.look(Shadows::voucher)).sum();
+        self.phase = Phase::Final(receipt.clone(), voucher);
+        Ok((receipt, voucher))
     }
 
-    fn lengths(&self) -> Vec<(SegmentId, Offset)> {
-        self.streams
-            .values()
-            .flat_map(|pump| pump.look(|shadows| Vec::from_iter(shadows.lengths())))
-            .collect()
+    fn gather<T>(&self, from: impl Fn(&Shadows) -> Vec<T>) -> Vec<T> {
+        self.streams.values().flat_map(|pump| pump.look(&from)).collect()
     }
 
-    fn voucher(&self) -> Voucher {
-        self.streams.values().map(|pump| pump.look(Shadows::voucher)).sum()
+    fn probe(&self) -> Probe {
+        if self.pacing.is_in_crowd || self.who.participant.0 > 0 { Probe::Gateway } else { Probe::Controller }
     }
 
     /// A host knows only that the transaction has ended. The controller knows how.
@@ -245,6 +250,10 @@ impl Transaction {
     fn stop(&self) {
         self.streams.values().for_each(|pump| pump.change(|shadows, _| shadows.stop(Halt::Ended)));
     }
+}
+
+pub(crate) async fn wait_until_readable(hosts: &Arc<Hosts>, txn: TxnId) -> Result<CommitNumber> {
+    hosts.query_until(&AwaitMerges { txn }, hosts.settings.write_deadline, Wait::Suspicious).await
 }
 
 impl Drop for Transaction {

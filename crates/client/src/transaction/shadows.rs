@@ -3,20 +3,23 @@
 //! Nobody reads a shadow before the commit, so events are held for as long as memory and a quick flush allow. An
 //! append stays with the segment that it was made for, sealed or not. Epochs only go forward and older segments'
 //! shadows are merged first, so each key's events keep their order.
+//!
+//! While somebody waits, the lanes of a container that is late make a *detour*: they go on in a new part, elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Epoch, Error, Event, Offset, SegmentId, StreamMap};
-use anabranch_wire::calls::control::Enlisted;
-use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome, Source};
+use anabranch_model::{ContainerId, Epoch, Error, Event, Offset, SegmentId, ShadowPart, StreamMap};
+use anabranch_wire::calls::control::{Detour, Enlisted};
+use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome};
 use anabranch_wire::voucher::Voucher;
 use bytes::Bytes;
 
-use super::lane::Lane;
+use super::lane::{LAST_PART, Lane, Part};
 use super::pacing::{Pacing, SCOUTING_TIME};
-use crate::append::{Appender, Dose, Gates, Layout, Parcel, Ticket, smaller_append_bytes};
+use crate::append::{Appender, Dose, FindHolder, Gates, Layout, Parcel, Ticket, smaller_append_bytes};
+use crate::hosts::{LATE_FLOOR, Trouble};
 
 /// Beyond this, the fuller half of what is being gathered is sent.
 const MAX_GATHERED_BYTES: usize = 4 << 20;
@@ -31,6 +34,11 @@ const MOST_EXTENSIONS: u8 = 15;
 /// What goes on gathering may be left for the flush, and a crowd's flushes add up. Over many containers it is more,
 /// since calls then cost more than bytes do.
 const MOST_EXTENDED_IN_CROWD_BYTES: usize = 128 << 10;
+/// A write that waits for room is this many times as patient as a flush, since all that follows it would be pulled too.
+const WRITE_PATIENCE: u32 = 4;
+/// The pauses between looks for a late container.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 const LANES_STAY: &str = "a lane that has had an append stays";
 
@@ -57,8 +65,11 @@ pub struct Shadows {
     unacknowledged_bytes: usize,
     /// When the window last began to fill, or last moved.
     moved_at: Option<Instant>,
-    /// Nothing is sent at leisure until all that is queued has been acknowledged.
-    is_hurried: bool,
+    /// From then, nothing is at leisure until all that is queued has been acknowledged.
+    hurried_since: Option<Instant>,
+    is_flushing: bool,
+    /// When to look for a late container, for as long as somebody waits.
+    late_check: Option<Trouble>,
     hurry_at: Option<Instant>,
     scout_at: Option<Instant>,
     halt: Option<Halt>,
@@ -80,7 +91,9 @@ impl Shadows {
             window_bytes: 0,
             unacknowledged_bytes: 0,
             moved_at: None,
-            is_hurried: false,
+            hurried_since: None,
+            is_flushing: false,
+            late_check: None,
             hurry_at: None,
             scout_at: None,
             halt: None,
@@ -99,20 +112,31 @@ impl Shadows {
         self.halt.as_ref()
     }
 
-    /// How much of each shadow is acknowledged. After a flush, that is all of it.
+    /// How much of each shadow's first part is acknowledged. After a flush, all the rest is in the detours.
     pub fn lengths(&self) -> impl Iterator<Item = (SegmentId, Offset)> {
-        self.lanes.iter().map(|(&segment, lane)| (segment, lane.acknowledged))
+        self.parts()
+            .filter(|(_, part)| part.number == ShadowPart(0))
+            .map(|(segment, part)| (segment, part.length))
+    }
+
+    pub fn detours(&self) -> impl Iterator<Item = Detour> {
+        let later = self.parts().filter(|(_, part)| part.number > ShadowPart(0) && part.length > Offset(0));
+        later.map(|(origin, it)| Detour { origin, part: it.number, holder: it.container, length: it.length })
+    }
+
+    fn parts(&self) -> impl Iterator<Item = (SegmentId, Part)> {
+        self.lanes.iter().flat_map(|(&segment, lane)| lane.parts().map(move |part| (segment, part)))
     }
 
     /// Whether another transaction like this would have a scout to find out any scale, and no host has told of one.
     pub fn may_keep_map(&self) -> bool {
-        let bytes = self.lanes.values().map(|lane| lane.acknowledged.0 as usize).sum();
+        let bytes = self.parts().map(|(_, part)| part.length.0 as usize).sum();
         !self.outdated && is_thin(bytes, self.lanes.len())
     }
 
-    /// For all the [`Shadows::lengths`].
+    /// For all the [`Shadows::lengths`] and [`Shadows::detours`].
     pub fn voucher(&self) -> Voucher {
-        self.lanes.values().filter_map(|lane| lane.voucher).sum()
+        self.parts().map(|(_, part)| part.voucher).sum()
     }
 
     pub fn push(&mut self, now: Instant, event: &Event) {
@@ -123,7 +147,7 @@ impl Shadows {
             self.scout_at = self.pacing.first_scout_at(now);
         }
         let (segment, bytes) = (*self.map.segment_for(event.key_hash()), event.encoded());
-        let lane = self.lanes.entry(segment.id).or_insert_with(|| Lane::new(segment.container));
+        let lane = self.lanes.entry(segment.id).or_insert_with(|| Lane::new(segment));
         if lane.gathered.len() + bytes.len() > MAX_APPEND_BYTES {
             self.gathered_bytes -= lane.queue(segment.id, &mut self.queued);
         }
@@ -140,22 +164,24 @@ impl Shadows {
     pub fn flush(&mut self, now: Instant) {
         self.hurry(now);
         self.stop_gathering(now);
+        self.is_flushing = !self.is_flushed();
     }
 
     /// One append without leisure ends the wait for all in its container, so each is sent one again.
     fn hurry(&mut self, now: Instant) {
-        (self.is_hurried, self.hurry_at) = (!self.is_flushed(), None);
+        self.hurried_since = self.hurried_since.or(Some(now)).filter(|_| !self.is_flushed());
+        self.hurry_at = None;
         let mut told = BTreeSet::new();
         for (&segment, lane) in &mut self.lanes {
-            if lane.end_leisure() && told.insert(lane.container) {
+            if lane.end_leisure() && told.insert(lane.part.container) {
                 lane.repeat_last();
-                self.gates.enqueue(lane.container, segment, now);
+                self.gates.enqueue(lane.part.container, segment, now);
             }
         }
     }
 
     fn leisure(&self, now: Instant) -> Duration {
-        if self.is_hurried { Duration::ZERO } else { self.pacing.leisure(now) }
+        if self.hurried_since.is_some() { Duration::ZERO } else { self.pacing.leisure(now) }
     }
 
     fn stop_gathering(&mut self, now: Instant) {
@@ -197,7 +223,7 @@ impl Shadows {
 
     fn bytes_per_call(&self) -> usize {
         let gathering = self.lanes.values().filter(|lane| !lane.gathered.is_empty());
-        self.gathered_bytes / BTreeSet::from_iter(gathering.map(|lane| lane.container)).len().max(1)
+        self.gathered_bytes / BTreeSet::from_iter(gathering.map(|lane| lane.part.container)).len().max(1)
     }
 
     /// One append finds out whether the stream has scaled, while the rest can still go straight to the successors.
@@ -228,13 +254,13 @@ impl Shadows {
             && let Some((segment, bytes)) = self.queued.pop_front()
         {
             let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
-            self.gates.enqueue(lane.container, segment, now);
+            self.gates.enqueue(lane.part.container, segment, now);
             self.window_bytes += bytes.len();
             self.moved_at.get_or_insert(now);
-            lane.enter_window(bytes);
+            lane.enter_window(bytes, now);
             self.hurry_at = None;
         }
-        if !self.queued.is_empty() && !self.is_hurried {
+        if !self.queued.is_empty() && self.hurried_since.is_none() {
             self.hurry_at.get_or_insert(now + MAX_HELD_UP);
         }
     }
@@ -245,14 +271,33 @@ impl Shadows {
             self.unacknowledged_bytes -= bytes;
             self.moved_at = (self.window_bytes > 0).then_some(now);
             self.fill_window(now);
-            self.is_hurried &= self.window_bytes > 0;
+            self.hurried_since = self.hurried_since.filter(|_| self.window_bytes > 0);
+            self.is_flushing &= self.window_bytes > 0;
+        }
+    }
+
+    /// Since when hosts have had no leisure, if a flush or a write is waiting for them.
+    fn awaited_since(&self) -> Option<Instant> {
+        self.hurried_since.filter(|_| self.is_flushing || !self.has_room())
+    }
+
+    fn late_check_at(&self) -> Option<Instant> {
+        self.awaited_since().map(|since| self.late_check.map_or(since + LATE_FLOOR, |it| it.next_try()))
+    }
+
+    fn begin_part(&mut self, now: Instant, segment: SegmentId, number: ShadowPart, holder: ContainerId) {
+        let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
+        self.gates.withdraw(lane.part.container, segment);
+        lane.begin_part(number, holder, now);
+        if lane.stalled_since.is_some() {
+            self.start_again(now, segment);
         }
     }
 
     fn start_again(&mut self, now: Instant, segment: SegmentId) {
         let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
         lane.start_again();
-        self.gates.enqueue(lane.container, segment, now);
+        self.gates.enqueue(lane.part.container, segment, now);
     }
 }
 
@@ -264,7 +309,34 @@ impl Appender for Shadows {
             .chain(self.gathering_until)
             .chain(self.hurry_at)
             .chain(self.scout_at)
+            .chain(self.late_check_at())
             .min()
+    }
+
+    /// Each holder is waited for twice as long as the container before it.
+    fn detour(&mut self, now: Instant, holder_instead_of: FindHolder) {
+        let Some(awaited_since) = self.awaited_since() else { return self.late_check = None };
+        if self.late_check_at() > Some(now) {
+            return;
+        }
+        self.late_check.get_or_insert(Trouble::new(now, now)).tried(now, SHORTEST_PAUSE, LONGEST_PAUSE);
+        let patience = if self.is_flushing { 1 } else { WRITE_PATIENCE };
+        let movable = self.lanes.values().filter(|lane| lane.part.number < LAST_PART);
+        let mut waits = BTreeMap::<_, Duration>::new();
+        for Lane { part, stalled_since, .. } in movable.clone() {
+            let Some(since) = stalled_since else { continue };
+            let longest = waits.entry(part.container).or_default();
+            *longest = (*longest).max((now - awaited_since.max(*since)) / (patience << part.number.0));
+        }
+        let late = waits.into_iter().filter(|&(_, waited)| waited >= LATE_FLOOR);
+        let holders = BTreeMap::from_iter(
+            late.filter_map(|(slow, waited)| Some((slow, holder_instead_of(slow, waited)?))),
+        );
+        let moves =
+            movable.filter_map(|it| Some((it.segment.id, it.part.number, *holders.get(&it.part.container)?)));
+        for (segment, number, holder) in Vec::from_iter(moves) {
+            self.begin_part(now, segment, number.next(), holder);
+        }
     }
 
     fn take(&mut self, now: Instant) -> Vec<Parcel> {
@@ -282,24 +354,26 @@ impl Appender for Shadows {
             let before = parcels.len();
             let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
             let leisure = if dose == Dose::All { leisure } else { Duration::ZERO };
-            lane.send(self.who, segment, dose, leisure, &mut parcels);
+            lane.send(self.who, dose, leisure, &mut parcels);
             parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()
         });
         parcels
     }
 
     fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome) {
-        let Append { container, segment, bytes, source: Source::Shadow { offset, .. }, .. } = ticket.append
-        else {
-            unreachable!("only shadows' appends are sent")
-        };
+        let Append { container, segment, bytes, .. } = ticket.append;
+        let (shadow, offset) = ticket.append.shadow().expect("only shadows' appends are sent");
         self.gates.answered(ticket, matches!(outcome, Outcome::Shadow { .. }), now);
         let Some(lane) = self.lanes.get_mut(&segment).filter(|_| self.halt.is_none()) else { return };
+        if shadow.part != lane.part.number {
+            return;
+        }
+        let own_container = lane.segment.container;
         let was_cut = smaller_append_bytes(&outcome).is_some_and(|most_bytes| lane.cut_down(most_bytes));
         let current = was_cut || lane.is_current(ticket);
         match outcome {
             Outcome::Shadow { mark, sealed, voucher, .. } => {
-                let stored_bytes = lane.acknowledge_through(mark, Some(voucher));
+                let stored_bytes = lane.acknowledge_through(mark, voucher, now);
                 self.outdated |= sealed && self.map.segments.iter().any(|known| known.id == segment);
                 self.acknowledge(now, stored_bytes);
                 if current && mark < offset + bytes.into() {
@@ -307,6 +381,10 @@ impl Appender for Shadows {
                 }
             }
             Outcome::Ended => self.stop(Halt::Ended),
+            // A holder may have reached a limit that the segment's own container has not.
+            Outcome::Failed(error) if error.is_refusal() && container != own_container => {
+                self.begin_part(now, segment, LAST_PART.next(), own_container);
+            }
             Outcome::Failed(error) if error.is_refusal() => self.stop(Halt::Failed(error)),
             Outcome::Failed(_) if current => {
                 self.gates.shut(container, now);

@@ -41,7 +41,12 @@ impl Store {
             shadow.extend(parcel.body.concat());
         }
         let mark = Offset(shadow.len() as u64);
-        Outcome::Shadow { mark, length: mark, sealed: self.epochs.is_sealed(append.segment), voucher: None }
+        Outcome::Shadow {
+            mark,
+            sealed: self.epochs.is_sealed(append.segment),
+            throttled: false,
+            voucher: Default::default(),
+        }
     }
 
     /// Serves what is due, and gives the appends' sizes.

@@ -18,6 +18,7 @@ use anabranch_model::{
 use anabranch_wire::calls::control::{Advance, Attempt, Begin, Enlisted, JoinGroup, Share};
 use bytes::BytesMut;
 
+use crate::hosts::Probe;
 use crate::reader::BatchLimit;
 use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Transaction, position};
 use batch_size::{BatchSize, Timed};
@@ -434,12 +435,13 @@ impl Worker {
     }
 
     async fn begin(&mut self, request: Begin) -> Result<Enlisted> {
-        match self.source.hosts().insist(&request).await {
+        let probe = if self.options.mode == CommitMode::Worker { Probe::Controller } else { Probe::Gateway };
+        match self.source.hosts().insist_promptly(&request, probe).await {
             // An earlier try began a transaction, so long ago that it has ended and been forgotten.
             Err(Error::Superseded) => {
                 let attempt = self.member.next_attempt();
                 self.work().attempt = attempt;
-                self.source.hosts().insist(&Begin { attempt, ..request }).await
+                self.source.hosts().insist_promptly(&Begin { attempt, ..request }, probe).await
             }
             answer => answer,
         }

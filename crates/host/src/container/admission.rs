@@ -76,7 +76,7 @@ impl Admission {
         let queue = self.lanes.entry(lane).or_default();
         if self.held_bytes > self.limit_bytes && queue.held_bytes > share_bytes {
             env.count("append_turned_away");
-            pending.slot.fail(Error::Unavailable("the stream is being throttled".into()));
+            pending.slot.fail(Error::Throttled);
             return false;
         }
         // The rest of its request may be turned away, and it would then keep all of that buffer for itself.

@@ -1,0 +1,109 @@
+//! Sends the calls on a commit's path so that they wait for no slow *gateway*, the host that relays them.
+//!
+//! A call goes through a host that has just answered. If it is late, that may be the gateway's doing, or the
+//! controller's, or the commit may be waiting for other participants. So the gateway is probed, and the call is repeated
+//! only if another answers a later probe first. Receipts are large, and are not multiplied at a busy controller.
+
+use std::sync::Arc;
+
+use anabranch_model::{Address, Result, TxnId};
+use anabranch_wire::calls::control::GetOutcome;
+use anabranch_wire::calls::events::GetRoutes;
+use anabranch_wire::rpc::Call;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::health::LATE_FLOOR;
+use super::{Awaited, Hosts, Need, Route, Wait, retry};
+
+const MOST_COPIES: usize = 3;
+
+/// How far a probe goes.
+#[derive(Clone, Copy)]
+pub enum Probe {
+    /// For one of a crowd, whose probes would themselves load the controller.
+    Gateway,
+    /// This also finds out a gateway that is cut off.
+    Controller,
+}
+
+impl Hosts {
+    /// As [`Hosts::insist`], but through whichever host is quick.
+    pub async fn insist_promptly<C: Call + Sync>(
+        self: &Arc<Self>,
+        request: &C,
+        probe: Probe,
+    ) -> Result<C::Reply> {
+        let tries = retry(&self.env, self.settings.write_deadline, || self.call_hedged(request, probe));
+        self.waits.watch(Awaited::Controller, |_| true, tries).await
+    }
+
+    /// One try, of one or more copies. An error is true of them all.
+    pub async fn call_hedged<C: Call + Sync>(
+        self: &Arc<Self>,
+        request: &C,
+        probe: Probe,
+    ) -> Result<C::Reply> {
+        let send = |route: Route| async move {
+            let reply = self.attend(&route, Wait::Suspicious, route.peer.call(request)).await;
+            if reply.as_ref().is_err_and(|error| !error.is_refusal()) {
+                self.state.lock().avoid_unless_home(route.peer.address());
+            }
+            reply
+        };
+        let mut gateway = self.route(Need::Gateway(None))?;
+        let mut copies = FuturesUnordered::from_iter([send(gateway.clone())]);
+        loop {
+            tokio::select! {
+                biased;
+                Some(reply) = copies.next() => {
+                    return reply.map_err(|error| if copies.is_empty() { error } else { error.in_doubt() });
+                }
+                quicker = self.find_quicker(&gateway, probe), if copies.len() < MOST_COPIES => {
+                    self.env.count("commit_request_repeated");
+                    self.state.lock().slow_gateway = Some(gateway.peer.address().clone());
+                    copies.push(send(quicker.clone()));
+                    gateway = quicker;
+                }
+            }
+        }
+    }
+
+    async fn find_quicker(self: &Arc<Self>, gateway: &Route, probe: Probe) -> Route {
+        let longest_pause = self.settings.patience / 4;
+        let mut pause = self.state.lock().health.limit(self.env.now()).min(longest_pause);
+        loop {
+            self.env.sleep(pause).await;
+            tokio::select! {
+                biased;
+                _ = self.probe_through(gateway, probe) => pause = longest_pause.min(pause * 2),
+                other = Box::pin(self.find_other(gateway.peer.address(), probe)) => return other,
+            }
+        }
+    }
+
+    /// Gives a host, other than `gateway`, that has answered a probe.
+    async fn find_other(self: &Arc<Self>, gateway: &Address, probe: Probe) -> Route {
+        let mut pause = LATE_FLOOR / 2;
+        loop {
+            self.env.sleep(pause).await;
+            pause = self.settings.patience.min(pause * 2);
+            if let Ok(other) = self.route(Need::Gateway(Some(gateway)))
+                && other.peer.address() != gateway
+                && self.env.timeout(pause, self.probe_through(&other, probe)).await == Some(true)
+            {
+                return other;
+            }
+        }
+    }
+
+    async fn probe_through(&self, route: &Route, probe: Probe) -> bool {
+        self.env.count("gateway_probed");
+        let error = match probe {
+            Probe::Gateway => route.peer.call(&GetRoutes).await.err(),
+            // Any question would do, and so would a refusal to answer it.
+            Probe::Controller => route.peer.call(&GetOutcome { txn: TxnId(0) }).await.err(),
+        };
+        error.is_none_or(|error| error.is_refusal())
+    }
+}
