@@ -127,7 +127,7 @@ impl Couriers {
         answer: &Obeyed,
     ) -> (Option<Progress>, Instant) {
         let courier = self.couriers.entry(container).or_default();
-        let progress = state.queues.admit_progress(container, answer, courier.durable);
+        let progress = state.queues.admit_progress(container, answer, courier.durable, &state.streams);
         courier.was_in_vain = progress.is_none() && state.queues.accepted(container) < courier.sent;
         (progress, courier.obeying.end(sortie))
     }

@@ -365,7 +365,7 @@ impl Leader {
         while let Some((change, is_certain)) = self.changes.pop_front() {
             match change {
                 Change::Stream(stream) => self.wake_stream(stream),
-                Change::Cut(id, cut) => self.waits.answer_cut(id, &cut),
+                Change::Cut(id, cut) => self.answer_cut(id, cut),
                 Change::Complete(txn) => self.decide(txn),
                 Change::Outcome(txn) => self.announce_outcome(txn, is_certain),
                 Change::Merged(delay) => self.around.env.vitals().time(Timing::Merge, delay),

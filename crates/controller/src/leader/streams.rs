@@ -23,11 +23,6 @@ pub struct Waits {
 }
 
 impl Waits {
-    /// Hosts have made the measurements durable, so the cut is true whether or not the controller logs them.
-    pub fn answer_cut(&mut self, id: CutId, cut: &Cut) {
-        self.cuts.remove(&id).into_iter().for_each(|responder| responder.reply(cut));
-    }
-
     pub fn expire_map_waits(&mut self, now: Instant) {
         self.maps.retain(|stream, waits| {
             let expired = waits.partition_point(|&(until, _)| until <= now);
@@ -126,6 +121,15 @@ impl Leader {
                 self.journal.when_confirmed(move || call.responder.reply(&map));
             }
             Err(error) => self.journal.answer(call.responder, Err(error)),
+        }
+    }
+
+    pub(super) fn answer_cut(&mut self, id: CutId, cut: Result<Cut>) {
+        match (self.waits.cuts.remove(&id), cut) {
+            // Hosts have made the measurements durable, so the cut is true whether or not the controller logs them.
+            (Some(responder), Ok(cut)) => responder.reply(&cut),
+            (Some(responder), deleted) => self.journal.answer(responder, deleted),
+            (None, _) => {}
         }
     }
 

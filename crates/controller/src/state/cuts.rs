@@ -138,6 +138,8 @@ impl State {
             return;
         }
         self.accounts.clear(&mut cut.bill);
+        // A deletion cancels merges and measurements alike, so what was measured of that stream means nothing.
+        let all_exist = cut.positions.iter().try_for_each(|(it, _)| self.streams.get(it.stream).map(drop));
         let mut positions = Vec::new();
         for (position, opening) in cut.positions {
             if let Some(stream) = self.streams.find_mut(position.stream) {
@@ -147,6 +149,6 @@ impl State {
             }
             positions.push(position);
         }
-        self.changes.push(Change::Cut(id, Cut { positions }));
+        self.changes.push(Change::Cut(id, all_exist.map(|()| Cut { positions })));
     }
 }

@@ -27,8 +27,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, ClientId, ClientName, ContainerId, Cut, GroupName, KeyRange, StreamId, StreamSettings,
-    TxnId, Usage,
+    AbortReason, ClientId, ClientName, ContainerId, Cut, GroupName, KeyRange, Result, StreamId,
+    StreamSettings, TxnId, Usage,
 };
 use anabranch_wire::calls::control::{
     Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt, Renew, RequestId,
@@ -114,7 +114,7 @@ pub enum Record {
 pub enum Change {
     /// The stream has begun or published an epoch, may be sealed as planned, or has been deleted here or everywhere.
     Stream(StreamId),
-    Cut(CutId, Cut),
+    Cut(CutId, Result<Cut>),
     /// Joining is closed, and every receipt is in.
     Complete(TxnId),
     /// Its commit can be answered. This may be said again.

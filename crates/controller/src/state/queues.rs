@@ -12,6 +12,7 @@ use anabranch_model::{ContainerId, Error, Offset, OrderNumber, Result, SegmentId
 use anabranch_wire::calls::orders::{Obeyed, OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
 
+use super::Streams;
 use crate::Limits;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -119,12 +120,14 @@ impl Queues {
     /// What a container's answer adds, if anything.
     ///
     /// A leader that has been deposed unawares may hear of its successor's orders, and not hear results that the
-    /// successor has logged. So it believes nothing past `durable`, and no order complete without its results.
+    /// successor has logged. So it believes nothing past `durable`, and no order complete without its results,
+    /// unless it knows that a deletion has cancelled them.
     pub fn admit_progress(
         &self,
         container: ContainerId,
         answer: &Obeyed,
         durable: OrderNumber,
+        streams: &Streams,
     ) -> Option<Progress> {
         let queue = self.0.get(&container)?;
         let results: BTreeMap<_, _> =
@@ -141,7 +144,10 @@ impl Queues {
             .range(..=through)
             .filter(|(number, _)| answer.waiting.binary_search(number).is_err());
         for (&number, (order, _)) in done {
-            let lengths = measured(order).iter().map(|&segment| results.get(&(number, segment)).copied());
+            let lengths = measured(order).iter().map(|&segment| {
+                let cancelled = || streams.segment(segment).is_none().then_some(Offset(0));
+                results.get(&(number, segment)).copied().or_else(cancelled)
+            });
             if let Some(lengths) = lengths.collect::<Option<Vec<_>>>() {
                 progress.lengths.extend(lengths);
                 progress.completed.push(number);

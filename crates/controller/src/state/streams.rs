@@ -41,6 +41,8 @@ pub struct Streams {
 struct Deleting {
     id: StreamId,
     containers_left: usize,
+    /// A writer can append to a predecessor until then, so these go on waiting.
+    awaiting_publication: BTreeSet<TxnId>,
     /// Unchanged, or a client could pile up orders for a slow container by creating and deleting streams.
     bill: Bill,
 }
@@ -66,7 +68,7 @@ pub struct Stream {
     pub is_open: bool,
     /// How many of its queued merges have pieces to pull.
     pub(super) pulling: usize,
-    /// Commits that are answered only once the latest epoch is published.
+    /// Commits that are readable only once the latest epoch is published.
     pub(super) awaiting_publication: BTreeSet<TxnId>,
     pub(super) sealed_bytes: u64,
     pub(super) retained: Retained,
@@ -301,7 +303,10 @@ impl State {
         let segments = lives.map(|life| life.segment).chain(planned);
         let containers: BTreeSet<_> = segments.map(|segment| segment.container).collect();
         let (bill, containers_left) = (stream.bill, containers.len());
-        self.streams.deleting.insert(stream.name, Deleting { id, containers_left, bill });
+        let awaiting_publication = stream.awaiting_publication;
+        self.streams
+            .deleting
+            .insert(stream.name, Deleting { id, containers_left, bill, awaiting_publication });
         for container in containers {
             self.queues.push(container, Order::Delete { stream: id });
         }
@@ -315,8 +320,9 @@ impl State {
         stream.containers_left -= 1;
         if stream.containers_left == 0 {
             self.accounts.clear(&mut stream.bill);
-            let name = name.clone();
+            let (name, waiting) = (name.clone(), std::mem::take(&mut stream.awaiting_publication));
             deleting.remove(&name);
+            self.note_published(id, waiting);
             self.changes.push(Change::Stream(id));
         }
     }

@@ -160,14 +160,13 @@ impl State {
         }
     }
 
-    /// Completes the waiting steps of a stream that is being deleted. Their holders may have deleted it already.
+    /// Drops the waiting steps of a stream that is being deleted, since their holders may have deleted it already.
     pub(super) fn cancel_steps(&mut self, stream: StreamId) {
         self.pulls.retain(|_, pull| self.segments[&pull.segment].stream != stream);
         let cancelled = self.steps.extract_if(.., |(segment, _), _| self.segments[segment].stream == stream);
-        for ((segment, order), step) in cancelled.collect::<Vec<_>>() {
-            match step {
-                Step::Merge { runs, .. } => runs.into_iter().for_each(|run| self.runs.remove(run)),
-                other => self.take_step(segment, order, other),
+        for (_, step) in cancelled {
+            if let Step::Merge { runs, .. } = step {
+                runs.into_iter().for_each(|run| self.runs.remove(run));
             }
         }
     }

@@ -143,7 +143,8 @@ pub enum Order {
     Measure { segments: Vec<SegmentId> },
     /// Drops events before `offset`. Marks and shadows stay.
     Truncate { segment: SegmentId, offset: Offset },
-    /// Drops all of a stream's segments, with their marks and shadows. Orders that were waiting for them are complete.
+    /// Drops all of a stream's segments, with their marks and shadows. Orders that were waiting for them are complete,
+    /// with no results.
     Delete { stream: StreamId },
     /// Drops the shadows of ended transactions, and refuses any more.
     Sweep(Arc<OpenTransactions>),

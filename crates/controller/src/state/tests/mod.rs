@@ -193,7 +193,7 @@ impl Story {
             |cut: &Cut| cut.positions.iter().flat_map(|it| &it.places).map(|it| it.offset.0).collect();
         self.changes
             .iter()
-            .filter_map(|it| if let Change::Cut(_, cut) = it { Some(offsets(cut)) } else { None })
+            .filter_map(|it| if let Change::Cut(_, Ok(cut)) = it { Some(offsets(cut)) } else { None })
             .collect()
     }
 
