@@ -47,7 +47,7 @@ const CHANGING_CALLS: [&str; 21] = [
     "HTTP delete",
     "HTTP scale",
 ];
-const SECURE_CALLS: [&str; 3] = ["CreateToken", "RevokeToken", "SetQuotas"];
+const SECURE_CALLS: [&str; 4] = ["CreateToken", "RevokeToken", "SetQuotas", "FreeClient"];
 
 /// The crate's README says what each means, and how it is judged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

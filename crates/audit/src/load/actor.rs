@@ -219,10 +219,11 @@ impl Life {
 
     /// A client of the same temper, that may manage nodes and tokens.
     pub async fn administrator(&self) -> Result<Client> {
-        let Shared { access, administrator, .. } = &*self.shared;
-        self.shared
-            .connect_through(Some(&self.picker), self.temper, &access.hosts, administrator.as_ref())
-            .await
+        self.connect_with(self.shared.administrator.as_ref()).await
+    }
+
+    pub async fn connect_with(&self, token: Option<&Secret>) -> Result<Client> {
+        self.shared.connect_through(Some(&self.picker), self.temper, &self.shared.access.hosts, token).await
     }
 
     pub fn now(&self) -> Time {

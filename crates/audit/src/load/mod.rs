@@ -125,6 +125,7 @@ impl Load {
         if shared.access.ca.is_some() {
             crew.add(Temper::Hasty, admin::TokenCycler::default());
             crew.add(Temper::Hasty, admin::QuotaSetter(subject()));
+            crew.add(Temper::Patient, admin::NameReuser::freeing_its_client(subject()));
         }
     }
 

@@ -1,6 +1,8 @@
 //! Uses one writer's name again and again, each time from number 1 and with new events, and forgets it in between.
 
-use anabranch_client::{Position, Result, ScalePlan, Sequence, Start, Stream, WriteCounts};
+use anabranch_client::{
+    Grant, Position, Principal, Result, Right, ScalePlan, Sequence, Start, Stream, WriteCounts,
+};
 
 use super::{Subject, answer_each};
 use crate::admin::Period;
@@ -14,13 +16,45 @@ const NAME: &str = "reused";
 pub struct NameReuser {
     subject: Subject,
     over_http: bool,
+    /// It writes as a client of its own, and has that client freed instead of forgetting the name.
+    frees_client: bool,
     /// How far the stream has been listed.
     listed: Option<Position>,
 }
 
 impl NameReuser {
     pub fn new(subject: Subject, over_http: bool) -> Self {
-        Self { subject, over_http, listed: None }
+        Self { subject, over_http, frees_client: false, listed: None }
+    }
+
+    pub fn freeing_its_client(subject: Subject) -> Self {
+        Self { frees_client: true, ..Self::new(subject, false) }
+    }
+
+    /// Returns the stream as the name's next user has it.
+    async fn forget(&self, life: &Life, api: &Api, stream: &Stream) -> Result<Stream> {
+        if self.frees_client {
+            return self.renew_client(life, stream).await;
+        }
+        let asking = life.ask(Request::Forget);
+        let forgotten =
+            if self.over_http { api.forget(NAME).await } else { stream.forget_writer(NAME).await };
+        asking.answer(forgotten, |()| Answer::Done).map(|()| stream.clone())
+    }
+
+    async fn renew_client(&self, life: &Life, stream: &Stream) -> Result<Stream> {
+        let (administrator, name) = (life.administrator().await?, self.subject.name(life, "client"));
+        let grants = vec![Grant { right: Right::Write, prefix: stream.name().to_string() }];
+        let principal = Principal { client: name.parse()?, grants };
+        for token in administrator.tokens().await? {
+            if token.principal.client == principal.client && !token.revoked {
+                administrator.revoke_token(token.id).await?;
+            }
+        }
+        let asking = life.ask(Request::Forget);
+        asking.answer(administrator.free_client(&name, true).await, |()| Answer::Done)?;
+        let token = administrator.create_token(principal).await?;
+        life.connect_with(Some(&token)).await?.stream(&stream.name().to_string()).await
     }
 
     async fn write(&self, life: &Life, api: &Api, stream: &Stream, ids: &[EventId]) -> Result<WriteCounts> {
@@ -47,10 +81,7 @@ impl Actor for NameReuser {
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         let (began, stream) = (life.now(), self.subject.stream(life, "named", 2).await?);
         let api = Api::of(life, stream.name().to_string());
-        let asking = life.ask(Request::Forget);
-        let forgotten =
-            if self.over_http { api.forget(NAME).await } else { stream.forget_writer(NAME).await };
-        asking.answer(forgotten, |()| Answer::Done)?;
+        let own = self.forget(life, &api, &stream).await?;
 
         let (mut next, mut written) = (EventId::first_of(life.shared.new_author()), Vec::new());
         for _ in 0..life.rng.u8(1..4) {
@@ -59,7 +90,7 @@ impl Actor for NameReuser {
             let from = life.rng.usize(..=written.len());
             written.extend(life.some(&mut next));
             let (asked, events) = (life.now(), written[from..].to_vec());
-            let WriteCounts { stored, skipped } = self.write(life, &api, &stream, &events).await?;
+            let WriteCounts { stored, skipped } = self.write(life, &api, &own, &events).await?;
             life.record(Fact::Counted { events, asked, stored, skipped });
         }
         if life.one_in(10) {
