@@ -146,3 +146,42 @@ A writer still stops at the first "stale", though a copy in flight may yet prove
 cluster never went on. The record does not hold their errors, so [the cause](bugs.md) was found by reading. A second review also found that resets could make the audit skip a fault of storage, and that its default seeds never had TLS. Both are mended.
 
 **After the last fix,** at f634eb4: seeds 1103 and 1200 to 1202, with 40 faults each, kept every promise, with progress after every healing. A seed fixes the faults but not their timing, so 1103's pass is no proof of the cause.
+
+
+## Calls that arrive late
+
+**Problem.** A paused host can pass a call on long after its sender has retried elsewhere, and that lost and repeated events. The audit had frozen hosts hundreds of
+times without seeing it, since its clients made hardly any administrative calls.
+
+**Where to stand.** A proxy in front of each host would have to end TLS and be advertised in the host's place, and would then carry the nodes' own traffic too. The load instead gives
+the public client a machine whose connections go through the audit, inside TLS. That needs no root and works with any cluster, but it leaves Python's calls alone. Only the frame's header is read, so
+the change of every administrative message needed no change here.
+
+**Which copies are fair.** Copying any call would make true answers false: a write that was heard to be "not applied" would be stored by its copy. TCP makes no such copy. So a call is copied only if its sender heard
+nothing, or heard of success, as it would have from a retry.
+
+**Before and after.** All are debug builds, on a machine that was shared with other builds. The counts are violations.
+
+| | 743b04d, seed 2, TLS | 743b04d, seed 3 | with the fixes |
+| --- | --- | --- | --- |
+| a setting or a stream's or group's existence changed by itself | 310 | 516 | 0 |
+| events lost to a limit that had been turned off | 507 | 1,730 | 0 |
+| a group's life gave an input twice, or not at all | 14 | 9 | 0 |
+| a reused name repeated or lost an event | 974 | 1,640 | 0 |
+| a write was acknowledged after a deletion | 16 | 56 | 0 |
+| a commit that had happened was called "not applied" | not yet tried | 97 | 0 |
+
+The last column is five runs, on commits from d3bcb8d to 9e4b31a. None was repeated.
+
+| seed | 2, TLS | 1301, TLS | 1302 | 1304, TLS | 1305 |
+| --- | --- | --- | --- | --- | --- |
+| faults | 6 | 20 | 26 | 26 | 20 |
+| late copies | 14,922 | 45,999 | 64,514 | 61,166 | 49,056 |
+| administrative calls | 1,800 | 4,914 | 6,633 | 6,242 | 4,720 |
+| longest wait until every actor had progressed | 9.3 s | 21.1 s | 25.5 s | 17.7 s | 21.9 s |
+
+Seed 2 took 89 s, against 91 s before. Seed 3 of 743b04d also showed [a client that waits for ever](bugs.md#found-by-delivering-calls-again-in-the-audit), which is not mended.
+
+**A check that assumed too much.** Seed 2 of 743b04d once saw a revoked token write, 72 ms after its revocation, while connections were being reset. The check had taken a denial for the word of the host that the client
+was pointed at. But a client that has connected goes on to any host, so one that had not yet heard of the revocation could be counted as having turned the token away. The record does not say who denied, so
+that cause is inferred. The check now also waits until each host refuses a connection with the token, and then requires what it did before.

@@ -182,3 +182,13 @@ bring back a deleted group, shorten a transaction's timeout, and carry out a cre
   No earlier refusal had rested on something being *absent*, which is just what a replaced owner cannot know.
 
 ## Found by delivering calls again in the audit
+
+The audit had missed late calls for two reasons. None of its clients changed a setting, deleted a group or forgot a writer, and a frozen host rarely
+holds such a call by chance. With [late copies and administrators](audit.md#calls-that-arrive-late), one short run of 743b04d finds the late configuration, the late
+deletion of a group, the late append of a forgotten writer, and writes that are acknowledged after a deletion. It also found these.
+
+- Late copies undid scales and undrains too, and a late creation brought a deleted stream back. Request ids mended those with the rest. `SettingsStay` guards them in the audit.
+- **Not mended:** a client can wait for ever beside a host that is ready to serve it. It happens once the client has marked every undrained host as failed, while one of the
+  addresses that it was given is a drained host's. It falls back on that host, which answers each write that it is not the owner, and it never tries the others again. Nothing is lost, and a
+  new client works. Seed 3 of 743b04d broke `Progress` so, after late copies had left two of three hosts drained. It needs no late call: drain two of three hosts, and freeze the
+  third during a write for longer than the client's patience. The audit's own drains end, which ends the wait, so no test guards this yet.
