@@ -192,7 +192,10 @@ impl Container {
         match self.core.lock().submit(pending, leisure) {
             Some(News::Work) => self.work.notify_one(),
             Some(News::Held) => self.held.notify_one(),
-            Some(News::Closed) => self.report_due.notify_waiters(),
+            Some(News::Closed) => {
+                self.report_due.notify_waiters();
+                self.work.notify_one();
+            }
             None => {}
         }
     }

@@ -240,7 +240,12 @@ impl Core {
             }
             Ok(lane) => {
                 let news = if awaits_opening(self.state(), lane) { News::Closed } else { News::Work };
-                self.admission.push(lane, pending, &self.env).then_some(news)
+                let is_first = self.admission.push(lane, pending, &self.env);
+                // An owner that is cut off will hear of no opening, and finds that out only by writing to its log.
+                if is_first && matches!(news, News::Closed) {
+                    drop(self.barrier(Urgency::Data));
+                }
+                is_first.then_some(news)
             }
             Err(error) => {
                 pending.slot.fail(error);
