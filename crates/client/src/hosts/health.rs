@@ -131,3 +131,76 @@ fn median(mut spans: Vec<Duration>) -> Option<Duration> {
     spans.sort_unstable();
     spans.get(spans.len() / 2).copied()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::some_instant;
+
+    const SLOW: ContainerId = ContainerId(0);
+    const SILENT: (u64, Answer) = (u64::MAX, Answer::Served);
+
+    fn served(ms: u64) -> (u64, Answer) {
+        (ms, Answer::Served)
+    }
+
+    /// Of ten containers, the first few are each sent a call, and answer so. Container 0 is then sent another, and
+    /// never answers. Gives how many ms after the first calls it is late, if within 5 s, and the stand-ins.
+    fn late_after(answers: &[(u64, Answer)]) -> Option<(u64, Vec<u32>)> {
+        let (mut health, start, elsewhere) =
+            (Health::default(), some_instant(), Vec::from_iter((1..10).map(ContainerId)));
+        (0..answers.len() as u32)
+            .chain([0])
+            .for_each(|id| health.note_sent(ContainerId(id), start, Duration::ZERO));
+        (0..5000).find_map(|ms| {
+            let now = start + Duration::from_millis(ms);
+            for (id, &(_, answer)) in (0..).zip(answers).filter(|(_, (at, _))| *at == ms) {
+                health.note_answer(ContainerId(id), (start, Duration::ZERO), answer, now);
+            }
+            let stand_ins = health.stand_ins(SLOW, now - start, &elsewhere, now);
+            (!stand_ins.is_empty()).then(|| (ms, stand_ins.iter().map(|id| id.0).collect()))
+        })
+    }
+
+    #[test]
+    fn a_container_is_late_after_the_floor_and_twice_what_the_others_take() {
+        assert_eq!(late_after(&[SILENT, served(5), served(10), served(20)]), Some((45, vec![1, 2, 3])));
+        assert_eq!(late_after(&[SILENT, served(350), served(400), served(900)]), Some((825, vec![1, 2])));
+    }
+
+    #[test]
+    fn none_is_late_while_most_are_silent_failing_or_throttled() {
+        for trouble in [SILENT, (1, Answer::Failed), (1, Answer::Throttled)] {
+            assert_eq!(late_after(&[SILENT, served(5), trouble, trouble]), None);
+            assert_eq!(late_after(&[SILENT, served(5), served(5), trouble]), Some((35, vec![1, 2])));
+        }
+    }
+
+    #[test]
+    fn a_throttled_container_is_never_late_and_a_failing_one_is() {
+        let others = [served(5); 3];
+        assert_eq!(late_after(&[&[(1, Answer::Throttled)], &others[..]].concat()), None);
+        assert_eq!(late_after(&[&[(1, Answer::Failed)], &others[..]].concat()), Some((35, vec![1, 2, 3])));
+    }
+
+    #[test]
+    fn only_those_that_have_just_answered_stand_in() {
+        assert_eq!(late_after(&[SILENT, served(5), served(400), served(400)]), Some((825, vec![2, 3])));
+    }
+
+    #[test]
+    fn a_client_that_knows_few_containers_tries_others_but_only_two() {
+        assert_eq!(late_after(&[served(10)]), Some((45, Vec::from_iter(1..10))));
+        assert_eq!(late_after(&[served(10), SILENT]), Some((45, Vec::from_iter(2..10))));
+        assert_eq!(late_after(&[served(10), SILENT, SILENT]), None);
+    }
+
+    #[test]
+    fn a_call_at_leisure_says_nothing_of_how_long_calls_take() {
+        let (mut health, start, leisure) = (Health::default(), some_instant(), Duration::from_secs(2));
+        let before = health.limit(start);
+        health.note_sent(SLOW, start, leisure);
+        health.note_answer(SLOW, (start, leisure), Answer::Served, start + leisure);
+        assert_eq!(health.limit(start + leisure), before);
+    }
+}

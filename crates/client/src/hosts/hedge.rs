@@ -92,6 +92,8 @@ impl Hosts {
                 && other.peer.address() != gateway
                 && self.env.timeout(pause, self.probe_through(&other, probe)).await == Some(true)
             {
+                // A controller that has just woken answers both probes, in either order.
+                self.env.sleep(LATE_FLOOR / 4).await;
                 return other;
             }
         }

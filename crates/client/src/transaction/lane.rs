@@ -16,8 +16,8 @@ use bytes::Bytes;
 
 use crate::append::{Dose, Parcel, Pass, Ticket};
 
-/// Each part is one more piece for the commit, and for a container to pull.
-pub const LAST_PART: ShadowPart = ShadowPart(6);
+/// A lane that has made this many waits where it is. Each is one more piece for the commit, and for a container to pull.
+pub const MOST_DETOURS: ShadowPart = ShadowPart(6);
 
 /// What is acknowledged of one part of a shadow.
 #[derive(Clone, Copy)]

@@ -16,7 +16,7 @@ use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome};
 use anabranch_wire::voucher::Voucher;
 use bytes::Bytes;
 
-use super::lane::{LAST_PART, Lane, Part};
+use super::lane::{Lane, MOST_DETOURS, Part};
 use super::pacing::{Pacing, SCOUTING_TIME};
 use crate::append::{Appender, Dose, FindHolder, Gates, Layout, Parcel, Ticket, smaller_append_bytes};
 use crate::hosts::{LATE_FLOOR, Trouble};
@@ -321,7 +321,7 @@ impl Appender for Shadows {
         }
         self.late_check.get_or_insert(Trouble::new(now, now)).tried(now, SHORTEST_PAUSE, LONGEST_PAUSE);
         let patience = if self.is_flushing { 1 } else { WRITE_PATIENCE };
-        let movable = self.lanes.values().filter(|lane| lane.part.number < LAST_PART);
+        let movable = self.lanes.values().filter(|lane| lane.part.number < MOST_DETOURS);
         let mut waits = BTreeMap::<_, Duration>::new();
         for Lane { part, stalled_since, .. } in movable.clone() {
             let Some(since) = stalled_since else { continue };
@@ -383,7 +383,7 @@ impl Appender for Shadows {
             Outcome::Ended => self.stop(Halt::Ended),
             // A holder may have reached a limit that the segment's own container has not.
             Outcome::Failed(error) if error.is_refusal() && container != own_container => {
-                self.begin_part(now, segment, LAST_PART.next(), own_container);
+                self.begin_part(now, segment, MOST_DETOURS.next(), own_container);
             }
             Outcome::Failed(error) if error.is_refusal() => self.stop(Halt::Failed(error)),
             Outcome::Failed(_) if current => {

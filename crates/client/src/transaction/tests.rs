@@ -1,12 +1,16 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, Event, Offset, Participant, SegmentId, TxnId};
+use anabranch_model::{
+    ContainerId, Error, Event, KeyRange, Offset, Participant, SegmentId, ShadowId, ShadowPart, TxnId,
+};
 use anabranch_wire::calls::control::Enlisted;
-use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome, Source};
+use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome};
+use anabranch_wire::voucher::VoucherKey;
 use bytes::Bytes;
 use fastrand::Rng;
 
+use super::lane::MOST_DETOURS;
 use super::pacing::Pacing;
 use super::shadows::{Halt, Shadows};
 use crate::append::{Appender, Layout, Parcel};
@@ -21,31 +25,34 @@ const PACING: Pacing = Pacing {
     is_in_crowd: false,
 };
 
+const WHO: Enlisted = Enlisted { txn: TxnId(1), participant: Participant(0) };
+
 /// The store's rules on shadows.
 struct Store {
     epochs: Epochs,
-    shadows: BTreeMap<SegmentId, Vec<u8>>,
+    shadows: BTreeMap<(ShadowId, ContainerId), Vec<u8>>,
 }
 
 impl Store {
     fn new(cuts: &[u64], pacing: Pacing) -> (Self, Shadows) {
-        let (epochs, who) = (Epochs::new(cuts), Enlisted { txn: TxnId(1), participant: Participant(0) });
-        let shadows = Shadows::new(who, epochs.latest(), pacing);
+        let epochs = Epochs::new(cuts);
+        let shadows = Shadows::new(WHO, epochs.latest(), pacing);
         (Self { epochs, shadows: BTreeMap::new() }, shadows)
     }
 
     fn append(&mut self, parcel: &Parcel) -> Outcome {
         let append = parcel.ticket.append;
-        let shadow = self.shadows.entry(append.segment).or_default();
-        if matches!(append.source, Source::Shadow { offset, .. } if offset.0 == shadow.len() as u64) {
+        let (id, offset) = append.shadow().unwrap();
+        let shadow = self.shadows.entry((id, append.container)).or_default();
+        if offset.0 == shadow.len() as u64 {
             shadow.extend(parcel.body.concat());
         }
         let mark = Offset(shadow.len() as u64);
         Outcome::Shadow {
             mark,
-            sealed: self.epochs.is_sealed(append.segment),
+            sealed: !id.is_detour() && self.epochs.is_sealed(append.segment),
             throttled: false,
-            voucher: Default::default(),
+            voucher: VoucherKey::default().vouch(id, append.container, KeyRange::ALL, mark),
         }
     }
 
@@ -61,15 +68,39 @@ impl Store {
 
     /// Verifies the receipt, and gives the events in the order of a merge.
     fn commit(self, shadows: &Shadows) -> Vec<Event> {
-        let lengths = self.shadows.iter().map(|(&segment, bytes)| (segment, Offset(bytes.len() as u64)));
-        assert!(shadows.lengths().eq(lengths), "the receipt is false");
-        let mut bytes = Bytes::from_iter(self.shadows.into_values().flatten());
+        let home = |origin: SegmentId| ContainerId(origin.0 as u32 % 3);
+        let firsts = shadows.lengths().map(|(origin, length)| (origin, ShadowPart(0), home(origin), length));
+        let detours = shadows.detours().map(|it| (it.origin, it.part, it.holder, it.length));
+        let named = firsts.chain(detours).filter(|(.., length)| length.0 > 0);
+        let named = BTreeMap::from_iter(named.map(|(origin, part, holder, length)| {
+            ((ShadowId { txn: WHO.txn, origin, participant: WHO.participant, part }, holder), length)
+        }));
+        let vouchers = named
+            .iter()
+            .map(|(&(id, holder), &length)| VoucherKey::default().vouch(id, holder, KeyRange::ALL, length));
+        assert_eq!(shadows.voucher(), vouchers.sum(), "the receipt is false");
+        if !named.keys().any(|(id, _)| id.is_detour()) {
+            let stored = self.shadows.iter().map(|(key, bytes)| (*key, Offset(bytes.len() as u64)));
+            assert_eq!(named, stored.collect(), "more is stored than the receipt names");
+        }
+        let pieces = named.iter().map(|(key, length)| &self.shadows[key][..length.0 as usize]);
+        let mut bytes = Bytes::from_iter(pieces.flatten().copied());
         std::iter::from_fn(|| (!bytes.is_empty()).then(|| Event::split_from(&mut bytes).unwrap())).collect()
     }
 }
 
 #[test]
 fn the_receipt_is_true_and_keys_keep_their_order_whatever_the_network_and_the_scales_do() {
+    write_at_random(false);
+}
+
+#[test]
+fn the_receipt_is_true_and_keys_keep_their_order_through_detours_and_appends_that_are_cut_down() {
+    write_at_random(true);
+}
+
+fn write_at_random(has_detours: bool) {
+    let mut detours = 0;
     for seed in 0..3000 {
         let (mut rng, mut now) = (Rng::with_seed(seed), some_instant());
         let flush_at = rng.bool().then(|| now + SECOND * rng.u32(..5));
@@ -79,7 +110,12 @@ fn the_receipt_is_true_and_keys_keep_their_order_whatever_the_network_and_the_sc
         for step in 0.. {
             assert!(step < 100_000, "seed {seed} is stuck");
             now += SECOND / 100;
+            let mut holder = |_, _| (rng.u8(..4) == 0).then(|| ContainerId(rng.u32(..5)));
+            if has_detours {
+                shadows.detour(now, &mut holder);
+            }
             match rng.u8(..100) {
+                0..2 if has_detours && step < 300 => shadows.flush(now),
                 0..20 if step < 300 => {
                     written.push(event(rng.u64(..KEYS), step));
                     shadows.push(now, &written[written.len() - 1]);
@@ -91,7 +127,10 @@ fn the_receipt_is_true_and_keys_keep_their_order_whatever_the_network_and_the_sc
                     replies.extend(awaited.then_some((parcel.ticket, outcome)));
                 }),
                 60..65 => take_any(&mut rng, &mut requests).into_iter().for_each(|(awaited, parcel)| {
-                    replies.extend(awaited.then_some((parcel.ticket, Outcome::Failed(Error::NotLeader))));
+                    let is_too_large = has_detours && rng.bool();
+                    let error =
+                        if is_too_large { Error::NoRoom { limit_bytes: 100 } } else { Error::NotLeader };
+                    replies.extend(awaited.then_some((parcel.ticket, Outcome::Failed(error))));
                     requests.extend(rng.bool().then_some((false, parcel)));
                 }),
                 65..90 => take_any(&mut rng, &mut replies).into_iter().for_each(|(ticket, outcome)| {
@@ -106,7 +145,115 @@ fn the_receipt_is_true_and_keys_keep_their_order_whatever_the_network_and_the_sc
         }
         requests.iter().for_each(|(_, late)| _ = store.append(late));
         assert_eq!(by_key(&store.commit(&shadows)), by_key(&written), "seed {seed}");
+        detours += shadows.detours().count();
     }
+    assert_eq!(detours > 3000, has_detours);
+}
+
+/// Answers nothing, and takes a container for late after 50 ms. Gives the times of the detours in 20 s.
+fn detours_at_ms(start: Instant, shadows: &mut Shadows) -> Vec<u128> {
+    let mut times = Vec::new();
+    while let Some(now) = shadows.due().filter(|due| *due < start + 20 * SECOND) {
+        shadows.detour(now, &mut |slow, waited| {
+            (waited >= SECOND / 20)
+                .then(|| ContainerId(slow.0 + 1))
+                .inspect(|_| times.push((now - start).as_millis()))
+        });
+        shadows.take(now);
+    }
+    times
+}
+
+#[test]
+fn each_holder_is_waited_for_longer_and_the_last_for_ever() {
+    let (now, (_, mut shadows)) = (some_instant(), Store::new(&[], PACING));
+    shadows.push(now, &event(0, 1));
+    shadows.flush(now);
+    let times = [vec![0], detours_at_ms(now, &mut shadows)].concat();
+    assert_eq!(times.len() - 1, MOST_DETOURS.0 as usize);
+    for (number, pair) in times.windows(2).enumerate() {
+        assert!((50 << number..65 << number).contains(&(pair[1] - pair[0])), "{times:?}");
+    }
+}
+
+#[test]
+fn there_is_no_detour_while_nobody_waits() {
+    let (now, (_, mut shadows)) = (some_instant(), Store::new(&[], PACING));
+    // That is more than the window, but not so much that a write must wait.
+    (0..50).for_each(|number| shadows.push(now, &padded_event(0, number, 100_000)));
+    assert!(shadows.has_room() && detours_at_ms(now, &mut shadows).is_empty());
+}
+
+#[test]
+fn a_write_that_waits_for_room_ends_the_leisure_and_is_then_more_patient_than_a_flush() {
+    let now = some_instant();
+    let (_, mut shadows) = Store::new(&[], Pacing { flush_at: Some(now + SECOND * 60), ..PACING });
+    while shadows.has_room() {
+        shadows.push(now, &padded_event(0, 0, 100_000));
+    }
+    assert!((300..340).contains(&detours_at_ms(now, &mut shadows)[0]));
+}
+
+#[test]
+fn time_at_leisure_does_not_make_a_container_late() {
+    let now = some_instant();
+    let (_, mut shadows) = Store::new(&[], Pacing { flush_at: Some(now + SECOND * 60), ..PACING });
+    shadows.push(now, &event(0, 1));
+    assert!(!shadows.take(now + PACING.linger)[0].leisure.is_zero());
+    let now = now + PACING.linger + SECOND;
+    shadows.flush(now);
+    assert!((50..65).contains(&detours_at_ms(now, &mut shadows)[0]));
+}
+
+/// A flush whose one append has gone to its own container, and then to a holder.
+fn detoured() -> (Instant, Store, Shadows, [Parcel; 2]) {
+    let (now, (store, mut shadows)) = (some_instant(), Store::new(&[], PACING));
+    shadows.push(now, &event(0, 1));
+    shadows.flush(now);
+    let (first, now) = (shadows.take(now).remove(0), now + SECOND);
+    shadows.detour(now, &mut |_, _| Some(ContainerId(9)));
+    let second = shadows.take(now).remove(0);
+    (now, store, shadows, [first, second])
+}
+
+#[test]
+fn late_answers_for_an_earlier_part_change_nothing() {
+    let (now, mut store, mut shadows, [first, second]) = detoured();
+    shadows.answer(now, first.ticket, store.append(&first));
+    assert!(!shadows.is_flushed());
+    shadows.answer(now, second.ticket, store.append(&second));
+    shadows.answer(now, first.ticket, Outcome::Ended);
+    assert!(shadows.is_flushed() && shadows.halt().is_none());
+    assert_eq!(store.commit(&shadows).len(), 1);
+}
+
+#[test]
+fn a_holders_refusal_sends_the_lane_home_where_a_refusal_is_final() {
+    let (now, _, mut shadows, [first, second]) = detoured();
+    let refusal = Error::Invalid("too many shadows".into());
+    shadows.answer(now, second.ticket, Outcome::Failed(refusal.clone()));
+    let third = shadows.take(now).remove(0).ticket;
+    assert_eq!(third.append.container, first.ticket.append.container);
+    assert!(detours_at_ms(now, &mut shadows).is_empty());
+    shadows.answer(now, third, Outcome::Failed(refusal.clone()));
+    assert_eq!(shadows.halt(), Some(&Halt::Failed(refusal)));
+}
+
+#[test]
+fn a_lane_that_leaves_a_failing_container_is_no_longer_held_back_by_it() {
+    let (now, (mut store, mut shadows)) = (some_instant(), Store::new(&[], PACING));
+    shadows.push(now, &event(0, 1));
+    shadows.flush(now);
+    let ticket = shadows.take(now)[0].ticket;
+    shadows.answer(now, ticket, Outcome::Failed(Error::NotLeader));
+    shadows.detour(now + SECOND, &mut |_, _| Some(ContainerId(9)));
+    shadows.push(now + SECOND, &event(0, 2));
+    shadows.flush(now + SECOND);
+    assert_eq!(store.serve(now + SECOND, &mut shadows).len(), 2);
+    shadows.push(now + SECOND, &event(0, 3));
+    shadows.flush(now + SECOND);
+    assert_eq!(shadows.take(now + SECOND).len(), 1);
+    assert!(shadows.take(now + 2 * SECOND).is_empty());
 }
 
 #[test]

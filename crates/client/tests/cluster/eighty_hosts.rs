@@ -59,6 +59,6 @@ fn a_stage_copies_exactly_through_wide_scales_and_only_stricken_hosts_are_replac
         assert!(stalls.iter().all(|stall| *stall < STALL_LIMIT), "{stalls:?}");
         let counts = ["host_declared_down", "controller_deposed"].map(|event| cluster.world.count(event));
         assert_eq!(counts, [3, 0]);
-        assert!(cluster.world.count("commit_carried") > 0);
+        assert!(cluster.world.count("pieces_pulled") > 0);
     });
 }

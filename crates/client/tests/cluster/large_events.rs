@@ -1,6 +1,6 @@
 //! The largest events, on logs that are only a few times larger. Each is stored, or else refused at once.
 
-use anabranch_client::{AbortReason, Error, MAX_PAYLOAD_BYTES, ScalePlan, Stream};
+use anabranch_client::{MAX_PAYLOAD_BYTES, ScalePlan, Stream};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, run_with};
@@ -55,8 +55,8 @@ fn a_small_log_stores_them_in_a_transaction_that_a_scale_crosses() {
         transaction.flush().await.unwrap();
         stream.scale(ScalePlan::To(2)).await.unwrap();
         transaction.commit().await.unwrap();
-        assert!(cluster.world.count("shadow_carried") > 0);
         assert_eq!(read(&stream).await.len(), 10);
+        assert!(cluster.world.count("pieces_pulled") > 0);
     });
 }
 
@@ -79,7 +79,7 @@ fn a_log_that_could_never_hold_one_refuses_it_at_once_and_says_what_to_do() {
 }
 
 #[test]
-fn a_commit_is_aborted_with_the_reason_if_the_log_has_become_too_small_to_carry_one() {
+fn a_commit_is_not_lost_if_the_log_has_become_too_small_to_take_one_that_it_must_pull() {
     run(ENOUGH_BYTES, async |cluster, stream, payload| {
         let mut transaction = cluster.client("caller").await.begin(500 * SECOND).await.unwrap();
         transaction.write(&stream, "key", &payload).await.unwrap();
@@ -87,7 +87,11 @@ fn a_commit_is_aborted_with_the_reason_if_the_log_has_become_too_small_to_carry_
         cluster.set_budget(TOO_FEW_BYTES);
         cluster.world.sleep(5 * SECOND).await;
         stream.scale(ScalePlan::To(1)).await.unwrap();
-        let reason = AbortReason::EventTooLarge;
-        assert_eq!(transaction.commit().await, Err(Error::Aborted { txn: transaction.id(), reason }));
+        let commit = transaction.commit().await.unwrap();
+        cluster.world.sleep(5 * SECOND).await;
+        cluster.set_budget(ENOUGH_BYTES);
+        assert_eq!(transaction.wait_until_readable().await, Ok(commit));
+        let [event] = &read(&stream).await[..] else { panic!("there should be one event") };
+        assert!(event.payload() == payload && cluster.world.count("pieces_pulled") > 0);
     });
 }

@@ -12,6 +12,7 @@ mod log;
 mod maintenance;
 mod meter;
 mod readers;
+mod slow_hosts;
 mod slow_stages;
 mod stages;
 mod transactions;

@@ -38,7 +38,7 @@ fn a_transaction_appears_whole_in_all_its_streams_and_only_at_its_commit() {
 }
 
 #[test]
-fn a_transaction_that_begins_well_after_a_scale_has_nothing_to_carry() {
+fn a_transaction_that_begins_well_after_a_scale_has_nothing_to_pull() {
     run(1, async |cluster| {
         let (admin, client) = (cluster.stream("events", 4).await, cluster.client("user").await);
         let stream = client.stream("events").await.unwrap();
@@ -47,7 +47,8 @@ fn a_transaction_that_begins_well_after_a_scale_has_nothing_to_carry() {
         let mut transaction = client.begin(SECOND * 60).await.unwrap();
         add(&mut transaction, &stream, 0..300).await;
         transaction.commit().await.unwrap();
-        assert_eq!((transaction.segments().len(), cluster.world.count("commit_carried")), (8, 0));
+        transaction.wait_until_readable().await.unwrap();
+        assert_eq!((transaction.segments().len(), cluster.world.count("pieces_pulled")), (8, 0));
     });
 }
 
