@@ -148,6 +148,13 @@ class Client:
         """Commits a transaction once all its parts are handed in. Gives its place in the order of commits."""
         return Call.wait(self._native.commit(txn))
 
+    def wait_until_readable(self, txn: int) -> int:
+        """Waits until a transaction has committed, and readers can get all of it at once.
+
+        While a host that it wrote to is down, that takes longer than the commit.
+        """
+        return Call.wait(self._native.wait_until_readable(txn))
+
     def abort(self, txn: int) -> None:
         """Aborts a transaction. Refused if it is too late."""
         Call.wait(self._native.abort(txn))
@@ -307,6 +314,7 @@ class Transaction:
     """
 
     def __init__(self, client: Client, native: _native.Transaction, *, joined: bool) -> None:
+        self._client = client
         self._native = native
         self._outputs = _Outputs(client)
         self._joined = joined
@@ -334,11 +342,17 @@ class Transaction:
     def commit(self) -> int:
         """Waits for all who have joined to hand in, and commits. Gives its place in the order of commits.
 
+        It is then durable, and in every later cut. Readers may get it a little later.
+
         If this is interrupted, or its outcome is unknown, call it again: a transaction has one outcome.
         """
         number = Call.wait(self._native.commit())
         self._ended = True
         return number
+
+    def wait_until_readable(self) -> int:
+        """Waits until the transaction has committed, and readers can get all of it at once."""
+        return self._client.wait_until_readable(self.id)
 
     def abort(self) -> None:
         """Aborts the whole transaction. Refused if it is too late."""

@@ -100,6 +100,11 @@ impl Client {
         Ok(Call::new(async move { Ok(client.commit(TxnId(txn)).await?.0) }))
     }
 
+    fn wait_until_readable(&self, txn: u64) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { Ok(client.wait_until_readable(TxnId(txn)).await?.0) }))
+    }
+
     fn abort(&self, txn: u64) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move { client.abort(TxnId(txn)).await }))

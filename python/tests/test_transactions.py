@@ -20,6 +20,15 @@ def test_a_transaction_appears_in_all_its_streams_at_its_end(
     assert one.commit == two.commit == txn.commit()
 
 
+def test_waiting_until_readable_gives_the_commit_or_the_abort(client: Client, stream: str) -> None:
+    committed, aborted = client.transaction(), client.transaction()
+    committed.write(stream, "key", "1")
+    assert committed.commit() == committed.wait_until_readable() == client.wait_until_readable(committed.id)
+    aborted.abort()
+    with pytest.raises(anabranch.AbortedError):
+        aborted.wait_until_readable()
+
+
 def test_an_exception_aborts_the_transaction(client: Client, stream: str) -> None:
     with pytest.raises(KeyboardInterrupt), client.transaction() as txn:
         txn.write(stream, "key", "1")

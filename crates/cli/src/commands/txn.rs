@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Client, TxnStatus, TxnSummary};
+use anabranch_client::{Client, Error, TxnStatus, TxnSummary};
 use anabranch_model::TxnId;
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -34,8 +34,13 @@ enum Action {
     List,
     /// Says whether a transaction is open, preparing (a commit is asked for, and it may still abort), committed or aborted
     Status { id: u64 },
-    /// Makes all of a transaction visible, once its writers have finished. It is safe to repeat
-    Commit { id: u64 },
+    /// Commits a transaction once its writers have finished, so that any later `read` or `cut` has all of it. It is safe to repeat
+    Commit {
+        id: u64,
+        /// Then wait, for as long as it takes, until readers that follow the streams can get all of it
+        #[arg(long)]
+        wait_until_readable: bool,
+    },
     /// Ends a transaction, so that nothing of it ever appears
     Abort { id: u64 },
     /// Gives a transaction more time
@@ -59,8 +64,11 @@ pub fn run(settings: &Settings) -> Result<()> {
             Action::Begin(Timeout { timeout }) => return begin(&client, timeout, output).await,
             Action::List => return list(&client, output).await,
             Action::Status { id } => id,
-            Action::Commit { id } => {
+            Action::Commit { id, wait_until_readable } => {
                 let status = TxnStatus::Committed(client.commit(TxnId(id)).await?);
+                if wait_until_readable {
+                    client.wait_until_readable(TxnId(id)).await.map_err(Error::in_doubt)?;
+                }
                 return output.show(&status_json(TxnId(id), status), status_text(status));
             }
             Action::Abort { id } => client.abort(TxnId(id)).await.map(|()| id)?,

@@ -18,6 +18,7 @@ fn a_transaction_of_several_commands_appears_only_when_it_commits() {
 
     let committed = shell.json(&format!("txn commit {txn}"));
     assert_eq!(shell.json(&format!("txn commit {txn}")), committed);
+    assert_eq!(shell.json(&format!("txn commit {txn} --wait-until-readable")), committed);
     assert_eq!(shell.json(&format!("txn status {txn}")), committed);
     shell.fails("", &format!("txn abort {txn}"), "has committed");
     assert_eq!(shell.json("read a")[0]["stored"]["commit"], committed[0]["commit"]);
