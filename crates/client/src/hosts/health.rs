@@ -18,6 +18,8 @@ const FEWEST_COMPARED: usize = 3;
 /// Those that answered this close to the latest answer have *just answered*.
 const JUST: Duration = Duration::from_millis(100);
 const MEMORY: Duration = Duration::from_secs(30);
+/// A container that was throttled or failing is sent no detours, so nothing but time may tell that it has recovered.
+const TROUBLE_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
@@ -117,8 +119,10 @@ impl Health {
     }
 
     fn records(&self, now: Instant) -> impl Iterator<Item = (ContainerId, &Record)> {
-        let is_fresh =
-            move |it: &Record| !it.owed.is_empty() || it.last.is_some_and(|(at, _)| now < at + MEMORY);
+        let memory = |answer| if answer == Answer::Served { MEMORY } else { TROUBLE_MEMORY };
+        let is_fresh = move |it: &Record| {
+            !it.owed.is_empty() || it.last.is_some_and(|(at, answer)| now < at + memory(answer))
+        };
         self.0.iter().map(|(&id, record)| (id, record)).filter(move |(_, record)| is_fresh(record))
     }
 }
