@@ -40,7 +40,7 @@ use anabranch_ledger::{Progress, Replicated, Stopped, Urgency};
 use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
 use anabranch_platform::Env;
 use anabranch_storage::LongTerm;
-use anabranch_wire::calls::orders::{ContainerReport, Phase};
+use anabranch_wire::calls::orders::{ContainerReport, Obeyed, Phase};
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
@@ -94,6 +94,8 @@ pub(crate) struct Container {
     held: Notify,
     /// Tells the host that there may be new pieces to pull.
     pub merges_accepted: Notify,
+    /// An answer to orders that has been durable.
+    obeyed: Mutex<Option<Obeyed>>,
     report_due: Arc<Notify>,
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
@@ -124,6 +126,7 @@ impl Container {
             work: Notify::new(),
             held: Notify::new(),
             merges_accepted: Notify::new(),
+            obeyed: Mutex::default(),
             report_due,
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             block_fetches: Semaphore::new(BLOCK_FETCHES),

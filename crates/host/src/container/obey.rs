@@ -1,31 +1,62 @@
 //! The controller's side of a container: its orders.
 
+use std::sync::Arc;
+
 use anabranch_ledger::Urgency;
 use anabranch_model::{OrderNumber, Result, SegmentId};
 use anabranch_wire::calls::orders::{Obey, Obeyed, Order};
+use futures::{FutureExt, TryFutureExt, future};
 
 use super::Container;
 use super::core::Core;
-use crate::state::Record;
+use crate::state::{Record, State};
 
 impl Container {
     /// The orders are accepted before this returns, so calls keep their order. The future waits for the log.
-    pub fn obey(&self, obey: Obey) -> impl Future<Output = Result<Obeyed>> + use<> {
+    ///
+    /// An answer that has been durable once is true for good, and is given again without the log. Otherwise the
+    /// controller's questions about a pull that waits for room would use up the log's reserve.
+    pub fn obey(self: &Arc<Self>, obey: Obey) -> impl Future<Output = Result<Obeyed>> + use<> {
+        let results = obey.orders.is_empty().then(|| self.inspect(State::results));
+        if let Some(results) = results.filter(|results| self.obeyed.lock().as_ref() == Some(results)) {
+            return future::ok(results).left_future();
+        }
+        let this = self.clone();
+        self.accept(obey)
+            .inspect_ok(move |results| *this.obeyed.lock() = Some(results.clone()))
+            .right_future()
+    }
+
+    fn accept(&self, obey: Obey) -> impl Future<Output = Result<Obeyed>> + use<> {
         let env = self.env.clone();
         self.merges_accepted.notify_one();
         self.durably(Urgency::Control, move |core| {
             if core.state().keeps_results_up_to(obey.logged) {
                 core.propose(Record::Logged(obey.logged), Urgency::Control);
             }
+            let mut events = Vec::new();
             for (order, number) in obey.orders.into_iter().zip(obey.first.0..) {
                 if OrderNumber(number) == core.state().obeyed().next() {
+                    events.extend(event_if_waiting(&order).map(|event| (OrderNumber(number), event)));
                     carry_out(core, order);
                 } else {
                     env.count("order_passed_over");
                 }
             }
-            Ok(core.state().results())
+            let results = core.state().results();
+            events.retain(|(number, _)| results.waiting.binary_search(number).is_ok());
+            events.into_iter().for_each(|(_, event)| env.count(event));
+            Ok(results)
         })
+    }
+}
+
+fn event_if_waiting(order: &Order) -> Option<&'static str> {
+    match order {
+        Order::Measure { .. } => Some("cut_awaited_pulls"),
+        Order::Seal { .. } => Some("seal_awaited_pulls"),
+        Order::Open { .. } => Some("opening_awaited_pulls"),
+        _ => None,
     }
 }
 
