@@ -31,7 +31,7 @@ use self::actors::Play;
 pub use self::check::Truth;
 pub use self::deployment::Deployment;
 use self::history::TakenCut;
-pub use self::history::{Author, Draft, History};
+pub use self::history::{Author, Draft, EventId, History};
 pub use self::redelivery::REDELIVERY;
 pub use self::tuning::Tuning;
 use self::workload::{MANAGED, TRIMMED, Workload};

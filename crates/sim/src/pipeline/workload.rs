@@ -35,6 +35,8 @@ pub struct Workload {
     /// Decides which kinds of actor this run leaves out, since each can hide another's bugs.
     pub cast: u64,
     pub has_administrators: bool,
+    /// Otherwise the stages' outputs stay closed until a writer comes hard on the heels of a commit.
+    pub has_terminals_everywhere: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,12 +73,17 @@ impl Workload {
             mishap_odds: rng.pick(&[3, 10, 1000]),
             cast: rng.u64(..) | rng.u64(..),
             has_administrators,
+            has_terminals_everywhere: rng.bool(),
         }
     }
 
     /// Those that all actors use, and that are never deleted.
     pub fn streams(&self) -> Vec<&'static str> {
         [&CHAIN[..=self.stages.len()], &[TRIMMED]].concat()
+    }
+
+    pub fn terminals_streams(&self) -> Vec<&'static str> {
+        if self.has_terminals_everywhere { self.streams() } else { vec![CHAIN[0], TRIMMED] }
     }
 
     pub fn draw_settings(&self, stream: &str, rng: &mut Rng) -> StreamSettings {

@@ -9,6 +9,7 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 use futures::future::{Either, OptionFuture, select, try_join};
 
+use crate::raw::{Part, RawTransaction};
 use crate::rig::{AGES, Rig, SECOND};
 
 const KEYS: u32 = 32;
@@ -26,6 +27,10 @@ enum Operation {
     SealDuringCommit,
     /// The commit finds its segments sealed, and its pieces must be pulled.
     ScaleThenCommit,
+    /// A shadow has parts in all three containers, and has been replaced by segments in all three.
+    CommitWithDetours,
+    /// The same in a stream that has had no writer. The first one starts when the commit is answered.
+    CommitThenOpen,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,10 +48,25 @@ enum Fault {
     Freeze,
 }
 
+async fn write_with_detours(rig: &Rig) -> RawTransaction<'_> {
+    let (mut transaction, all) = (RawTransaction::begin(rig).await, rig.segments().await);
+    let first = Part::first(all[0]);
+    for part in [first, first.then(all[1].container), first.then(all[1].container).then(all[2].container)] {
+        transaction.write(part, KEYS as usize).await;
+    }
+    let plan = ScalePlan::Replace { seal: vec![all[0].id], ranges: all[0].range.divide(4).collect() };
+    rig.deployment.finish("a scale", rig.stream.scale(plan)).await;
+    transaction
+}
+
 /// Tells whether the fault struck before the operation was over.
 async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, steps: u64) -> bool {
     let rig = Rig::start(&world, Tuning { hosts: HOSTS, ..Tuning::default() }, 3).await;
-    rig.write(KEYS, 10).await.unwrap();
+    if operation != Operation::CommitThenOpen {
+        rig.write(KEYS, 10).await.unwrap();
+    }
+    let detoured = matches!(operation, Operation::CommitWithDetours | Operation::CommitThenOpen);
+    let detoured = OptionFuture::from(detoured.then(|| write_with_detours(&rig))).await;
     let (mut first, mut second) = (rig.begin_filled(AGES, KEYS).await, rig.begin_filled(AGES, KEYS).await);
     let victim = match victim {
         Victim::Host(number) => rig.deployment.hosts().swap_remove(number),
@@ -56,6 +76,10 @@ async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, s
     let after = |is_second: bool| world.sleep(lag * u32::from(is_second));
     let must_pull = matches!(operation, Operation::SealDuringCommit | Operation::ScaleThenCommit);
     let commit = async {
+        if let Some(detoured) = &detoured {
+            let commit = detoured.commit().await?;
+            return rig.write(KEYS, 10).await.map(|()| Some(commit));
+        }
         after(operation == Operation::PlanThenCommit).await;
         if operation == Operation::SealDuringCommit {
             first.hand_in().await?;
@@ -67,13 +91,18 @@ async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, s
     };
     let scale = async {
         after(operation == Operation::CommitThenScale).await;
-        let scale = (operation != Operation::Commit).then(|| rig.stream.scale(ScalePlan::To(6)));
+        let scale = (operation != Operation::Commit && detoured.is_none())
+            .then(|| rig.stream.scale(ScalePlan::To(6)));
         OptionFuture::from(scale).await.transpose()
     };
     let work = pin!(rig.deployment.finish("the operation", try_join(commit, scale)));
     let Either::Right(((), work)) = select(work, pin!(victim.node.pause_after(steps))).await else {
         let has_pulled = world.count("pieces_pulled") > 0;
-        assert_eq!(has_pulled, must_pull, "the commit was decided on the wrong side of the seals");
+        assert_eq!(
+            has_pulled,
+            must_pull || detoured.is_some(),
+            "the commit was decided on the wrong side of the seals"
+        );
         return false;
     };
     let strike = async {
@@ -98,7 +127,13 @@ async fn run(world: World, operation: Operation, victim: Victim, fault: Fault, s
     );
     rig.deployment.finish("a later commit", rig.commit(&mut second)).await;
     rig.deployment.finish("later writes", rig.write(KEYS, 10)).await;
-    assert_eq!(rig.audit().await as u32, if operation == Operation::Scale { 3 * KEYS } else { 4 * KEYS });
+    let rounds = match operation {
+        Operation::Scale => 3,
+        Operation::CommitWithDetours => 7,
+        Operation::CommitThenOpen => 6,
+        _ => 4,
+    };
+    assert_eq!(rig.audit().await as u32, rounds * KEYS);
     true
 }
 
@@ -134,6 +169,18 @@ fn a_host_may_fail_at_every_step_of_a_commit() {
 #[test]
 fn the_controller_may_fail_at_every_step_of_a_commit() {
     at_every_step(Operation::Commit, controller());
+}
+
+#[test]
+fn a_target_or_a_holder_may_fail_at_every_step_of_a_commit_with_detours() {
+    at_every_step(Operation::CommitWithDetours, hosts());
+    at_every_step(Operation::CommitThenOpen, hosts());
+}
+
+#[test]
+fn the_controller_may_fail_at_every_step_of_a_commit_with_detours() {
+    at_every_step(Operation::CommitWithDetours, controller());
+    at_every_step(Operation::CommitThenOpen, controller());
 }
 
 #[test]

@@ -2,28 +2,19 @@
 
 use anabranch_client::NodeRole;
 use anabranch_model::{
-    CommitNumber, ContainerId, KeyHash, Offset, OrderNumber, Participant, Result, Segment, SegmentId,
-    ShadowId, ShadowPart, TxnId,
+    CommitNumber, ContainerId, KeyHash, Offset, Participant, Segment, SegmentId, ShadowId, ShadowPart, TxnId,
 };
 use anabranch_sim::pipeline::Tuning;
-use anabranch_wire::calls::orders::{ContainerReport, Obey, Obeyed, Order, Phase, Piece};
-use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_wire::calls::orders::{ContainerReport, Order, Phase, Piece};
+use anabranch_wire::rpc::Peer;
 use anabranch_world::World;
 use futures::FutureExt;
 
+use crate::raw::{peer_at, slip_in};
 use crate::rig::{AGES, Rig, SECOND};
 
 async fn owner_of(rig: &Rig, container: ContainerId) -> Peer {
-    let routes = rig.client.routes().await.unwrap();
-    let (address, _) = routes.hosts.iter().find(|it| it.1.contains(&container)).unwrap();
-    Peer::new(&rig.world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES })
-}
-
-/// Offers the container an order in the place of the controller's next one, as a bug might.
-async fn slip_in(owner: &Peer, container: ContainerId, order: &Order) -> Result<Obeyed> {
-    let obey = |first, orders| Obey { container, first, orders, logged: OrderNumber(0) };
-    let next = owner.call(&obey(OrderNumber(0), Vec::new())).await?.through.next();
-    owner.call(&obey(next, vec![order.clone()])).await
+    peer_at(rig, &*rig.owner_of(container).await)
 }
 
 /// Has the controller order a segment whose id is lower than one that the container has, and so can never create.

@@ -1,15 +1,18 @@
-//! A transaction that is written without the client library, so that a test decides where each part of a shadow lies
-//! and what the receipt says.
+//! Calls that are made without the client library, so that a test decides where each part of a shadow lies, and what a
+//! receipt or an order says.
 
 use std::collections::BTreeMap;
 
 use anabranch_client::Event;
 use anabranch_model::{
-    CommitNumber, ContainerId, KeyHash, Offset, Participant, Result, Segment, SegmentId, ShadowPart, TxnId,
+    CommitNumber, ContainerId, KeyHash, Offset, OrderNumber, Participant, Result, Segment, SegmentId,
+    ShadowPart, TxnId,
 };
+use anabranch_sim::Process;
 use anabranch_sim::pipeline::{Author, Draft};
 use anabranch_wire::calls::control::{Commit, Detour, Receipt};
 use anabranch_wire::calls::events::{Append, Outcome, Source, Write};
+use anabranch_wire::calls::orders::{Obey, Obeyed, Order};
 use anabranch_wire::rpc::{Call, Peer, PeerSettings};
 use anabranch_wire::voucher::Voucher;
 use bytes::{Bytes, BytesMut};
@@ -135,6 +138,17 @@ pub async fn call<C: Call>(rig: &Rig, request: &C) -> Result<C::Reply> {
             answer => return answer,
         }
     }
+}
+
+/// Offers the container an order in the place of the controller's next one, as a bug might.
+pub async fn slip_in(owner: &Peer, container: ContainerId, order: &Order) -> Result<Obeyed> {
+    let obey = |first, orders| Obey { container, first, orders, logged: OrderNumber(0) };
+    let next = owner.call(&obey(OrderNumber(0), Vec::new())).await?.through.next();
+    owner.call(&obey(next, vec![order.clone()])).await
+}
+
+pub fn peer_at(rig: &Rig, host: &Process) -> Peer {
+    Peer::new(&rig.world.env(), host.node.address(7400), PeerSettings { cluster: None, patience: AGES })
 }
 
 pub fn receipt_for(shadows: Vec<(SegmentId, Offset)>) -> Receipt {

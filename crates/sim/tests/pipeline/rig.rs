@@ -4,16 +4,24 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_client::{Client, Stream, Transaction, Writer};
-use anabranch_model::{CommitNumber, Result, Segment};
+use anabranch_client::{Client, ScalePlan, Stream, Transaction, Writer};
+use anabranch_model::{CommitNumber, ContainerId, Result, Segment, TxnId};
 use anabranch_sim::Process;
 use anabranch_sim::pipeline::{Deployment, Draft, History, Tuning};
+use anabranch_storage::file_store::Conditions;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anabranch_world::World;
 use futures::future::try_join_all;
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const AGES: Duration = Duration::from_secs(3600);
+
+/// Events soon have to be read from long-term storage.
+pub fn tiering_soon() -> Tuning {
+    let mut tuning = Tuning::default();
+    (tuning.host.tier_after, tuning.host.cache_for) = (SECOND, Duration::ZERO);
+    tuning
+}
 
 pub struct Rig {
     pub world: World,
@@ -54,6 +62,54 @@ impl Rig {
         self.deployment.finish("a map", self.stream.map()).await.segments.clone()
     }
 
+    pub async fn owner_of(&self, container: ContainerId) -> Arc<Process> {
+        let hosts = self.deployment.finish("status", self.client.status()).await.hosts;
+        let owner = hosts.iter().find(|host| host.containers.iter().any(|it| it.container == container));
+        self.deployment.hosts().into_iter().find(|host| host.name() == owner.unwrap().name).unwrap()
+    }
+
+    pub async fn backlog_bytes(&self) -> u64 {
+        self.containers().await.iter().map(|it| it.backlog_bytes).sum()
+    }
+
+    /// Waits until no log has any events, nor, under [`tiering_soon`], any cache.
+    pub async fn await_tiering(&self) {
+        let is_tiered = async || {
+            self.world.sleep(2 * SECOND).await;
+            (self.backlog_bytes().await == 0).then_some(()).ok_or("events are in a log".into())
+        };
+        self.deployment.require("tiering", is_tiered).await;
+    }
+
+    /// Under [`tiering_soon`], nothing that has been written so far can be pulled until storage is set right again.
+    pub async fn stop_pulls(&self) {
+        self.await_tiering().await;
+        self.deployment.set_storage(Conditions { outage: true, ..Conditions::default() }).await;
+    }
+
+    /// Leaves every segment waiting for a piece of a commit that has been answered.
+    pub async fn commit_behind_a_stuck_pull(&self, keys: u32) -> TxnId {
+        let mut transaction = self.begin_filled(AGES, keys).await;
+        self.scale(12).await;
+        self.stop_pulls().await;
+        self.deployment.finish("a commit", self.commit(&mut transaction)).await;
+        transaction.id()
+    }
+
+    /// Gives `work` ten seconds, in which it must not end and no log server may exceed its budget.
+    pub async fn require_waiting(&self, what: &str, work: impl Future) {
+        assert!(self.world.env().timeout(10 * SECOND, work).await.is_none(), "{what} did not wait");
+        self.deployment.cluster.check_disk_budgets();
+    }
+
+    pub async fn scale(&self, segments: u32) {
+        self.deployment.finish("a scale", self.stream.scale(ScalePlan::To(segments))).await;
+    }
+
+    pub async fn await_merges(&self, txn: TxnId) -> Result<CommitNumber> {
+        self.client.wait_until_readable(txn).await
+    }
+
     /// Hands the writer one event for each key, and gives something that waits until all are saved.
     pub async fn send(
         &self,
@@ -81,9 +137,19 @@ impl Rig {
 
     /// Adds one event for each of so many keys, and flushes.
     pub async fn fill(&self, transaction: &mut Transaction, keys: u32) -> Result<()> {
+        self.fill_with(transaction, keys, 10).await
+    }
+
+    pub async fn fill_with(
+        &self,
+        transaction: &mut Transaction,
+        keys: u32,
+        filler_bytes: usize,
+    ) -> Result<()> {
         let author = self.history.new_author();
         for key in 0..keys {
-            let Draft { id, key, payload } = self.history.draft_hidden(author, &self.stream, key, 10);
+            let Draft { id, key, payload } =
+                self.history.draft_hidden(author, &self.stream, key, filler_bytes);
             transaction.write(&self.stream, key, payload).await?;
             self.history.enlist(id, transaction.id(), None);
         }

@@ -87,7 +87,7 @@ impl Load {
     }
 
     async fn backlog_bytes(&self) -> u64 {
-        self.rig.containers().await.iter().map(|it| it.backlog_bytes).sum()
+        self.rig.backlog_bytes().await
     }
 
     /// For data, on the fullest log server.

@@ -35,6 +35,7 @@ const PARTS: &[Part] = &[
     ("other-terminal", |actor| actor.write_anonymously().boxed()),
     ("named-terminal", |actor| actor.write_by_name().boxed()),
     ("transactor", |actor| actor.transact().boxed()),
+    ("chaser", |actor| actor.chase_a_commit().boxed()),
     ("follower", |actor| actor.follow().boxed()),
     ("cutter", |actor| actor.read_between_cuts().boxed()),
     ("scaler", |actor| actor.scale().boxed()),
@@ -175,13 +176,17 @@ impl Actor {
     }
 
     async fn open_any(&mut self) -> Result<Stream> {
+        self.open_one_of(self.play.workload.streams()).await
+    }
+
+    async fn open_one_of(&mut self, names: Vec<&'static str>) -> Result<Stream> {
         if self.rng.one_in(4) && !self.play.is_calm() {
             match self.open(DOOMED).await {
                 Err(Error::UnknownStream(_)) => drop(self.opened.pop()),
                 found => return found,
             }
         }
-        let name = self.rng.pick(&self.play.workload.streams());
+        let name = self.rng.pick(&names);
         self.open(name).await
     }
 

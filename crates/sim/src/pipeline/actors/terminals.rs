@@ -20,7 +20,8 @@ pub struct Outbox {
 
 impl Actor {
     pub(super) async fn write_anonymously(&mut self) -> Result<()> {
-        let (stream, history) = (self.open_any().await?, self.play.history.clone());
+        let (stream, history) =
+            (self.open_one_of(self.play.workload.terminals_streams()).await?, self.play.history.clone());
         let (mut writer, author, mut acks) = (stream.writer(), history.new_author(), Vec::new());
         for _ in 0..=self.rng.up_to(MOST_EVENTS_IN_A_ROUND, 3) {
             let (key, filler_bytes) = self.draw_event();
@@ -57,7 +58,7 @@ impl Actor {
     /// Sends at least every event that is not known to be saved, and some new ones.
     pub(super) async fn send_outbox(&mut self) -> Result<Vec<Task<Result<()>>>> {
         let (play, history) = (self.play.clone(), self.play.history.clone());
-        let stream = self.rng.pick(&play.workload.streams());
+        let stream = self.rng.pick(&play.workload.terminals_streams());
         let new = self.empty_outbox(stream);
         let Outbox { stream, author, events } =
             play.outboxes.lock().entry(self.name.clone()).or_insert(new).clone();
@@ -89,7 +90,12 @@ impl Actor {
         Ok(acks)
     }
 
-    fn await_ack(&self, event: EventId, ack: Ack, is_final: fn(&Result<()>) -> bool) -> Task<Result<()>> {
+    pub(super) fn await_ack(
+        &self,
+        event: EventId,
+        ack: Ack,
+        is_final: fn(&Result<()>) -> bool,
+    ) -> Task<Result<()>> {
         let history = self.play.history.clone();
         self.env.spawn(async move {
             let answer = ack.await;

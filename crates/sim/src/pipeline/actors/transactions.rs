@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Transaction, TxnStatus};
+use anabranch_client::{ScalePlan, Transaction, TxnStatus};
 use anabranch_model::{CommitNumber, Error, Result, TxnId};
 
 use super::super::history::Draft;
@@ -38,6 +38,41 @@ impl Actor {
             self.play.history.note_aborted(txn);
         }
         result.and(self.ask_outcome(txn).await)
+    }
+
+    /// Writes to a commit's keys the moment that it is answered. A scale often leaves all of it to be pulled, and
+    /// another may be under way.
+    pub(super) async fn chase_a_commit(&mut self) -> Result<()> {
+        let (stream, history) = (self.open_any().await?, self.play.history.clone());
+        let (mut transaction, author) = (self.client.begin(CALM_TIMEOUT).await?, history.new_author());
+        let events: Vec<_> = (0..self.rng.usize(1..6)).map(|_| self.draw_event()).collect();
+        for &(key, filler_bytes) in &events {
+            let Draft { id, key, payload } = history.draft_hidden(author, &stream, key, filler_bytes);
+            transaction.write(&stream, key, payload).await?;
+            history.enlist(id, transaction.id(), None);
+        }
+        transaction.flush().await?;
+        let [first, second] =
+            [(); 2].map(|()| ScalePlan::To(self.rng.u32(1..=self.play.workload.most_segments)));
+        if self.rng.bool() {
+            stream.scale(first).await?;
+        }
+        let (scaled, delay) = (stream.clone(), self.env.sleep(self.rng.span(Duration::from_millis(20))));
+        let _scaling = self.rng.bool().then(|| self.env.spawn(async move { scaled.scale(second).await }));
+        delay.await;
+        history.ask_to_commit(transaction.id());
+        let answer = transaction.commit().await;
+        self.note_answer(transaction.id(), answer)?;
+
+        let (mut writer, author, mut acks) = (stream.writer(), history.new_author(), Vec::new());
+        for (key, filler_bytes) in events {
+            let Draft { id, key, payload } = history.draft(author, &stream, key, filler_bytes);
+            // Had it stopped, an earlier acknowledgement would say why.
+            let Ok(ack) = writer.write(key, payload).await else { break };
+            acks.push(self.await_ack(id, ack, |_| true));
+        }
+        drop(writer);
+        futures::future::join_all(acks).await.into_iter().collect()
     }
 
     pub(super) async fn write_parts(&mut self, parts: &mut [Transaction]) -> Result<()> {

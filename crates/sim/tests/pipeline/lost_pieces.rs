@@ -1,0 +1,132 @@
+//! Committed events that can never be pulled are missed by no reader, and hold nothing up. Nothing else is given up.
+
+use std::sync::Arc;
+
+use anabranch_client::{ReadOptions, Start};
+use anabranch_model::{Error, KeyRange, Offset, Participant, Position, Result, ShadowId, TxnId};
+use anabranch_sim::pipeline::Tuning;
+use anabranch_storage::file_store::{Draft, Shelf};
+use anabranch_wire::calls::events::{GetRoutes, Pull, Pulled, ShadowRange};
+use anabranch_wire::calls::orders::{OpenTransactions, Order};
+use anabranch_world::World;
+
+use crate::raw::{Part, RawTransaction, peer_at, slip_in};
+use crate::rig::{AGES, Rig, SECOND, tiering_soon};
+
+const KEYS: u32 = 100;
+
+/// Gives the number of events from there to the tail.
+async fn read(rig: &Rig, from: Start, keys: KeyRange) -> Result<usize> {
+    let until = Some(rig.deployment.finish("a cut", rig.stream.tail()).await);
+    let mut reader = rig.stream.reader(ReadOptions { from, until, keys, ..Default::default() }).await?;
+    let mut events = 0;
+    while let Some(batch) = reader.next_batch().await? {
+        events += batch.len();
+    }
+    Ok(events)
+}
+
+async fn require_loss_only_in(rig: &Rig, damaged: KeyRange) {
+    let after: Position = rig.deployment.finish("a cut", rig.stream.tail()).await;
+    rig.deployment.finish("a later commit", rig.commit(&mut rig.begin_filled(AGES, KEYS).await)).await;
+    for _ in 0..2 {
+        for segment in rig.segments().await {
+            for keys in segment.range.divide(4).chain([segment.range]) {
+                match read(rig, Start::Head, keys).await {
+                    Err(Error::Damaged(why)) => {
+                        assert!(keys.overlaps(damaged) && why.contains("merged"), "{why}")
+                    }
+                    other => assert!(other.is_ok() && !keys.overlaps(damaged), "{keys} gave {other:?}"),
+                }
+            }
+        }
+        assert_eq!(read(rig, Start::At(after.clone()), KeyRange::ALL).await, Ok(KEYS as usize));
+        rig.await_tiering().await;
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+    }
+}
+
+#[test]
+fn every_reader_of_a_segment_meets_the_place_of_a_piece_whose_source_was_damaged() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        let (mut transaction, all) = (RawTransaction::begin(&rig).await, rig.segments().await);
+        transaction.write(Part::first(all[0]), 20).await;
+        rig.scale(12).await;
+        rig.await_tiering().await;
+        rig.deployment.objects().keys().for_each(|name| rig.deployment.shelf.damage(name, |it| it[9] ^= 1));
+        rig.deployment.finish("a commit", transaction.commit()).await;
+        require_loss_only_in(&rig, all[0].range).await;
+    });
+}
+
+/// A false sweep takes the shadow. The next true one says that its transaction is open after all.
+#[test]
+fn every_reader_of_a_segment_meets_the_place_of_a_piece_whose_shadow_is_missing() {
+    for is_detour in [false, true] {
+        World::run(0, async |world| {
+            let rig = Rig::start(&world, tiering_soon(), 3).await;
+            let (mut transaction, all) = (RawTransaction::begin(&rig).await, rig.segments().await);
+            let part = Part::first(all[0]);
+            let part = if is_detour { part.then(all[1].container) } else { part };
+            transaction.write(part, 20).await;
+            let sweep = Order::Sweep(Arc::new(OpenTransactions { next: TxnId(u64::MAX), open: Vec::new() }));
+            slip_in(&peer_at(&rig, &*rig.owner_of(part.holder).await), part.holder, &sweep).await.unwrap();
+            for _ in 0..2 {
+                rig.begin_filled(AGES, 0).await.abort().await.unwrap();
+                world.sleep(5 * SECOND).await;
+            }
+            rig.deployment.finish("a commit", transaction.commit()).await;
+            require_loss_only_in(&rig, all[0].range).await;
+        });
+    }
+}
+
+/// Storage that is mounted wrongly says "not found" too, and a loss could not be taken back.
+#[test]
+fn a_piece_whose_object_cannot_be_found_waits_until_that_is_put_back() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        let mut transaction = rig.begin_filled(AGES, KEYS).await;
+        rig.scale(7).await;
+        rig.await_tiering().await;
+        let (objects, shelf) = (rig.deployment.objects(), &rig.deployment.shelf);
+        objects.keys().for_each(|name| shelf.lose(name));
+        rig.deployment.finish("a commit", rig.commit(&mut transaction)).await;
+        rig.require_waiting("a merge", rig.await_merges(transaction.id())).await;
+        for (name, object) in objects {
+            let mut draft = shelf.begin(&name, 0).await.unwrap();
+            draft.push(&object);
+            draft.publish().await.unwrap();
+        }
+        assert_eq!(rig.audit().await, KEYS as usize);
+    });
+}
+
+#[test]
+fn an_owner_that_has_been_replaced_unawares_calls_no_piece_lost() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 3).await;
+        let (mut transaction, all) = (RawTransaction::begin(&rig).await, rig.segments().await);
+        let (part, former) = (Part::first(all[0]), rig.owner_of(all[0].container).await);
+        let host = peer_at(&rig, &former);
+        host.call(&GetRoutes).await.unwrap();
+        former.node.pause();
+        rig.deployment.controllers.iter().for_each(|it| world.cut(&it.node, &former.node));
+        transaction.write(part, 20).await;
+
+        let shadow = ShadowId {
+            txn: transaction.txn,
+            origin: all[0].id,
+            participant: Participant(0),
+            part: part.number,
+        };
+        let range = ShadowRange { shadow, keys: all[0].range, from: Offset(0), to: transaction.length(part) };
+        let pull = Pull { no_relay: true, container: part.holder, ranges: vec![range], limit_bytes: 1 << 20 };
+        let answer = host.call(&pull);
+        world.sleep(SECOND / 10).await;
+        former.node.resume();
+        assert_eq!(answer.await, Ok(vec![Pulled::Unavailable]));
+    });
+}
