@@ -4,10 +4,11 @@ use anabranch_client::ScalePlan;
 use anabranch_model::{AbortReason, Error, KeyRange, Offset, Participant, Segment, ShadowPart};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::control::{Attempt, HandIn, JoinTxn};
+use anabranch_wire::calls::events::{Append, Outcome, Source, Write};
 use anabranch_wire::voucher::Voucher;
 use anabranch_world::World;
 
-use crate::raw::{Part, RawTransaction, call, commit_with, receipt_for};
+use crate::raw::{Part, RawTransaction, call, commit_with, peer_at, receipt_for};
 use crate::rig::{Rig, SECOND};
 
 const KEYS: usize = 25;
@@ -99,6 +100,23 @@ fn a_voucher_is_good_only_for_its_own_shadow_and_length_whatever_is_added_to_it(
             commit_is_refused(&rig, lie).await;
         }
         assert_eq!(rig.audit().await, 0);
+    });
+}
+
+/// The first part is merged where it lies, so nothing would ever look at its keys again.
+#[test]
+fn the_first_part_of_a_shadow_cannot_be_written_as_a_detour_with_other_keys() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning { hosts: 1, ..Tuning::default() }, 2).await;
+        let (transaction, all) = (RawTransaction::begin(&rig).await, rig.segments().await);
+        let (txn, participant, events) = (transaction.txn, Participant(0), transaction.draft(all[1], KEYS));
+        let source =
+            Source::Detour { txn, participant, part: ShadowPart(0), keys: KeyRange::ALL, offset: Offset(0) };
+        let appends = vec![Append { source, ..Part::first(all[0]).append(txn, Offset(0), &events) }];
+        let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends };
+        let (written, _) =
+            peer_at(&rig, &rig.deployment.hosts()[0]).call_with(&write, &[events]).await.unwrap();
+        assert!(matches!(written.outcomes[..], [Outcome::Failed(Error::Invalid(_))]), "{written:?}");
     });
 }
 
