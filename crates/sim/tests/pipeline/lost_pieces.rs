@@ -6,7 +6,7 @@ use anabranch_client::{ReadOptions, Start};
 use anabranch_model::{Error, KeyRange, Offset, Participant, Position, Result, ShadowId, TxnId};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::{Draft, Shelf};
-use anabranch_wire::calls::events::{GetRoutes, Pull, Pulled, ShadowRange};
+use anabranch_wire::calls::events::{GetRoutes, Outcome, Pull, Pulled, ShadowRange, Write};
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
 use anabranch_world::World;
 
@@ -108,13 +108,20 @@ fn a_piece_whose_object_cannot_be_found_waits_until_that_is_put_back() {
 fn an_owner_that_has_been_replaced_unawares_calls_no_piece_lost() {
     World::run(0, async |world| {
         let rig = Rig::start(&world, Tuning::default(), 3).await;
-        let (mut transaction, all) = (RawTransaction::begin(&rig).await, rig.segments().await);
+        let (transaction, all) = (RawTransaction::begin(&rig).await, rig.segments().await);
         let (part, former) = (Part::first(all[0]), rig.owner_of(all[0].container).await);
         let host = peer_at(&rig, &former);
         host.call(&GetRoutes).await.unwrap();
         former.node.pause();
         rig.deployment.controllers.iter().for_each(|it| world.cut(&it.node, &former.node));
-        transaction.write(part, 20).await;
+        // The former owner must not find the append in its socket when it wakes.
+        world.sleep(10 * SECOND).await;
+        let events = transaction.draft(part.origin, 20);
+        let appends = vec![part.append(transaction.txn, Offset(0), &events)];
+        let write = Write { relayed: true, from_relay: false, leisure_ms: 0, appends };
+        let owner = peer_at(&rig, &*rig.owner_of(part.holder).await);
+        let (written, _) = owner.call_with(&write, &[events]).await.unwrap();
+        let Outcome::Shadow { mark, .. } = written.outcomes[0] else { panic!("{written:?}") };
 
         let shadow = ShadowId {
             txn: transaction.txn,
@@ -122,7 +129,7 @@ fn an_owner_that_has_been_replaced_unawares_calls_no_piece_lost() {
             participant: Participant(0),
             part: part.number,
         };
-        let range = ShadowRange { shadow, keys: all[0].range, from: Offset(0), to: transaction.length(part) };
+        let range = ShadowRange { shadow, keys: all[0].range, from: Offset(0), to: mark };
         let pull = Pull { no_relay: true, container: part.holder, ranges: vec![range], limit_bytes: 1 << 20 };
         let answer = host.call(&pull);
         world.sleep(SECOND / 10).await;
