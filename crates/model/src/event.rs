@@ -61,10 +61,10 @@ impl EventHeader {
         Ok(header)
     }
 
-    /// See [`LOSS_MARKER`].
+    /// See [`LOSS_MARKER`]. Every field counts, since a client could choose any one of them to make the checksum right.
     pub fn is_loss_marker(&self) -> bool {
         self.checksum.0.to_le_bytes() == LOSS_MARKER[..CHECKSUM_BYTES]
-            && (self.event_bytes(), self.time.0) == (Self::BYTES, u64::MAX)
+            && (self.event_bytes(), self.key_hash.0, self.time.0) == (Self::BYTES, 0, u64::MAX)
     }
 
     /// The size of the whole event, this header included.

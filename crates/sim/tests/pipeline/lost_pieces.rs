@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anabranch_client::{ReadOptions, Start};
-use anabranch_model::{Error, KeyRange, Offset, Participant, Position, Result, ShadowId, TxnId};
+use anabranch_model::{Error, KeyRange, LOSS_MARKER, Offset, Participant, Position, Result, ShadowId, TxnId};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::{Draft, Shelf};
 use anabranch_wire::calls::events::{GetRoutes, Outcome, Pull, Pulled, ShadowRange, Write};
@@ -101,6 +101,21 @@ fn a_piece_whose_object_cannot_be_found_waits_until_that_is_put_back() {
             draft.publish().await.unwrap();
         }
         assert_eq!(rig.audit().await, KEYS as usize);
+    });
+}
+
+/// One key hash gives a marker's other bytes the right checksum. No segment could take that event for another's keys.
+#[test]
+fn an_event_that_a_client_has_made_to_look_like_a_loss_marker_is_pulled_like_any_other() {
+    const KEY_HASH: u32 = 0x6fa6_fe6f;
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 1).await;
+        let event = [&LOSS_MARKER[..8], &KEY_HASH.to_le_bytes(), &LOSS_MARKER[12..]].concat();
+        let mut transaction = RawTransaction::begin(&rig).await;
+        transaction.add(Part::first(rig.segments().await[0]), &event.into()).await;
+        rig.scale(4).await;
+        rig.deployment.finish("a commit", transaction.commit()).await;
+        assert_eq!(read(&rig, Start::Head, KeyRange::ALL).await, Ok(1));
     });
 }
 

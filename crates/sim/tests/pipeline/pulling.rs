@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use anabranch_client::{ScalePlan, TxnStatus};
-use anabranch_model::Offset;
+use anabranch_model::{MAX_PAYLOAD_BYTES, Offset};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
 use anabranch_world::World;
@@ -203,6 +203,20 @@ fn pulls_wait_outside_a_full_log_and_go_on_at_the_pace_of_storage() {
         rig.deployment.set_storage(storing(50_000)).await;
         assert_eq!(rig.audit().await as u32, ROUNDS * KEYS);
         assert_eq!(world.count("log_server_full"), 0);
+    });
+}
+
+#[test]
+fn the_largest_event_is_pulled_at_the_end_of_a_call_that_is_nearly_full() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 1).await;
+        let mut transaction = rig.begin_filled(AGES, 0).await;
+        for filler_bytes in [1000 << 10, MAX_PAYLOAD_BYTES - 4, MAX_PAYLOAD_BYTES - 4, 10] {
+            rig.deployment.finish("a flush", rig.fill_with(&mut transaction, 1, filler_bytes)).await;
+        }
+        rig.scale(6).await;
+        rig.deployment.finish("a commit", rig.commit(&mut transaction)).await;
+        assert_eq!(rig.audit().await, 4);
     });
 }
 
