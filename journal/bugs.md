@@ -192,3 +192,18 @@ deletion of a group, the late append of a forgotten writer, and writes that are 
   addresses that it was given is a drained host's. It falls back on that host, which answers each write that it is not the owner, and it never tries the others again. Nothing is lost, and a
   new client works. Seed 3 of 743b04d broke `Progress` so, after late copies had left two of three hosts drained. It needs no late call: drain two of three hosts, and freeze the
   third during a write for longer than the client's patience. The audit's own drains end, which ends the wait, so no test guards this yet.
+
+## Found by attacking the commit that waits for no host
+
+An independent check wrote the simulator's tests of pulls, detours and openings. Random seeds found none of these three, because each needs a long stall or a hostile client.
+
+- One transaction could stop a stream's merges for good. A loss marker was recognised by all its fields but the key hash, and one key hash makes its checksum right. Such an event was accepted,
+  was pulled to every successor after a scale, and was refused there for its key, for ever. `an_event_that_a_client_has_made_to_look_like_a_loss_marker_is_pulled_like_any_other`.
+  The class is anything that a holder accepts and a target refuses, since nothing may refuse after the decision. The fuzzer does not solve for checksums.
+- While a pull waited for room, the controller's forty questions a second each took an entry from the full log's reserve. An answer that has been durable once is now given again without the log.
+  `pulls_wait_outside_a_full_log_and_go_on_at_the_pace_of_storage`. The scenario only requires that a log stays within its budget, which it did.
+- A commit to a container without a quorum waited for 30 s whenever the other containers had been throttled for a moment, because the client remembered that for so long and never asked again.
+  It now forgets it after five seconds. `at_the_bound_on_unmerged_bytes_only_commits_to_that_container_wait_and_logs_stay_within_their_budget`. Wide transactions hide it, since they keep hearing from every container.
+
+A piece whose object cannot be *found* is not given up, though a damaged one is. Storage that is mounted wrongly says "not found" too, and a loss marker cannot be taken back.
+So that merge waits, and is named as overdue, until the object is put back or the stream is deleted. `a_piece_whose_object_cannot_be_found_waits_until_that_is_put_back`.
