@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anabranch_specs::check::Check;
-use anabranch_specs::commit::{Commits, Epochs};
+use anabranch_specs::commit::{Commits, Epochs, Opens, Start};
 use anabranch_specs::group::Groups;
 use anabranch_specs::ledger::Ledgers;
 
@@ -23,12 +23,28 @@ fn main() -> ExitCode {
 fn commit() {
     let small = Commits::SMALLEST;
     let failing = Commits { slow_logs: true, failovers: 1, ..small };
+    let opening = Commits { opens: Opens::AtAnyTime, writes: 1, ..small };
+    let ending = Commits { detours: 1, sweeps: true, deletion: true, ..failing };
+    let asked = Commits { txns: &[&[0], &[0]], start: Start::Asked, detours: 1, ..opening };
     for model in [
-        Commits { epochs: Epochs::SPLIT, writes: 1, cut: true, ..failing },
-        Commits { epochs: Epochs::MERGE, aborts: true, false_receipts: true, ..failing },
+        Commits { epochs: Epochs::MERGE, aborts: true, false_receipts: true, ..ending },
         Commits { epochs: Epochs::SPLIT_THEN_MERGE, ..failing },
+        Commits { epochs: Epochs::SPLIT, txns: &[&[0, 1], &[0, 1]], detours: 1, ..small },
         Commits { epochs: Epochs::SPLIT, txns: &[&[0, 1], &[0, 1]], cut: true, ..small },
-        Commits { epochs: Epochs::MOVE_THEN_MERGE, writes: 1, cut: true, ..small },
+        Commits { epochs: Epochs::MOVE_TWICE, txns: &[&[0, 0]], ..ending },
+        Commits { epochs: Epochs::MOVE_TWICE, ..asked },
+        Commits { epochs: Epochs::SPLIT, detours: 1, cut: true, ..opening },
+        Commits { epochs: Epochs::MOVE_THEN_MERGE, cut: true, start: Start::Written, ..opening },
+        Commits { epochs: Epochs::SPLIT, opens: Opens::BeforeTheStart, writes: 1, cut: true, ..failing },
+        Commits {
+            epochs: Epochs::MOVE,
+            txns: &[&[0]],
+            detours: 1,
+            sweeps: true,
+            deletion: true,
+            cut: true,
+            ..opening
+        },
     ] {
         model.holds(&[]);
     }

@@ -13,6 +13,10 @@ impl Set {
         self.0 |= 1 << member;
     }
 
+    pub(crate) fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     pub(crate) fn len(self) -> usize {
         self.0.count_ones() as usize
     }

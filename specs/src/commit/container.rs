@@ -1,10 +1,14 @@
-//! A container: segments, the shadows and carried pieces beside them, and obedience to orders.
+//! A container: its segments, the shadows that it holds, and each segment's queue of steps.
+//!
+//! Orders are accepted in sequence, and accepting never waits. Only a merge waits, for its pulls, and with it
+//! the steps behind it in the same segment.
 
 use std::collections::BTreeMap;
 
-use super::controller::{Order, Piece};
+use super::controller::{Order, Status};
+use super::pull::Gathering;
 use super::stream::{MAX_SEGMENTS, SegmentId};
-use super::{Action, Commits, ContainerId, Event, Rule, Shadow, State};
+use super::{Action, Commits, ContainerId, Event, Rule, Shadow, State, TxnId};
 use crate::{Set, require};
 
 pub(super) type Lengths = [Option<u8>; MAX_SEGMENTS];
@@ -12,87 +16,93 @@ pub(super) type Lengths = [Option<u8>; MAX_SEGMENTS];
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub(super) struct Container {
     created: Set,
+    /// The segments that take plain writes.
+    pub open: Set,
     pub sealed: Lengths,
-    /// By segment, then in the segment's order.
+    /// By segment, then in the segment's order. A deletion leaves them here, for the promises to judge.
     pub events: Vec<(SegmentId, Event)>,
-    /// What lies beside a segment for a shadow: the shadow itself, or what was carried.
-    runs: BTreeMap<(SegmentId, Shadow), Run>,
-    /// Transactions that have been swept.
-    ended: Set,
-    pub obeyed: u8,
-    /// The cut's result, under its order's number, until the controller has logged it.
-    pub kept: Option<(u8, Lengths)>,
+    /// The segments in which readers meet a marker of damage.
+    pub marked: Set,
+    /// How many events each shadow holds.
+    pub shadows: BTreeMap<Shadow, u8>,
+    pub swept: Set,
+    pub deleted: bool,
+    pub accepted: u8,
+    /// The steps that wait, of all segments, in the order in which they were accepted.
+    pub steps: Vec<Step>,
+    /// The cut's result, until the controller has logged it.
+    pub kept: Lengths,
     /// The cut's result as first worked out. Only the promises read this.
     pub measured: Lengths,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Hash)]
-pub(super) struct Run {
-    /// How much of the original shadow is accounted for.
-    pub mark: u8,
-    pub events: Vec<Event>,
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub(super) struct Step {
+    pub order: u8,
+    pub segment: SegmentId,
+    pub work: Work,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub(super) enum Work {
+    Merge(Vec<Gathering>),
+    Measure,
+    Seal { in_open_stream: bool },
+    Open,
 }
 
 impl Container {
-    pub fn with(created: Set) -> Self {
-        Self { created, ..Self::default() }
-    }
-
     pub fn segment(&self, segment: SegmentId) -> impl Iterator<Item = Event> {
         self.events.iter().filter(move |(id, _)| *id == segment).map(|(_, event)| *event)
     }
 
-    pub fn measure(&self, segments: Set) -> Lengths {
-        std::array::from_fn(|id| segments.contains(id as u8).then(|| self.segment(id as u8).count() as u8))
+    pub fn length(&self, segment: SegmentId) -> u8 {
+        self.segment(segment).count() as u8
     }
 
-    pub fn run(&self, segment: SegmentId, shadow: Shadow) -> Option<&Run> {
-        self.runs.get(&(segment, shadow))
+    pub fn stored(&self, shadow: Shadow) -> u8 {
+        self.shadows.get(&shadow).copied().unwrap_or(0)
     }
 
-    pub fn mark(&self, segment: SegmentId, shadow: Shadow) -> u8 {
-        self.run(segment, shadow).map_or(0, |run| run.mark)
-    }
-
-    /// A sealed segment's runs still grow.
-    pub fn run_mut(&mut self, segment: SegmentId, shadow: Shadow) -> Option<&mut Run> {
-        require(self.created.contains(segment) && !self.ended.contains(shadow.txn as u8))?;
-        Some(self.runs.entry((segment, shadow)).or_default())
+    /// A sealed segment's shadows still grow. A detour needs no segment.
+    pub fn append(&mut self, shadow: Shadow) -> Option<()> {
+        require(shadow.part > 0 || self.created.contains(shadow.origin) && !self.deleted)?;
+        require(!self.swept.contains(shadow.txn as u8))?;
+        *self.shadows.entry(shadow).or_default() += 1;
+        Some(())
     }
 
     pub fn write(&mut self, segment: SegmentId, event: Event) -> Option<()> {
-        require(self.created.contains(segment) && self.sealed[segment as usize].is_none())?;
+        require(self.open.contains(segment) && self.sealed[segment as usize].is_none() && !self.deleted)?;
         self.push(segment, event);
         Some(())
     }
 
-    pub fn sweep(&mut self, ended: Set) {
-        self.ended = ended;
-        self.runs.retain(|(_, shadow), _| !ended.contains(shadow.txn as u8));
+    pub fn has_completed(&self, order: u8) -> bool {
+        order < self.accepted && self.steps.iter().all(|step| step.order != order)
     }
 
     fn push(&mut self, segment: SegmentId, event: Event) {
         self.events.insert(self.events.partition_point(|(id, _)| *id <= segment), (segment, event));
     }
 
-    /// An order cannot be refused, so a merge takes what it finds, and the promises judge the result.
-    fn apply(&mut self, number: u8, order: &Order) {
-        match *order {
-            Order::Create { segment, .. } => self.created.insert(segment),
-            Order::Seal { segment, .. } => {
-                self.sealed[segment as usize] = Some(self.segment(segment).count() as u8)
-            }
-            Order::Merge { ref pieces, .. } => {
-                for &Piece { segment, shadow, length } in pieces {
-                    let run = self.run(segment, shadow).cloned().unwrap_or_default();
-                    run.events.into_iter().take(length.into()).for_each(|event| self.push(segment, event));
+    /// A step cannot be refused, so a merge takes what it has, and the promises judge the result.
+    fn run(&mut self, Step { segment, work, .. }: Step) {
+        let length = Some(self.length(segment));
+        match work {
+            Work::Merge(pieces) => {
+                for piece in pieces {
+                    if piece.missing {
+                        self.marked.insert(segment);
+                    }
+                    piece.events.into_iter().for_each(|event| self.push(segment, event));
                 }
             }
-            Order::Measure { segments } => {
-                self.measured = self.measure(segments);
-                self.kept = Some((number, self.measured));
+            Work::Measure => {
+                (self.kept[segment as usize], self.measured[segment as usize]) = (length, length)
             }
-            Order::Sweep { ended } => self.sweep(ended),
+            Work::Seal { .. } => self.sealed[segment as usize] = length,
+            Work::Open => self.open.insert(segment),
         }
     }
 }
@@ -100,60 +110,115 @@ impl Container {
 impl Commits {
     pub(super) fn containers_actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (container, log) in state.containers.iter().enumerate() {
-            let orders = 0..self.controller(state).queues[container].len() as u8;
-            actions.extend(orders.map(|order| Action::Obey { container, order }));
-            if log.lags() {
-                actions.push(Action::SyncContainer(container));
-                actions.extend(
-                    (state.failovers < self.failovers).then_some(Action::ContainerFailsOver(container)),
-                );
-            }
-        }
-        // Copying starts at the plan or on a request, and a request may be late. So it may go to any later segment.
-        for (txn, it) in state.txns.iter().enumerate() {
-            for shadow in it.shadowed().iter().map(|of| Shadow { txn, of }) {
-                let epochs = 1..=self.controller(state).planned;
-                let targets: Set =
-                    epochs.flat_map(|epoch| self.epochs.covering(shadow.of, epoch).iter()).collect();
-                let length = self.container(state, state.home(shadow.of)).mark(shadow.of, shadow);
-                for target in targets.iter().filter(|&target| target > shadow.of) {
-                    actions.extend((0..length).map(|from| Action::Copy { shadow, target, from }));
-                }
+            let accepted = log.proposed().accepted;
+            let orders = (0..self.controller(state).queues[container].len() as u8)
+                .filter(|&order| order >= accepted || !self.has(Rule::RepeatsChangeNothing))
+                .filter(|&order| order <= accepted || !self.has(Rule::GapsAreRefused));
+            actions.extend(orders.map(|order| Action::Accept { container, order }));
+            actions.extend(self.sweeps.then_some(Action::Sweep(container)));
+            actions.extend(log.lags().then_some(Action::SyncContainer(container)));
+            // A failover that loses nothing changes nothing, unless the old owner is believed.
+            let matters = log.lags() || !self.has(Rule::OnlyOwnersSayMissing);
+            if matters && state.failovers < self.failovers {
+                actions.push(Action::ContainerFailsOver(container));
             }
         }
     }
 
-    pub(super) fn obey(&self, state: &mut State, container: ContainerId, number: u8) -> Option<()> {
-        let obeyed = state.containers[container].proposed().obeyed;
-        require(number >= obeyed || !self.has(Rule::RepeatsChangeNothing))?;
-        require(number <= obeyed || !self.has(Rule::GapsAreRefused))?;
-        let controller = self.controller(state);
-        let (order, logged) =
-            (controller.queues[container][number as usize].clone(), controller.logged[container]);
-        let container = state.containers[container].propose();
-        container.kept.take_if(|(number, _)| *number < logged);
-        container.apply(number, &order);
-        container.obeyed = obeyed.max(number + 1);
+    pub(super) fn create(&self, container: &mut Container, segments: Set, open: bool) {
+        for segment in segments.iter() {
+            container.created.insert(segment);
+            if open || !self.has(Rule::BornClosed) {
+                container.open.insert(segment);
+            }
+        }
+    }
+
+    pub(super) fn accept(&self, state: &mut State, id: ContainerId, number: u8) {
+        let queue = &self.controller(state).queues[id];
+        let result_is_logged =
+            queue.iter().any(|it| it.complete && matches!(it.order, Order::Measure { .. }));
+        let order = queue[number as usize].order.clone();
+        let steps = self.steps(state, id, number, &order);
+        let container = state.containers[id].propose();
+        if result_is_logged {
+            container.kept = Lengths::default();
+        }
+        container.accepted = container.accepted.max(number + 1);
+        container.steps.extend(steps);
+        match order {
+            Order::Create { segments, open, .. } => self.create(container, segments, open),
+            Order::Delete => {
+                container.deleted = true;
+                container.shadows.retain(|shadow, _| shadow.part > 0);
+                container.steps.retain(|_| !self.has(Rule::DeleteCancelsSteps));
+            }
+            _ => {}
+        }
+        self.run_ready_steps(container);
+    }
+
+    fn steps(&self, state: &State, id: ContainerId, number: u8, order: &Order) -> Vec<Step> {
+        let each = |segments: Set, work: &dyn Fn(SegmentId) -> Work| {
+            segments.iter().map(|segment| Step { order: number, segment, work: work(segment) }).collect()
+        };
+        match *order {
+            Order::Merge { ref pieces, .. } => {
+                each(pieces.iter().map(|it| it.target).collect(), &|segment| {
+                    let pieces = pieces.iter().filter(|it| it.target == segment);
+                    Work::Merge(pieces.map(|&piece| self.begin_gathering(state, id, piece)).collect())
+                })
+            }
+            Order::Measure { segments } => each(segments, &|_| Work::Measure),
+            Order::Seal { segments, in_open_stream, .. } => {
+                each(segments, &|_| Work::Seal { in_open_stream })
+            }
+            Order::Open { segments } => each(segments, &|_| Work::Open),
+            Order::Create { .. } | Order::Delete => Vec::new(),
+        }
+    }
+
+    pub(super) fn run_ready_steps(&self, container: &mut Container) {
+        while let Some(place) = (0..container.steps.len()).find(|&place| self.ready(&container.steps, place))
+        {
+            let step = container.steps.remove(place);
+            container.run(step);
+        }
+    }
+
+    fn ready(&self, steps: &[Step], place: usize) -> bool {
+        let Step { segment, work, .. } = &steps[place];
+        let (queues, has_all) = match work {
+            Work::Merge(pieces) => (Rule::MergesQueue, pieces.iter().all(|piece| piece.done)),
+            Work::Measure => (Rule::MeasuresQueue, true),
+            Work::Seal { .. } => (Rule::SealsQueue, true),
+            Work::Open => (Rule::OpensQueue, true),
+        };
+        has_all && (steps[..place].iter().all(|step| step.segment != *segment) || !self.has(queues))
+    }
+
+    /// A sweep may arrive at any time after the controller could send it, which covers one that is an order.
+    pub(super) fn sweep(&self, state: &mut State, id: ContainerId) -> Option<()> {
+        let (controller, container) = (self.controller(state), state.containers[id].proposed());
+        let has_ended = |txn: TxnId| match controller.statuses[txn] {
+            Status::Committed { .. } if self.has(Rule::SweepAfterLastMerge) => !controller.is_merging(txn),
+            // Without the rule, a sweep still comes after the orders that were queued before it.
+            Status::Committed { .. } => usize::from(container.accepted) == controller.queues[id].len(),
+            status => status == Status::Aborted,
+        };
+        let ended: Set = (0..self.txns.len()).filter(|&txn| has_ended(txn)).map(|txn| txn as u8).collect();
+        require(ended.iter().any(|txn| !container.swept.contains(txn)))?;
+        let container = state.containers[id].propose();
+        ended.iter().for_each(|txn| container.swept.insert(txn));
+        container.shadows.retain(|shadow, _| !ended.contains(shadow.txn as u8));
         Some(())
     }
 
-    /// Accounts for one event of a shadow in a piece, and copies it if its key belongs there.
-    pub(super) fn copy(&self, state: &mut State, shadow: Shadow, target: SegmentId, from: u8) -> Option<()> {
-        let event =
-            self.container(state, state.home(shadow.of)).run(shadow.of, shadow)?.events[from as usize];
-        let log = &mut state.containers[state.home(target)];
-        let mark = log.proposed().mark(target, shadow);
-        require(from == mark || from < mark && !self.has(Rule::CarryFromTheMark))?;
-        let piece = log.propose().run_mut(target, shadow)?;
-        piece.mark = mark.max(from + 1);
-        piece.events.extend(self.epochs.covers(target, event.key).then_some(event));
-        Some(())
-    }
-}
-
-impl State {
-    pub(super) fn fail_container_over(&mut self, container: ContainerId) {
-        self.containers[container].fail_over();
-        self.failovers += 1;
+    pub(super) fn fail_container_over(&self, state: &mut State, id: ContainerId) {
+        if !self.has(Rule::OnlyOwnersSayMissing) {
+            state.deposed[id] = Some(state.containers[id].clone());
+        }
+        state.containers[id].fail_over();
+        state.failovers += 1;
     }
 }

@@ -1,75 +1,60 @@
-//! Commits, scales, carrying and a cut, on a controller and two containers that all fail over.
+//! Commits, detours, scales, a cut, opening and deletion, on a controller and two containers that all fail over.
 //!
 //! There is no network. Whatever a node's durable state entitles it to send may arrive at any later time, any
 //! number of times, so an order from a deposed controller needs no step of its own. Taking a reply is a separate
-//! step from obeying, which covers lost replies. Clients are taken to hear each answer as soon as it can be given.
+//! step from accepting an order, which covers lost replies. Clients are taken to hear each answer as soon as it
+//! can be given.
 
+mod answers;
 mod client;
 mod container;
 mod controller;
 mod log;
+mod paths;
 mod promises;
+mod pull;
+mod rule;
 mod stream;
 
 use stateright::{Model, Property};
 
 use crate::Set;
+use answers::Heard;
 use client::Txn;
 use container::Container;
-use controller::{Attempt, Controller};
+use controller::{Controller, Leader};
 use log::Log;
+pub use paths::*;
 pub use promises::*;
+pub use rule::Rule;
 pub use stream::Epochs;
 use stream::{Epoch, Key, SegmentId};
 
 type TxnId = usize;
 type ContainerId = usize;
-/// Transactions come first, then direct writes, then [`CUT`].
+/// Transactions come first, then plain writes, then [`CUT`].
 type Author = u8;
 
 const CUT: Author = 7;
-
-/// The rules that can be taken out, one at a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rule {
-    ControllerSpeaksWhenDurable,
-    ContainersSpeakWhenDurable,
-    RepeatsChangeNothing,
-    GapsAreRefused,
-    /// A container keeps an order's result, instead of working it out again when asked again.
-    ResultsAreKept,
-    /// Shadows are dropped by an order in the queue, not on hearing that their transaction has ended.
-    SweepInOrder,
-    Verify,
-    /// A piece takes a copy only from where it has got to.
-    CarryFromTheMark,
-    /// A piece is used only if it accounts for exactly as much of its shadow as the receipt names.
-    CarryMatchesReceipt,
-    OlderShadowsFirst,
-    TargetsInLatestEpoch,
-    /// An abort or a timeout does nothing to a transaction that is decided.
-    OneOutcome,
-    CommittedAfterMerges,
-    CommittedAfterPublishing,
-    /// An epoch is published only once its predecessors are sealed…
-    PublishAfterSeals,
-    /// …and earlier epochs are published.
-    PublishInOrder,
-    CutAfterPublishing,
-    ScalesWaitForSentBack,
-    CarryingIgnoresWaitingScales,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Commits {
     pub epochs: Epochs,
     /// The keys of each transaction's events.
     pub txns: &'static [&'static [Key]],
+    pub start: Start,
+    /// How many detours each transaction may take.
+    pub detours: u8,
+    pub opens: Opens,
     /// Writes outside any transaction.
     pub writes: u8,
     pub cut: bool,
-    /// Whether transactions may be aborted or time out, and their shadows swept.
+    /// Whether transactions may be aborted or time out.
     pub aborts: bool,
+    pub sweeps: bool,
+    pub deletion: bool,
+    /// Whether a holder may lose one shadow that a receipt has named.
+    pub damage: bool,
     /// Whether a receipt may name events that are not stored, or leave out the last one sent.
     pub false_receipts: bool,
     /// Whether other steps can come between proposing a record and its being durable.
@@ -78,19 +63,42 @@ pub struct Commits {
     pub without: Option<Rule>,
 }
 
+/// How far the transactions have got when the search starts. A later start leaves room for more of the rest.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Start {
+    Empty,
+    /// All that receipts will name is stored, in shadows of the first epoch.
+    Written,
+    /// So are the first copies of what was detoured, and the receipts are in.
+    Asked,
+}
+
+/// When the stream is opened to plain writes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Opens {
+    Never,
+    AtAnyTime,
+    BeforeTheStart,
+}
+
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct State {
     controller: Log<Controller>,
-    /// How far each commit has got. Only in the controller's memory.
-    attempts: Vec<Option<Attempt>>,
+    leader: Leader,
     containers: [Log<Container>; 2],
+    /// Each container's last owner, which does not know that it is deposed. Kept only if it may be believed.
+    deposed: [Option<Log<Container>>; 2],
     /// The segments in the second container.
     placement: Set,
     txns: Vec<Txn>,
     writes: u8,
+    failovers: u8,
+    /// Whether a holder has lost a shadow.
+    damaged: bool,
     /// For each author, those that had been answered when it asked. Only the promises read this.
     after: [Set; 8],
-    failovers: u8,
+    /// Only the promises read this.
+    heard: Heard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -101,11 +109,12 @@ struct Event {
     key: Key,
 }
 
-/// A transaction's shadow of a segment.
+/// What a transaction writes for one segment, its origin. Parts after the first are detours.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Shadow {
     txn: TxnId,
-    of: SegmentId,
+    origin: SegmentId,
+    part: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -113,31 +122,38 @@ pub enum Action {
     Append(Shadow),
     Write { key: Key, epoch: Epoch },
     AskToCommit(TxnId),
-    Verify(Shadow),
-    TakeVoucher(Shadow),
-    Copy { shadow: Shadow, target: SegmentId, from: u8 },
-    FinishCarry(Shadow),
     Decide(TxnId),
     Abort(TxnId),
-    Sweep,
     PlanScale,
     Scale,
     Cut,
-    Obey { container: ContainerId, order: u8 },
-    LogResult { container: ContainerId },
+    Open,
+    Delete,
+    Accept { container: ContainerId, order: u8 },
+    Pull { shadow: Shadow, target: SegmentId, from: u8 },
+    FindMissing { shadow: Shadow, target: SegmentId },
+    LogCompletion { container: ContainerId, order: u8 },
+    Sweep(ContainerId),
     SyncController,
     SyncContainer(ContainerId),
     ControllerFailsOver,
     ContainerFailsOver(ContainerId),
+    Damage(Shadow),
 }
 
 impl Commits {
     pub const SMALLEST: Self = Self {
         epochs: Epochs::STEADY,
         txns: &[&[0, 1]],
+        start: Start::Empty,
+        detours: 0,
+        opens: Opens::Never,
         writes: 0,
         cut: false,
         aborts: false,
+        sweeps: false,
+        deletion: false,
+        damage: false,
         false_receipts: false,
         slow_logs: false,
         failovers: 0,
@@ -161,27 +177,44 @@ impl Commits {
     }
 
     fn start(&self, placement: Set, txns: Vec<Txn>) -> State {
-        let container = |second| {
-            let here =
-                self.epochs.segments(0).iter().filter(|&segment| placement.contains(segment) == second);
-            Log::new(Container::with(here.collect()))
-        };
-        State {
-            controller: Log::new(Controller::new(txns.len())),
-            attempts: vec![None; txns.len()],
-            containers: [false, true].map(container),
+        let open = self.opens == Opens::BeforeTheStart;
+        let mut state = State {
+            controller: Log::new(Controller::new(txns.len(), open)),
+            leader: Leader::default(),
+            containers: [(); 2].map(|()| Log::new(Container::default())),
+            deposed: [None, None],
             placement,
             txns,
             writes: 0,
-            after: Default::default(),
             failovers: 0,
+            damaged: false,
+            after: Default::default(),
+            heard: Heard::default(),
+        };
+        for container in 0..2 {
+            let segments = state.among(self.epochs.segments(0), container);
+            self.create(state.containers[container].propose(), segments, open);
         }
+        self.skip_to_the_start(&mut state);
+        state.controller.sync();
+        state.containers.iter_mut().for_each(Log::sync);
+        state
     }
 }
 
 impl State {
     fn home(&self, segment: SegmentId) -> ContainerId {
         self.placement.contains(segment).into()
+    }
+
+    /// Those of `segments` that are in `container`.
+    fn among(&self, segments: Set, container: ContainerId) -> Set {
+        segments.iter().filter(|&segment| self.home(segment) == container).collect()
+    }
+
+    /// Each detour leads away from the container that has the part before it.
+    fn holder(&self, shadow: Shadow) -> ContainerId {
+        (self.home(shadow.origin) + usize::from(shadow.part)) % 2
     }
 }
 
@@ -199,6 +232,7 @@ impl Model for Commits {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         self.controllers_actions(state, actions);
         self.containers_actions(state, actions);
+        self.pulls_actions(state, actions);
         self.clients_actions(state, actions);
     }
 
@@ -209,31 +243,33 @@ impl Model for Commits {
             Action::Append(shadow) => self.append(state, shadow)?,
             Action::Write { key, epoch } => self.write(state, key, epoch)?,
             Action::AskToCommit(txn) => self.ask_to_commit(state, txn)?,
-            Action::Verify(shadow) => self.verify(state, shadow)?,
-            Action::TakeVoucher(shadow) => self.take_voucher(state, shadow)?,
-            Action::Copy { shadow, target, from } => self.copy(state, shadow, target, from)?,
-            Action::FinishCarry(shadow) => self.finish_carry(state, shadow)?,
-            Action::Decide(txn) => self.decide(state, txn)?,
+            Action::Decide(txn) => self.decide(state, txn),
             Action::Abort(txn) => state.abort(txn),
-            Action::Sweep => self.sweep(state)?,
             Action::PlanScale => self.plan_scale(state),
-            Action::Scale => self.scale(state)?,
+            Action::Scale => self.scale(state),
             Action::Cut => self.cut(state),
-            Action::Obey { container, order } => self.obey(state, container, order)?,
-            Action::LogResult { container } => self.log_result(state, container)?,
+            Action::Open => self.open(state),
+            Action::Delete => self.delete(state),
+            Action::Accept { container, order } => self.accept(state, container, order),
+            Action::Pull { shadow, target, from } => self.pull(state, shadow, target, from)?,
+            Action::FindMissing { shadow, target } => self.find_missing(state, shadow, target)?,
+            Action::LogCompletion { container, order } => self.log_completion(state, container, order)?,
+            Action::Sweep(container) => self.sweep(state, container)?,
             Action::SyncController => state.controller.sync(),
             Action::SyncContainer(container) => state.containers[container].sync(),
             Action::ControllerFailsOver => state.fail_controller_over(),
-            Action::ContainerFailsOver(container) => state.fail_container_over(container),
+            Action::ContainerFailsOver(container) => self.fail_container_over(state, container),
+            Action::Damage(shadow) => state.damage(shadow),
         }
         if !self.slow_logs {
             state.controller.sync();
             state.containers.iter_mut().for_each(Log::sync);
         }
+        self.hear_outcomes(state);
         Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        promises::all()
+        promises::all().into_iter().chain(paths::all()).collect()
     }
 }

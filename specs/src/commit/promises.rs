@@ -1,46 +1,50 @@
-//! What readers must always find, and what the search must be seen to reach.
+//! What clients and readers must always find.
 
 use stateright::{Model, Property};
 
+use super::container::Work;
 use super::controller::{Cut, Status};
 use super::stream::{KEYS, Key, SegmentId};
-use super::{Action, Author, CUT, Commits, Event, Shadow, State, TxnId};
+use super::{Action, Author, CUT, Commits, Event, Opens, Rule, State, TxnId};
 
 pub const ONLY_COMMITTED: &str =
     "a transaction's event appears only if its receipt names it and it is committed";
 pub const AT_MOST_ONCE: &str = "no event appears twice";
-pub const WHOLE: &str = "once a client hears \"committed\", all of the transaction can be read";
+pub const WHOLE: &str =
+    "all of a transaction can be read once it is called readable, or is called committed in an open stream";
+pub const OUTCOME_STANDS: &str = "an outcome that has been given is given ever after";
+pub const NO_FALSE_DAMAGE: &str = "readers are told of damage only if something was damaged";
 pub const KEY_ORDER: &str =
     "a key's events are in written and committed order, and after all that was answered before";
 pub const ONE_ORDER: &str = "in every segment, transactions are unbroken and in the order of their numbers";
 pub const SEALS_ARE_FINAL: &str = "a sealed segment never grows";
 pub const CUT_SPLITS_NOTHING: &str = "a cut has all of a transaction or none";
-pub const CUT_IS_A_MOMENT: &str = "a cut has what was answered before it, and nothing asked for after it";
+pub const CUT_IS_A_MOMENT: &str = "a cut has all that was answered before it, and nothing asked for after it";
 pub const SAME_ANSWER: &str = "the result in the controller's log is the one that the order first had";
-pub const NEVER_STUCK: &str = "until all is answered, some step other than a fault or a timeout can be taken";
-pub const NO_NEEDLESS_ABORT: &str = "no scale or failover aborts a transaction";
-pub const SENT_BACK_ONCE: &str = "one leader sends a commit back at most once";
-
-pub const CARRIED: &str = "a carried event is merged";
-pub const CARRIED_PAST_AN_EPOCH: &str = "an event is merged two epochs after its shadow's";
-pub const SENT_BACK: &str = "a scale sends a commit back to carry";
-pub const MERGED_BEFORE_PUBLISHING: &str = "a transaction is merged into an epoch that is not yet published";
-pub const HALF_MERGED_AT_FAILOVER: &str = "after a failover, only one container has merged a transaction";
-pub const CUT_BETWEEN: &str = "a cut has one author's events and not another's";
-pub const WRITE_AFTER_COMMIT: &str = "a write is asked for after a commit was answered";
-pub const ABORTED_WITH_PIECES: &str = "a transaction is aborted after some of it was carried";
+pub const NEVER_STUCK: &str =
+    "until all is answered and readable, some step other than a fault, a timeout or a deletion can be taken";
+pub const NO_NEEDLESS_ABORT: &str = "no scale, detour or failover aborts a transaction";
+pub const OPEN_SEALS_NEVER_WAIT: &str = "no seal that is logged in an open stream waits for a pull";
+pub const SCALES_DO_NOT_STARVE: &str =
+    "under one leader, a scale waits only for the pulls that it first found";
+pub const COMMITS_DO_NOT_STARVE: &str = "under one leader, at most one scale holds a commit";
 
 type Promise = Property<Commits>;
 
 pub(super) fn all() -> Vec<Promise> {
-    let promises = [
+    vec![
         Promise::always(ONLY_COMMITTED, only_committed),
         Promise::always(AT_MOST_ONCE, |_, state| {
             state.events().all(|(_, event)| state.events().filter(|(_, other)| *other == event).count() == 1)
         }),
-        Promise::always(WHOLE, |model, state| {
-            let mut committed = (0..model.txns.len()).filter(|&txn| model.says_committed(state, txn));
-            committed.all(|txn| model.named(state, txn).all(|event| model.readable(state, event)))
+        Promise::always(WHOLE, whole),
+        Promise::always(OUTCOME_STANDS, |model, state| {
+            let statuses = &model.controller(state).statuses;
+            state.heard.committed.iter().all(|txn| model.says_committed(state, txn.into()))
+                && state.heard.aborted.iter().all(|txn| statuses[txn as usize] == Status::Aborted)
+        }),
+        Promise::always(NO_FALSE_DAMAGE, |_, state| {
+            state.damaged || state.containers.iter().all(|log| log.durable().marked.len() == 0)
         }),
         Promise::always(KEY_ORDER, |model, state| KEYS.into_iter().all(|key| in_order(model, state, key))),
         Promise::always(ONE_ORDER, one_order),
@@ -54,47 +58,28 @@ pub(super) fn all() -> Vec<Promise> {
         Promise::always(SAME_ANSWER, same_answer),
         Promise::always(NEVER_STUCK, |model, state| finished(model, state) || can_go_on(model, state)),
         Promise::always(NO_NEEDLESS_ABORT, |model, state| {
+            let controller = state.controller.proposed();
             model.aborts
                 || model.false_receipts
-                || !state.controller.proposed().statuses.contains(&Status::Aborted)
+                || controller.deleted
+                || !controller.statuses.contains(&Status::Aborted)
         }),
-        Promise::always(SENT_BACK_ONCE, |_, state| {
-            state.attempts.iter().flatten().all(|it| it.times_sent_back <= 1)
+        Promise::always(OPEN_SEALS_NEVER_WAIT, |_, state| {
+            state.waiting().all(|work| *work != Work::Seal { in_open_stream: true })
         }),
-    ];
-    promises.into_iter().chain(paths()).collect()
-}
-
-fn paths() -> [Promise; 8] {
-    [
-        Promise::sometimes(CARRIED, |model, state| model.epochs_carried(state) >= 1),
-        Promise::sometimes(CARRIED_PAST_AN_EPOCH, |model, state| model.epochs_carried(state) >= 2),
-        Promise::sometimes(SENT_BACK, |_, state| {
-            state.attempts.iter().flatten().any(|it| it.times_sent_back > 0)
+        Promise::always(SCALES_DO_NOT_STARVE, |_, state| {
+            let first_found = state.leader.scale_waits_for;
+            first_found.len() == 0 || state.controller.proposed().pulling().without(first_found).len() == 0
         }),
-        Promise::sometimes(MERGED_BEFORE_PUBLISHING, |model, state| {
-            state.events().any(|(segment, _)| !model.published(state, model.epochs.created(segment)))
-        }),
-        Promise::sometimes(HALF_MERGED_AT_FAILOVER, |_, state| {
-            let merged = state.events().filter(|(_, event)| event.author == 0).count();
-            state.failovers > 0 && (1..state.txns[0].named as usize).contains(&merged)
-        }),
-        Promise::sometimes(CUT_BETWEEN, |model, state| {
-            let Some(cut) = model.cut_answer(state) else { return false };
-            let inside = |(_, event): (_, Event)| model.in_cut(state, cut, event.author) > 0;
-            state.events().any(inside) && !state.events().all(inside)
-        }),
-        Promise::sometimes(WRITE_AFTER_COMMIT, |model, state| state.after[model.txns.len()].contains(0)),
-        Promise::sometimes(ABORTED_WITH_PIECES, |_, state| {
-            state.controller.durable().statuses[0] == Status::Aborted
-                && state.containers[state.home(2)].durable().mark(2, Shadow { txn: 0, of: 0 }) > 0
+        Promise::always(COMMITS_DO_NOT_STARVE, |_, state| {
+            state.leader.held_by.iter().all(|it| it.len() <= 1)
         }),
     ]
 }
 
 /// What readers can find: only what is durable.
 impl State {
-    fn events(&self) -> impl Iterator<Item = (SegmentId, Event)> {
+    pub(super) fn events(&self) -> impl Iterator<Item = (SegmentId, Event)> {
         self.containers.iter().flat_map(|log| log.durable().events.iter().copied())
     }
 
@@ -104,6 +89,10 @@ impl State {
 
     fn sealed(&self, segment: SegmentId) -> Option<u8> {
         self.containers[self.home(segment)].durable().sealed[segment as usize]
+    }
+
+    pub(super) fn waiting(&self) -> impl Iterator<Item = &Work> {
+        self.containers.iter().flat_map(|log| &log.durable().steps).map(|step| &step.work)
     }
 
     fn commit_number(&self, author: Author) -> Option<u8> {
@@ -116,30 +105,24 @@ impl State {
 
 impl Commits {
     fn named(&self, state: &State, txn: TxnId) -> impl Iterator<Item = Event> {
-        self.events(txn).take(state.txns[txn].named.into())
+        (0..state.txns[txn].named).map(move |index| self.event(txn, index.into()))
     }
 
-    /// A reader goes on to a key's next segment only from a sealed end.
+    /// A reader goes on to a key's next segment only from a sealed end. A marker of damage stands for any event.
     fn readable(&self, state: &State, event: Event) -> bool {
-        let has_it = |segment| state.segment(segment).any(|other| other == event);
+        let marked = |segment| state.containers[state.home(segment)].durable().marked.contains(segment);
+        let has_it =
+            |segment| state.segment(segment).any(|it| it == event) || state.damaged && marked(segment);
         let mut path = self.epochs.path(event.key).iter();
         path.find(|&segment| has_it(segment) || state.sealed(segment).is_none()).is_some_and(has_it)
     }
 
     /// How many of an author's events lie before a cut.
-    fn in_cut(&self, state: &State, cut: Cut, author: Author) -> u8 {
+    pub(super) fn in_cut(&self, state: &State, cut: Cut, author: Author) -> u8 {
         let segments = self.epochs.all_segments().iter().filter(|&it| self.epochs.created(it) <= cut.epoch);
         let events = segments
             .flat_map(|it| state.segment(it).take(cut.lengths[it as usize].unwrap_or(u8::MAX).into()));
         events.filter(|event| event.author == author).count() as u8
-    }
-
-    /// The furthest that a merged event of the first transaction has been carried.
-    fn epochs_carried(&self, state: &State) -> u8 {
-        let written = state.txns[0].shadowed().iter().map(|segment| self.epochs.created(segment)).max();
-        let merged =
-            state.events().filter(|(_, it)| it.author == 0).map(|(it, _)| self.epochs.created(it)).max();
-        merged.unwrap_or(0).saturating_sub(written.unwrap_or(0))
     }
 }
 
@@ -149,6 +132,17 @@ fn only_committed(model: &Commits, state: &State) -> bool {
         txn >= model.txns.len()
             || state.commit_number(event.author).is_some() && event.index < state.txns[txn].named
     })
+}
+
+fn whole(model: &Commits, state: &State) -> bool {
+    let controller = model.controller(state);
+    let promised = |&txn: &TxnId| {
+        let in_open_stream =
+            matches!(controller.statuses[txn], Status::Committed { in_open_stream: true, .. });
+        model.says_readable(state, txn) || in_open_stream && model.says_committed(state, txn)
+    };
+    let mut events = (0..model.txns.len()).filter(promised).flat_map(|txn| model.named(state, txn));
+    controller.deleted || events.all(|event| model.readable(state, event))
 }
 
 fn in_order(model: &Commits, state: &State, key: Key) -> bool {
@@ -182,7 +176,8 @@ fn cut_splits_nothing(model: &Commits, state: &State) -> bool {
 fn cut_is_a_moment(model: &Commits, state: &State) -> bool {
     let Some(cut) = model.cut_answer(state) else { return true };
     let mut later = (0..CUT).filter(|&author| state.after[author as usize].contains(CUT));
-    state.after[CUT as usize].iter().all(|author| model.in_cut(state, cut, author) > 0)
+    let all_of = |author: Author| state.txns.get(author as usize).map_or(1, |txn| txn.named);
+    state.after[CUT as usize].iter().all(|author| model.in_cut(state, cut, author) == all_of(author))
         && later.all(|author| model.in_cut(state, cut, author) == 0)
 }
 
@@ -193,10 +188,25 @@ fn same_answer(_: &Commits, state: &State) -> bool {
 }
 
 fn finished(model: &Commits, state: &State) -> bool {
-    let statuses = &state.controller.durable().statuses;
-    (0..model.txns.len()).all(|txn| statuses[txn] == Status::Aborted || model.says_committed(state, txn))
-        && model.published(state, model.epochs.last())
-        && model.cut == model.cut_answer(state).is_some()
+    let controller = state.controller.durable();
+    let has_ended = |txn: TxnId| match controller.statuses[txn] {
+        // Its writes are refused.
+        Status::Open => controller.deleted,
+        Status::Aborted => true,
+        _ => model.says_committed(state, txn) && model.says_readable(state, txn),
+    };
+    let answers_writes = |segment| {
+        state.containers[state.home(segment)].durable().open.contains(segment)
+            || state.sealed(segment).is_some() && model.has(Rule::SealedBeforeClosed)
+    };
+    let stream_has_settled = || {
+        model.published(state, model.epochs.last())
+            && model.cut == model.cut_answer(state).is_some()
+            && (model.opens == Opens::Never || model.epochs.all_segments().iter().all(answers_writes))
+    };
+    (0..model.txns.len()).all(has_ended)
+        && controller.pending().next().is_none()
+        && (controller.deleted || stream_has_settled())
 }
 
 /// Each of these steps uses up something finite, so a run that keeps taking them finishes.
@@ -204,8 +214,14 @@ fn can_go_on(model: &Commits, state: &State) -> bool {
     let mut actions = Vec::new();
     model.actions(state, &mut actions);
     actions.into_iter().any(|action| {
-        let fault =
-            matches!(action, Action::Abort(_) | Action::ControllerFailsOver | Action::ContainerFailsOver(_));
-        !fault && model.next_state(state, action).is_some_and(|next| next != *state)
+        let may_never_happen = matches!(
+            action,
+            Action::Abort(_)
+                | Action::Delete
+                | Action::Damage(_)
+                | Action::ControllerFailsOver
+                | Action::ContainerFailsOver(_)
+        );
+        !may_never_happen && model.next_state(state, action).is_some_and(|next| next != *state)
     })
 }

@@ -15,6 +15,8 @@ pub struct Epochs(pub &'static [[SegmentId; 2]]);
 
 impl Epochs {
     pub const STEADY: Self = Self(&[[0, 1]]);
+    pub const MOVE: Self = Self(&[[0, 0], [1, 1]]);
+    pub const MOVE_TWICE: Self = Self(&[[0, 0], [1, 1], [2, 2]]);
     pub const SPLIT: Self = Self(&[[0, 0], [1, 2]]);
     pub const MERGE: Self = Self(&[[0, 1], [2, 2]]);
     pub const SPLIT_THEN_MERGE: Self = Self(&[[0, 0], [1, 2], [3, 3]]);
