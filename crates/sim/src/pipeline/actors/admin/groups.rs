@@ -28,12 +28,17 @@ impl Actor {
 
     async fn take_turn_in_group(&mut self) -> Result<()> {
         let source = self.open(MANAGED).await?;
-        let mut worker = self.join(&source).await?;
+        let mut worker = match self.join(&source).await {
+            Err(error) if error.kind() == ErrorKind::Unknown => {
+                return self.try_to_delete_group().await.and(Err(error));
+            }
+            joined => joined?,
+        };
         if !self.memo().is_unfinished {
             self.write_and_flush(&source, &mut source.writer()).await?;
             self.copy_some(&source, &mut worker).await?;
             if self.seldom() {
-                self.delete_group_in_use().await?;
+                assert!(self.try_to_delete_group().await != Ok(true), "a group with a member was deleted");
             }
             if self.seldom() {
                 return Ok(());
@@ -42,9 +47,7 @@ impl Actor {
         self.change_group(GroupState::Empty, worker.leave()).await?;
         self.wait().await;
         if self.memo().is_unfinished || self.rng.bool() {
-            self.delete_group().await?;
-            self.change_memo(|memo| (memo.life, memo.is_unfinished) = (memo.life + 1, false));
-            self.env.count("group_began_another_life");
+            assert!(self.try_to_delete_group().await?, "a ghost has joined group {}", self.name);
         }
         Ok(())
     }
@@ -57,7 +60,7 @@ impl Actor {
             member_timeout: MEMBER_TIMEOUT,
             ..WorkerOptions::default()
         };
-        self.change_group(GroupState::Joined, source.worker(&self.name, options)).await
+        self.change_group(GroupState::Joined, self.impatiently(source.worker(&self.name, options))).await
     }
 
     async fn change_group<T>(&self, state: GroupState, call: impl Future<Output = Result<T>>) -> Result<T> {
@@ -83,19 +86,23 @@ impl Actor {
         self.try_to_commit_work(worker).await
     }
 
-    /// A refusal is for good, so the group's life goes on after one.
-    async fn delete_group_in_use(&mut self) -> Result<()> {
-        let error = self.delete_group().await.expect_err("a group with a member was deleted");
-        if error.kind() == ErrorKind::Unknown {
-            return Err(error);
-        }
-        self.env.count("group_in_use_not_deleted");
-        self.change_memo(|memo| memo.is_unfinished = false);
-        Ok(())
-    }
-
-    async fn delete_group(&self) -> Result<()> {
+    /// Tells whether it was deleted, or had a member. A refusal is for good, so the group's life goes on after one.
+    async fn try_to_delete_group(&self) -> Result<bool> {
+        let was_unfinished = self.memo().is_unfinished;
         self.change_memo(|memo| memo.is_unfinished = true);
-        self.change_group(GroupState::Absent, self.client.delete_group(&self.name)).await
+        let delete = self.impatiently(self.client.delete_group(&self.name));
+        match self.change_group(GroupState::Absent, delete).await {
+            Ok(()) => {
+                self.change_memo(|memo| (memo.life, memo.is_unfinished) = (memo.life + 1, false));
+                self.env.count("group_began_another_life");
+                Ok(true)
+            }
+            Err(Error::Invalid(_)) => {
+                self.change_memo(|memo| memo.is_unfinished = was_unfinished);
+                self.env.count("group_in_use_not_deleted");
+                Ok(false)
+            }
+            Err(error) => Err(error),
+        }
     }
 }

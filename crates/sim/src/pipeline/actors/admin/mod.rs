@@ -12,7 +12,8 @@ mod writers;
 use std::time::Duration;
 
 use anabranch_client::{Stream, Writer};
-use anabranch_model::Result;
+use anabranch_model::{Error, Result};
+use fastrand::Rng;
 use futures::FutureExt;
 
 use super::super::history::Draft;
@@ -70,6 +71,16 @@ impl Actor {
         let answer = writer.flush().await.map(drop);
         accepted.into_iter().for_each(|event| history.settle(event, &answer));
         answer
+    }
+
+    /// Now and then it gives a call up at once, so that it goes on while a copy that has never arrived is on its way.
+    async fn impatiently<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut rng = Rng::with_seed(self.env.random());
+        if self.play.is_calm() || !rng.one_in(3) {
+            return call.await;
+        }
+        let answer = self.env.timeout(Duration::from_micros(rng.up_to(100_000, 7)), call).await;
+        answer.unwrap_or_else(|| Err(Error::Interrupted("the administrator gave up".into())))
     }
 
     fn seldom(&mut self) -> bool {

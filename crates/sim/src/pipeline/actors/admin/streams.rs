@@ -18,7 +18,11 @@ impl Actor {
         if self.rng.bool() {
             settings.retention = Retention::default();
         }
-        play.administration.settings.of(name).set(settings, stream.configure(settings)).await?;
+        play.administration
+            .settings
+            .of(name)
+            .set(settings, self.impatiently(stream.configure(settings)))
+            .await?;
         let from = stream.tail().await?;
         self.write_and_flush(&stream, &mut stream.writer()).await?;
         history.read(&stream, from, stream.tail().await?).await?;
@@ -29,7 +33,7 @@ impl Actor {
     pub(super) async fn resize(&mut self) -> Result<()> {
         let (stream, count) = (self.open(MANAGED).await?, self.rng.u32(1..=4));
         let segments = self.play.administration.segments.of(MANAGED);
-        segments.set(count, stream.scale(ScalePlan::To(count))).await.map(drop)
+        segments.set(count, self.impatiently(stream.scale(ScalePlan::To(count)))).await.map(drop)
     }
 
     pub(super) async fn recreate(&mut self) -> Result<()> {
@@ -40,7 +44,7 @@ impl Actor {
             StreamSettings { retention, ..self.play.workload.draw_settings(DOOMED, &mut self.rng) };
         self.opened.push(DOOMED);
         let create = self.client.create_stream(DOOMED, self.rng.u32(1..=3), settings);
-        let stream = match administration.settings.of(DOOMED).set(settings, create).await {
+        let stream = match administration.settings.of(DOOMED).set(settings, self.impatiently(create)).await {
             Err(Error::StreamExists(_)) => self.open(DOOMED).await?,
             created => created.inspect(|stream| administration.see_doomed(stream.id(), settings))?,
         };
