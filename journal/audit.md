@@ -147,7 +147,6 @@ cluster never went on. The record does not hold their errors, so [the cause](bug
 
 **After the last fix,** at f634eb4: seeds 1103 and 1200 to 1202, with 40 faults each, kept every promise, with progress after every healing. A seed fixes the faults but not their timing, so 1103's pass is no proof of the cause.
 
-
 ## Calls that arrive late
 
 **Problem.** A paused host can pass a call on long after its sender has retried elsewhere, and that lost and repeated events. The audit had frozen hosts hundreds of
