@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anabranch_model::{Error, LogId, Result, StreamId, StreamMap};
+use anabranch_model::{Epoch, Error, LogId, Result, StreamId, StreamMap};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogRecord;
 use anabranch_wire::calls::control::GetMap;
 use anabranch_wire::rpc::{Call, Inbound, Peer, PeerSettings, Unparsed};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 /// The controller decodes a call in one go, and can do nothing else meanwhile. A receipt for 400,000 shadows fits.
 const MAX_CALL_BYTES: usize = 4 << 20;
@@ -18,8 +19,9 @@ const MAX_CALL_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub(crate) struct Forwarder {
     leader: Mutex<Option<Peer>>,
-    /// The latest map of each stream. After a scale every client asks for it at once, and one call serves them all.
-    maps: Mutex<BTreeMap<StreamId, Arc<tokio::sync::Mutex<Option<StreamMap>>>>>,
+    /// The latest map of each stream that has just been asked about. After a scale every client asks for it at once,
+    /// and one call serves them all.
+    maps: Mutex<BTreeMap<StreamId, watch::Receiver<Option<Result<StreamMap>>>>>,
 }
 
 impl Forwarder {
@@ -48,7 +50,7 @@ impl Forwarder {
         self.leader.lock().clone().ok_or_else(|| Error::Unavailable("no controller leads yet".into()))
     }
 
-    pub async fn forward(&self, call: Unparsed) {
+    pub async fn forward(self: &Arc<Self>, env: &Env, call: Unparsed) {
         let size = Error::require_size("a call to the controller", call.head_bytes(), MAX_CALL_BYTES);
         let leader = match size.and_then(|()| self.leader()) {
             Ok(leader) => leader,
@@ -58,22 +60,40 @@ impl Forwarder {
             return call.forward(&leader).await.unwrap_or_else(|(call, error)| call.fail(&error));
         }
         if let Some(Inbound { request, responder, .. }) = call.parse::<GetMap>() {
-            responder.finish(self.map(&leader, &request).await);
+            responder.finish(self.map(env, request).await);
         }
     }
 
-    async fn map(&self, leader: &Peer, request: &GetMap) -> Result<StreamMap> {
-        let slot = self.maps.lock().entry(request.stream).or_default().clone();
-        let mut known = slot.lock().await;
-        if let Some(map) = known.as_ref().filter(|map| map.epoch > request.after) {
-            return Ok(map.clone());
-        }
-        if !self.maps.lock().get(&request.stream).is_some_and(|current| Arc::ptr_eq(current, &slot)) {
-            return Err(Error::Unavailable("the stream has no later epoch yet".into()));
-        }
-        // A failure is shared as well, or those in line would each wait for one of their own.
-        let map =
-            leader.call(request).await.inspect_err(|_| drop(self.maps.lock().remove(&request.stream)))?;
-        Ok(known.insert(map).clone())
+    async fn map(self: &Arc<Self>, env: &Env, GetMap { stream, after }: GetMap) -> Result<StreamMap> {
+        let follow = || {
+            let (sender, receiver) = watch::channel(None);
+            env.spawn(self.clone().follow_maps(stream, sender)).detach();
+            receiver
+        };
+        let mut latest = self.maps.lock().entry(stream).or_insert_with(follow).clone();
+        let is_answer = |it: &Result<StreamMap>| !it.as_ref().is_ok_and(|map| map.epoch <= after);
+        let answer = latest.wait_for(|it| it.as_ref().is_some_and(is_answer)).await;
+        answer.ok().and_then(|it| it.clone()).unwrap_or(Err(Error::NotLeader))
+    }
+
+    /// Asks for each epoch in turn, until the leader has no later one. No caller chooses what is asked, so none can
+    /// keep a map from the others, and no map is kept for long.
+    async fn follow_maps(
+        self: Arc<Self>,
+        stream: StreamId,
+        latest: watch::Sender<Option<Result<StreamMap>>>,
+    ) {
+        let mut after = Epoch(0);
+        let error = loop {
+            match async { self.leader()?.call(&GetMap { stream, after }).await }.await {
+                Ok(map) => {
+                    after = map.epoch;
+                    latest.send_replace(Some(Ok(map)));
+                }
+                Err(error) => break error,
+            }
+        };
+        self.maps.lock().remove(&stream);
+        latest.send_replace(Some(Err(error)));
     }
 }

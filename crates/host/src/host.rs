@@ -107,7 +107,7 @@ pub async fn run(
         .serve(move |call| for_orders.take_orders_call(call, &connections))
         .serve_unparsed::<ControlCall>(move |call| {
             let host = for_control.clone();
-            for_control.env.spawn(async move { host.forwarder.forward(call).await }).detach();
+            for_control.env.spawn(async move { host.forwarder.forward(&host.env, call).await }).detach();
         });
     let server = Access::guard(server, env, &registry, host.forwarder.clone(), quotas);
     let rounds = host.surroundings.rounds.clone();
