@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | connections | the newest one of the client with the most is closed, or refused |
 //! | buffers: room for frames that are arriving, and replies that are unsent | the longest stalled of the clients beyond their share are closed |
-//! | calls that are unanswered, subscriptions included | those beyond a connection's share are turned away |
+//! | calls that are unanswered, subscriptions included | a client beyond its share has those beyond a connection's share turned away |
 //!
 //! Nothing waits for room, so a connection that stalls can hold up no other.
 
@@ -61,6 +61,7 @@ pub(super) struct Crowd {
 struct Seats {
     by_client: BTreeMap<Option<ClientId>, BTreeMap<u64, Weak<Seat>>>,
     total: usize,
+    call_bytes: BTreeMap<Option<ClientId>, Arc<AtomicUsize>>,
 }
 
 impl Seats {
@@ -73,6 +74,7 @@ impl Seats {
         let seat = own.remove(&number)?;
         if own.is_empty() {
             self.by_client.remove(&client);
+            self.call_bytes.remove(&client);
         }
         self.total -= 1;
         Some(seat)
@@ -94,6 +96,8 @@ pub(super) struct Seat {
     /// `None` once it has been told to go.
     buffers: Mutex<Option<Buffers>>,
     call_bytes: AtomicUsize,
+    /// Of all its client's connections.
+    client_call_bytes: Arc<AtomicUsize>,
     evicted: Notify,
 }
 
@@ -124,6 +128,7 @@ impl Crowd {
             number: self.tick(),
             buffers: Mutex::new(Some(Buffers::default())),
             call_bytes: 0.into(),
+            client_call_bytes: seats.call_bytes.entry(client).or_default().clone(),
             evicted: Notify::new(),
         });
         seats.by_client.entry(client).or_default().insert(seat.number, Arc::downgrade(&seat));
@@ -207,21 +212,25 @@ impl Seat {
 
     pub fn begin_call(&self, bytes: usize) {
         self.call_bytes.fetch_add(bytes, Relaxed);
+        self.client_call_bytes.fetch_add(bytes, Relaxed);
         self.crowd.call_bytes.fetch_add(bytes, Relaxed);
     }
 
     pub fn end_call(&self, bytes: usize) {
         self.call_bytes.fetch_sub(bytes, Relaxed);
+        self.client_call_bytes.fetch_sub(bytes, Relaxed);
         self.crowd.call_bytes.fetch_sub(bytes, Relaxed);
     }
 
     pub fn has_too_many_calls(&self) -> bool {
         let Crowd { limits, call_bytes, seats, .. } = &*self.crowd;
-        let share_bytes = || {
+        let is_beyond_shares = || {
             let seats = seats.lock();
-            limits.call_bytes / (seats.by_client.len() * seats.count(self.client)).max(1)
+            let share_bytes = limits.call_bytes / seats.by_client.len().max(1);
+            self.client_call_bytes.load(Relaxed) > share_bytes
+                && self.call_bytes.load(Relaxed) > share_bytes / seats.count(self.client).max(1)
         };
-        call_bytes.load(Relaxed) > limits.call_bytes && self.call_bytes.load(Relaxed) > share_bytes()
+        call_bytes.load(Relaxed) > limits.call_bytes && is_beyond_shares()
     }
 }
 

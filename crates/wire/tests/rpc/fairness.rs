@@ -143,6 +143,21 @@ fn more_connections_win_a_client_no_larger_share_of_calls() {
 }
 
 #[test]
+fn a_client_within_its_share_of_calls_is_served_however_many_connections_it_has() {
+    Fixture::run(30, async |fixture| {
+        let (greedy, (honest, _)) = (fixture.peer(GREEDY), fixture.connect_all(HONEST).await);
+        let _held: Vec<_> = (0..4000).map(|n| greedy.call(&Ask(n))).collect();
+        fixture.world.env().sleep(AGES).await;
+        assert_eq!(echo(&greedy).await.map_err(|error| error.kind()), Err(ErrorKind::NotApplied));
+
+        let before = fixture.asked.len();
+        let _held = honest[0].call_with(&Ask(0), &[Bytes::from(vec![0; LIMITS.call_bytes / 4])]);
+        echo(&honest[0]).await.unwrap();
+        assert_eq!(fixture.asked.len(), before + 1);
+    });
+}
+
+#[test]
 fn a_client_that_fills_the_buffers_does_not_get_a_slower_neighbour_evicted() {
     Fixture::run(40, async |fixture| {
         let env = fixture.world.env();
