@@ -169,6 +169,11 @@ impl Principal {
         WriterName(self.own_id(name.0))
     }
 
+    /// What the controller calls this client's request, so that no other client can use its id first.
+    pub fn own_nonce(&self, nonce: u64) -> u64 {
+        u128::from_le_bytes(self.own_id(u128::from(nonce).to_le_bytes())) as u64
+    }
+
     fn own_id(&self, id: [u8; 16]) -> [u8; 16] {
         let mut hash = Context::new(&SHA256);
         hash.update(&id);

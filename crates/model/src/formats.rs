@@ -9,7 +9,7 @@ use crate::{Error, Result};
 pub const PROTOCOL: Format = Format::new("the protocol", 3, 0x5e8345cbf0958ed6);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
-pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 2, 0xe0a2b4f8fd576bb3);
+pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 3, 0x73dbfdc25e5fa60f);
 pub const CONTAINER_LOG: Format = Format::new("a container's log", 2, 0xc5598f87f3c6cb0e);
 /// Their names, blocks, events and index pages.
 pub const OBJECTS: Format = Format::new("long-term objects", 2, 0xde2b79dd0bc56b8b);

@@ -102,8 +102,11 @@ impl Rules<'_> {
 
             C::JoinGroup(call) => {
                 self.stream(Right::Read, call.request.stream)?;
-                let is_unowned = self.state.groups.owner(&call.request.group) == Some(&None);
-                if is_unowned { Ok(()) } else { self.group(&call.request.group) }
+                let (groups, group) = (&self.state.groups, &call.request.group);
+                match groups.stream_of(group).filter(|_| groups.owner(group) == Some(&None)) {
+                    Some(stream_of_unowned) => self.stream(Right::Read, stream_of_unowned),
+                    None => self.group(group),
+                }
             }
             C::Poll(call) => self.group(&call.request.member.group),
             C::Release(call) => self.group(&call.request.member.group),

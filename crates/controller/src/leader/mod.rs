@@ -115,6 +115,7 @@ struct Leader {
     attendance: groups::Attendance,
     chores: chores::Chores,
     freeing: clients::Freeing,
+    request_rates: requests::RequestRates,
 }
 
 /// Serves `calls` until the log has another owner. Each connection bounds how many of its calls are unanswered.
@@ -183,6 +184,7 @@ impl Leader {
             autoscaling: autoscaling::Autoscaling::default(),
             attendance: groups::Attendance::default(),
             freeing: Vec::new(),
+            request_rates: requests::RequestRates::new(),
             chores: chores::Chores::new(state, now),
             journal: Journal::new(replicated, around.settings.log_writes_per_s, now),
             events,

@@ -1,11 +1,22 @@
 //! The way by which every administrative call changes the state. `state::requests` says what that guarantees.
 
-use anabranch_model::{Error, Result, StreamId};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{ClientName, Error, Result, StreamId, codec};
 use anabranch_wire::calls::control::{ControlCall, NewRequestId, RequestId};
 use anabranch_wire::rpc::Inbound;
 
 use super::Leader;
 use crate::state::{Record, StreamPart, Subject};
+
+/// The memory of requests is shared, and an id that has dropped out of it cannot be used. So one client takes at least
+/// this long to fill it, less a burst.
+const FILLED_WITHIN: Duration = Duration::from_secs(16);
+const BURST: Duration = Duration::from_secs(2);
+
+/// When each client would have added all that it has to the memory of requests, at its steady rate.
+pub type RequestRates = BTreeMap<ClientName, Instant>;
 
 impl Leader {
     pub(super) fn new_request_id(&mut self, call: Inbound<NewRequestId>) {
@@ -21,16 +32,34 @@ impl Leader {
         subject: Subject,
         admit: impl FnOnce(&mut Self) -> Result<Option<Record>>,
     ) -> Result<()> {
-        if let Some(outcome) = self.state().requests.outcome(id) {
+        if let Some(outcome) = self.outcome_of(id) {
             return outcome;
         }
+        self.require_request_rate()?;
         let effect = admit(self);
         let outcome = effect.as_ref().map(drop).map_err(Error::clone);
-        let admitted = self.state().requests.admit(id, subject, effect);
+        self.charge_request(codec::encoded_bytes(&(id, &subject, &outcome)));
+        let admitted = self.state().requests.admit(self.own(id), subject, effect);
         if matches!(admitted, Err(Error::Superseded)) {
             self.around.env.count("request_superseded");
         }
         self.enact(admitted.map(Some)).and(outcome)
+    }
+
+    fn require_request_rate(&self) -> Result<()> {
+        let paid_at =
+            self.caller.as_ref().and_then(|caller| self.request_rates.get(&caller.principal.client));
+        if paid_at.is_some_and(|&at| at > self.now + BURST) {
+            return Err(Error::Unavailable("this client is making administrative requests too fast".into()));
+        }
+        Ok(())
+    }
+
+    fn charge_request(&mut self, bytes: usize) {
+        let Some(client) = self.bounds().client() else { return };
+        let share = bytes as f64 / self.bounds().limits.request_bytes as f64;
+        let paid_at = self.request_rates.entry(client).or_insert(self.now);
+        *paid_at = self.now.max(*paid_at) + FILLED_WITHIN.mul_f64(share);
     }
 
     pub(super) fn once_on_stream(
@@ -40,10 +69,15 @@ impl Leader {
         part: Option<StreamPart>,
         admit: impl FnOnce(&mut Self) -> Result<Option<Record>>,
     ) -> Result<()> {
-        match self.state().streams.get(stream) {
-            Ok(stream) => self.once(id, Subject::Stream(stream.name.clone(), part), admit),
-            Err(gone) => self.refuse_for_good(id, gone),
-        }
+        let subject = match self.state().streams.get(stream) {
+            Ok(stream) => Subject::Stream(stream.name.clone(), part),
+            Err(gone) => return self.refuse_for_good(id, gone),
+        };
+        let may_grow = part.is_some() && self.state().requests.require_latest(id, &subject).is_ok();
+        self.once(id, subject, |leader| {
+            leader.propose_any(leader.state().admit_adoption(stream, &leader.bounds()).filter(|_| may_grow));
+            admit(leader)
+        })
     }
 
     /// A sender takes "forgotten" to mean that the copy so answered did nothing, and may then make a new request. One
@@ -61,6 +95,16 @@ impl Leader {
 
     /// For a refusal that no later change can lift, such as that a stream's id is gone. It need not be remembered.
     pub(super) fn refuse_for_good(&self, id: RequestId, refusal: Error) -> Result<()> {
-        self.state().requests.outcome(id).unwrap_or(Err(refusal))
+        self.outcome_of(id).unwrap_or(Err(refusal))
+    }
+
+    /// What the caller's request must be answered, unless it is yet to be handled.
+    pub(super) fn outcome_of(&self, id: RequestId) -> Option<Result<()>> {
+        self.state().requests.outcome(self.own(id))
+    }
+
+    fn own(&self, id: RequestId) -> RequestId {
+        let nonce = self.caller.as_ref().map_or(id.nonce, |caller| caller.principal.own_nonce(id.nonce));
+        RequestId { nonce, ..id }
     }
 }

@@ -110,7 +110,7 @@ impl Leader {
 
     pub(super) fn scale(&mut self, call: Inbound<Scale>) {
         let Scale { request_id, stream: id, ref plan } = call.request;
-        let is_new = self.state().requests.outcome(request_id).is_none();
+        let is_new = self.outcome_of(request_id).is_none();
         if is_new && self.state().streams.get(id).is_ok_and(|stream| !stream.may_scale()) {
             return self.waits.hold(id, ControlCall::Scale(call));
         }

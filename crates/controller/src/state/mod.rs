@@ -107,6 +107,8 @@ pub enum Record {
         client: ClientName,
         deletes_groups: bool,
     },
+    /// The stream is charged to this client from now on.
+    AdoptStream(StreamId, ClientName),
 }
 
 /// What a record did that someone may be waiting for.
@@ -152,6 +154,7 @@ impl State {
 
             Record::CreateStream(request, sites, owner) => self.create_stream(*request, &sites, owner),
             Record::ConfigureStream(stream, settings) => self.streams.stream_mut(stream).settings = settings,
+            Record::AdoptStream(stream, client) => self.adopt_stream(stream, client),
             Record::DeleteStream(stream) => self.delete_stream(stream),
             Record::PlanScale { stream, request_id, successors } => {
                 self.plan_scale(stream, request_id, &successors)

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anabranch_model::Resource::{self, MetadataBytes};
 use anabranch_model::{
-    Autoscale, Epoch, Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId, StreamMap, StreamName,
-    StreamSettings, Timestamp,
+    Autoscale, ClientName, Epoch, Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId, StreamMap,
+    StreamName, StreamSettings, Timestamp,
 };
 use anabranch_wire::calls::control::{CreateStream, RequestId};
 use anabranch_wire::calls::orders::Order;
@@ -219,7 +219,21 @@ impl State {
         wanted.into_iter().try_for_each(|more| self.accounts.require(&owner, more, Purpose::Start, bounds))
     }
 
-    /// A scale is charged to the stream's owner, whoever asks for it. `ranges` are in key order.
+    /// A client takes over the bill of a stream that it may make grow, or it could use up the quotas of whoever created
+    /// that. The total does not change, so this is never refused. An administrator of the cluster acts for the owner.
+    pub fn admit_adoption(&self, id: StreamId, bounds: &Bounds) -> Option<Record> {
+        let (principal, owner) = (&bounds.caller?.principal, self.streams.get(id).ok()?.owner());
+        (!principal.acts_for(owner.as_ref())).then(|| Record::AdoptStream(id, principal.client.clone()))
+    }
+
+    pub(super) fn adopt_stream(&mut self, id: StreamId, client: ClientName) {
+        let bill = &mut self.streams.stream_mut(id).bill;
+        self.accounts.clear(bill);
+        bill.owner = Some(client);
+        self.charge_stream(id);
+    }
+
+    /// A scale is charged to the stream's owner. `ranges` are in key order.
     pub fn require_room_to_scale(&self, id: StreamId, ranges: &[KeyRange], bounds: &Bounds) -> Result<()> {
         let stream = self.streams.get(id)?;
         let sealed = ranges.iter().flat_map(|&range| stream.latest.overlapping(range)).map(|it| it.id);

@@ -3,11 +3,12 @@
 use anabranch_ledger::{Log, LogClient, Node};
 use anabranch_model::Right::{Admin, Read};
 use anabranch_model::{
-    ContainerId, Error, ErrorKind, LogId, OwnerEpoch, Participant, Position, Resource, TxnId,
+    Autoscale, ClientId, ContainerId, Error, ErrorKind, LogId, OwnerEpoch, Participant, Position, Resource,
+    StreamSettings, TxnId,
 };
 use anabranch_wire::calls::control::{
-    Abort, Advance, Begin, Commit, CreateStream, DescribeStream, FreeClient, HandIn, ListTxns, NewRequestId,
-    Receipt, Scale, ScalePlan,
+    Abort, Advance, Begin, Commit, ConfigureStream, CreateStream, DeleteGroup, DeleteStream, DescribeStream,
+    FreeClient, HandIn, ListTxns, NewRequestId, Receipt, RequestId, Scale, ScalePlan,
 };
 use anabranch_wire::calls::log_server::Urgency;
 use futures::future::join_all;
@@ -154,5 +155,68 @@ fn an_administrator_gets_through_when_only_the_log_servers_reserve_is_left() {
         let free = FreeClient { request_id, client, tokens: 0, deletes_groups: false };
         env.timeout(5 * SECOND, root.call(&free)).await.expect("a client is freed").unwrap();
         assert_eq!(root.call(&ListTxns).await, Ok(Vec::new()));
+    });
+}
+
+#[test]
+fn a_flood_of_requests_does_not_make_the_controller_forget_another_clients_id_before_it_is_used() {
+    run(1, 1, async |cluster @ Cluster { client, world }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap().id();
+        let mallory = Caller::new(cluster, "mallory", &[(Read, "own")]).await;
+        let root = Caller::new(cluster, "root", &[(Admin, "")]).await;
+        let (request_id, began) = (root.request_id().await, world.elapsed());
+        let number = mallory.request_id().await.number;
+        let delete = |nonce| {
+            let group = format!("{nonce:0200}").parse().unwrap();
+            mallory.call(&DeleteGroup { request_id: RequestId { number, nonce }, group })
+        };
+        for round in 0..20 {
+            join_all((0..500).map(|index| delete(500 * round + index))).await;
+        }
+        assert!(world.elapsed() - began < 5 * SECOND);
+        assert_eq!(root.call(&DeleteStream { request_id, stream }).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_client_that_reshapes_a_stream_of_anothers_making_is_charged_for_it() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let resource = Resource::Segments;
+        let root = Caller::new(cluster, "root", &[(Admin, "")]).await;
+        let tenant = Caller::new(cluster, "tenant", &[(Admin, "tenant")]).await.with_quota(resource, 10);
+        let create = async |name: &str| {
+            let (request_id, name) = (root.request_id().await, name.parse().unwrap());
+            let request = CreateStream { request_id, name, segments: 4, settings: Default::default() };
+            root.call(&request).await.unwrap().stream
+        };
+        let scale = async |caller: &Caller, stream, segments| {
+            let request_id = caller.request_id().await;
+            caller.call(&Scale { request_id, stream, plan: ScalePlan::To(segments) }).await.map(drop)
+        };
+        let configure = async |stream| {
+            let (min_segments, max_segments) = (1, 4096);
+            let autoscale = Some(Autoscale { min_segments, max_segments, events_per_s: 1.0, react_s: 600 });
+            let settings = StreamSettings { autoscale, ..Default::default() };
+            tenant
+                .call(&ConfigureStream {
+                    request_id: tenant.request_id().await,
+                    stream,
+                    settings,
+                    replaces: None,
+                })
+                .await
+        };
+        let held = async || {
+            let usage = client.usage().await.unwrap().clients;
+            let of = |name: &str| usage.get(&ClientId::of(&name.parse().unwrap())).map(|it| it.get(resource));
+            ["root", "tenant"].map(of)
+        };
+        let [first, second, _] =
+            [create("tenant-1").await, create("tenant-2").await, create("tenant-3").await];
+        assert_eq!(scale(&tenant, first, 100).await, Err(Error::OverQuota { resource, limit: 10 }));
+        scale(&tenant, first, 5).await.unwrap();
+        configure(second).await.unwrap();
+        scale(&root, first, 6).await.unwrap();
+        assert_eq!(held().await, [Some(4), Some(10)]);
     });
 }

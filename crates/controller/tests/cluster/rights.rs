@@ -1,10 +1,16 @@
 //! A call must gain nothing by naming what does not exist yet, or what another client has named.
 
+use anabranch_client::Client;
 use anabranch_model::Right::{Admin, Monitor, Read, Write};
-use anabranch_model::{AbortReason, Error, Generation, Offset, Place, Position};
-use anabranch_wire::calls::control::{
-    Advance, Begin, Commit, HandIn, JoinTxn, LeaveGroup, Membership, Poll, Receipt, Renew,
+use anabranch_model::{
+    AbortReason, Epoch, Error, Generation, Offset, Place, Position, Retention, StreamSettings,
 };
+use anabranch_wire::calls::control::{
+    Advance, Begin, Commit, ConfigureStream, DeleteGroup, GetMap, HandIn, JoinTxn, LeaveGroup, Membership,
+    Poll, Receipt, Renew, ScalePlan,
+};
+use anabranch_wire::rpc::Peer;
+use futures::future::join_all;
 
 use crate::callers::{Caller, MINUTE};
 use crate::cluster::*;
@@ -90,5 +96,80 @@ fn a_group_without_an_owner_is_closed_to_a_reader_until_it_joins() {
         ann.join(stream.id(), "scoring", "ann").await.unwrap();
         assert!(matches!(bob.join(stream.id(), "scoring", "bob").await, Err(Error::Denied(_))));
         assert_eq!(ann.call(&leave).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_request_id_that_another_client_has_used_first_is_not_taken_for_a_repeat() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
+        let keeper = Caller::new(cluster, "keeper", &[(Admin, "payments")]).await;
+        let mallory = Caller::new(cluster, "mallory", &[(Read, "own")]).await;
+        let request_id = keeper.request_id().await;
+        mallory.call(&DeleteGroup { request_id, group: "any".parse().unwrap() }).await.unwrap();
+
+        let retention = Retention { age: Some(MINUTE), bytes: None };
+        let settings = StreamSettings { retention, autoscale: None };
+        keeper
+            .call(&ConfigureStream { request_id, stream: stream.id(), settings, replaces: None })
+            .await
+            .unwrap();
+        assert_eq!(stream.describe().await.unwrap().summary.settings, settings);
+    });
+}
+
+#[test]
+fn callers_that_wait_for_an_epoch_that_never_comes_keep_no_writer_from_following_a_scale() {
+    run(1, 1, async |cluster @ Cluster { client, world }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
+        let hosts = HOSTS.map(|name| cluster.peer(&world.node(name)));
+        let never = GetMap { stream: stream.id(), after: Epoch(u64::MAX) };
+        let ask_for_ever = async |host: &Peer| loop {
+            let _waiting = host.call(&never);
+            world.sleep(SECOND / 1000).await;
+        };
+        let follow = async {
+            let elsewhere =
+                Client::connect_with(&world.env(), &[hosts[0].address().clone()], Default::default()).await;
+            let mut writer = elsewhere.unwrap().stream("payments").await.unwrap().writer();
+            for segments in 2..6 {
+                stream.scale(ScalePlan::To(segments)).await.unwrap();
+                for key in 0..50 {
+                    writer.write([key], "event").await.unwrap();
+                }
+                world.env().timeout(SECOND, writer.flush()).await.expect("the scale is followed").unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = follow => {}
+            _ = join_all(hosts.iter().map(ask_for_ever)) => {}
+        }
+    });
+}
+
+#[test]
+fn joining_a_group_without_an_owner_does_not_reveal_the_stream_that_it_reads() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let secret = client.create_stream("takeover-bid", 1, Default::default()).await.unwrap();
+        let own = client.create_stream("own", 1, Default::default()).await.unwrap().id();
+        let _worker = secret.worker("scoring", Default::default()).await.unwrap();
+        let mallory = Caller::new(cluster, "mallory", &[(Read, "own")]).await;
+        let answer = mallory.join(own, "scoring", "mallory").await;
+        assert!(matches!(answer, Err(Error::Denied(_))), "{answer:?}");
+    });
+}
+
+#[test]
+fn a_host_does_not_keep_the_map_of_a_deleted_stream() {
+    run(1, 1, async |cluster @ Cluster { client, world }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
+        stream.scale(ScalePlan::To(100)).await.unwrap();
+        let (host, request) =
+            (cluster.peer(&world.node(HOSTS[0])), GetMap { stream: stream.id(), after: Epoch(0) });
+        host.call(&request).await.unwrap();
+        stream.delete().await.unwrap();
+        world.sleep(MINUTE).await;
+        assert!(matches!(host.call(&request).await, Err(Error::NotFound(_))));
     });
 }

@@ -17,7 +17,7 @@ pub struct NewRequestId;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestId {
     pub number: RequestNumber,
-    /// Random, so that no other client can use the id first.
+    /// Tells apart requests that share a number. It is no secret, since each client's ids are kept apart.
     pub nonce: u64,
 }
 
