@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Error, Event, Right, Secret, Segment, Sequence, Stream, Timestamp};
-use anabranch_model::{Address, CallerId, ClientId, Resource, Usage, WriterId};
+use anabranch_client::{Error, Event, Right, ScalePlan, Secret, Segment, Sequence, Stream, Timestamp};
+use anabranch_model::{Address, CallerId, ClientId, Resource, Usage, WriterId, WriterName};
 use anabranch_platform::Backoff;
 use anabranch_processes::{Plan, Role};
-use anabranch_wire::calls::events::{Append, Outcome, Sequenced, Source, Write, Written};
+use anabranch_wire::calls::events::{
+    Append, GetMarks, MAX_CALL_ITEMS, Outcome, Sequenced, Source, Write, Written,
+};
 use anabranch_wire::calls::orders::GetClientUsage;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::Result;
@@ -183,5 +185,31 @@ fn quotas_that_an_operator_sets_are_enforced_by_containers() -> Result<()> {
         assert_eq!(transaction.flush().await.err(), over(Resource::Shadows));
         scene.stream(&scene.token("bob").await?).await?.named_writer("till").await?;
         Ok(())
+    })
+}
+
+#[test]
+fn a_call_that_would_keep_a_host_busy_is_refused_and_an_honest_client_sends_none() -> Result<()> {
+    with_scene("1h", async |scene| {
+        let (token, Segment { id, container, .. }) = (scene.token("hostile").await?, scene.segment);
+        let (host, name) = (scene.relay_for(&token), WriterName::of("till"));
+        let marks =
+            |count| host.call(&GetMarks { relayed: false, container, name, segments: vec![id; count] });
+        assert!(matches!(marks(2 << 20).await, Err(Error::TooLarge { .. })));
+        assert!(matches!(marks(MAX_CALL_ITEMS + 1).await, Err(Error::Invalid(_))));
+        let now = scene.rig.env.wall_clock();
+        let flood = scene.write(&host, 0..MAX_CALL_ITEMS as u64 + 1, now, CallerId::default()).await;
+        assert!(flood.is_err_and(|error| matches!(error.downcast(), Ok(Error::Invalid(_)))));
+
+        // A named writer asks for its marks in every segment that there has been.
+        let wide = scene.rig.root.create_stream("s-wide", 4095, Default::default()).await?;
+        for _ in 0..3 {
+            let map = wide.map().await?;
+            let (seal, ranges) = map.segments.iter().map(|it| (it.id, it.range)).unzip();
+            wide.scale(ScalePlan::Replace { seal, ranges }).await?;
+        }
+        let client = connect(&scene.rig.bearing(&token), &scene.rig.hosts()).await?;
+        let mut writer = client.stream("s-wide").await?.named_writer("till").await?;
+        Ok(writer.write(Sequence(1), "key", "event").await?.await?)
     })
 }

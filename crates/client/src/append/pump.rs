@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Epoch, Error, Result};
-use anabranch_wire::calls::events::{Append, Outcome, Source, Write, Written};
+use anabranch_wire::calls::events::{Append, MAX_CALL_ITEMS, Outcome, Source, Write, Written};
 use anabranch_wire::rpc::Peer;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, Fuse, FusedFuture};
@@ -143,6 +143,7 @@ impl<A: Appender> Pump<A> {
             let (mut tickets, mut body, mut bytes) = (Vec::new(), Vec::new(), 0);
             let mut leisure = Duration::MAX;
             while bytes < FULL_CALL_BYTES
+                && tickets.len() < MAX_CALL_ITEMS
                 && let Some(parcel) = parcels.next_if(|parcel| parcel.ticket.append.container == container)
             {
                 bytes += parcel.ticket.append.bytes as usize;

@@ -17,7 +17,9 @@ use anabranch_model::{
     WriterId, WriterName,
 };
 use anabranch_wire::calls::control::GetSegments;
-use anabranch_wire::calls::events::{ChangeWriter, GetMarks, Mark, Registration, WriterChange};
+use anabranch_wire::calls::events::{
+    ChangeWriter, GetMarks, MAX_CALL_ITEMS, Mark, Registration, WriterChange,
+};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -164,10 +166,10 @@ impl Named {
         deadline: Option<Duration>,
     ) -> Result<Vec<(KeyRange, Sequence)>> {
         let (env, containers) = (&self.name.hosts().env, by_container(segments));
-        let asks = containers.iter().map(|(&container, segments)| {
-            retry_query(env, deadline, move || self.marks_in(container, segments, current))
+        let asks = containers.values().flat_map(|all| all.chunks(MAX_CALL_ITEMS)).map(|segments| {
+            retry_query(env, deadline, move || self.marks_in(segments[0].container, segments, current))
         });
-        let found = try_join_all(asks).await?;
+        let found = try_join_all(asks.collect::<Vec<_>>()).await?;
         if found.iter().any(Option::is_none) {
             // It may have no marks there only because they have just been dropped.
             retry_query(env, deadline, || self.name.require_current(self.generation)).await?;

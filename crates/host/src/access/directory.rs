@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_model::{ClientName, Result, StreamName, TxnId};
+use anabranch_model::{ClientId, ClientName, Result, StreamName, TxnId};
 use anabranch_wire::calls::control::{GetOwner, Identify};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use super::fair_lock::FairLock;
 use crate::forward::Forwarder;
 
 const MAX_NAMES: usize = 100_000;
@@ -17,7 +18,7 @@ pub(super) struct Directory {
     forwarder: Arc<Forwarder>,
     names: Mutex<FxHashMap<Identify, StreamName>>,
     /// After a scale every client comes with a new segment at once, and one answer serves them all.
-    asking: tokio::sync::Mutex<()>,
+    asking: FairLock,
     owners: Mutex<BTreeMap<TxnId, Option<ClientName>>>,
 }
 
@@ -26,12 +27,12 @@ impl Directory {
         Self { forwarder, names: Mutex::default(), asking: Default::default(), owners: Mutex::default() }
     }
 
-    pub async fn stream(&self, part: Identify) -> Result<StreamName> {
+    pub async fn stream(&self, asker: ClientId, part: Identify) -> Result<StreamName> {
         let known = || self.names.lock().get(&part).cloned();
         if let Some(name) = known() {
             return Ok(name);
         }
-        let _turn = self.asking.lock().await;
+        let _turn = self.asking.lock(asker).await;
         if let Some(name) = known() {
             return Ok(name);
         }

@@ -5,6 +5,7 @@
 //! client put there, and are judged where the state is. Any other service is closed to clients.
 
 mod directory;
+mod fair_lock;
 
 use std::sync::Arc;
 
@@ -14,13 +15,18 @@ use anabranch_model::{
 use anabranch_platform::Env;
 use anabranch_registry::{QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
-use anabranch_wire::calls::events::{ChangeWriter, GetMarks, GetRoutes, Source, Subscribe, Write};
+use anabranch_wire::calls::events::{
+    ChangeWriter, EventsCall, GetMarks, GetRoutes, MAX_CALL_ITEMS, Source, Subscribe, Write,
+};
 use anabranch_wire::calls::tokens::TokensCall;
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
 use async_trait::async_trait;
 
 use self::directory::Directory;
 use crate::forward::Forwarder;
+
+/// Without its events. A call is decoded in one go, before anything else about it is known.
+const MAX_EVENTS_CALL_BYTES: usize = 256 * MAX_CALL_ITEMS;
 
 pub(crate) struct Access {
     env: Env,
@@ -77,16 +83,25 @@ impl Access {
         }
     }
 
-    async fn require(&self, principal: &Principal, right: Right, segments: &[SegmentId]) -> Result<()> {
+    async fn require(
+        &self,
+        caller: CallerId,
+        principal: &Principal,
+        right: Right,
+        segments: &[SegmentId],
+    ) -> Result<()> {
+        require_few(segments)?;
         for segment in segments {
-            principal.require(right, &self.directory.stream(Identify::Segment(*segment)).await?)?;
+            principal
+                .require(right, &self.directory.stream(caller.client, Identify::Segment(*segment)).await?)?;
         }
         Ok(())
     }
 
     async fn screen_write(&self, caller: CallerId, principal: &Principal, mut write: Write) -> Result<Write> {
+        require_few(&write.appends)?;
         for append in &mut write.appends {
-            self.require(principal, Right::Write, &[append.segment]).await?;
+            self.require(caller, principal, Right::Write, &[append.segment]).await?;
             append.caller = caller;
             match &mut append.source {
                 Source::Writer(events) => events.writer = principal.own_writer(events.writer),
@@ -116,19 +131,22 @@ impl Gate for Access {
     }
 
     async fn screen(&self, caller: CallerId, principal: &Principal, call: &mut Unparsed) -> Result<()> {
+        if call.method().service == EventsCall::NUMBER {
+            Error::require_size("a call about events", call.head_bytes(), MAX_EVENTS_CALL_BYTES)?;
+        }
         match call.method() {
             Write::METHOD => call.amend(&self.screen_write(caller, principal, call.peek()?).await?),
             Subscribe::METHOD => {
-                self.require(principal, Right::Read, &[call.peek::<Subscribe>()?.segment]).await?;
+                self.require(caller, principal, Right::Read, &[call.peek::<Subscribe>()?.segment]).await?;
             }
             GetMarks::METHOD => {
                 let request: GetMarks = call.peek()?;
-                self.require(principal, Right::Write, &request.segments).await?;
+                self.require(caller, principal, Right::Write, &request.segments).await?;
                 call.amend(&GetMarks { name: principal.own_writer_name(request.name), ..request });
             }
             ChangeWriter::METHOD => {
                 let request: ChangeWriter = call.peek()?;
-                self.require(principal, Right::Write, &[request.segment]).await?;
+                self.require(caller, principal, Right::Write, &[request.segment]).await?;
                 let name = principal.own_writer_name(request.name);
                 call.amend(&ChangeWriter { client: caller.client, name, ..request });
             }
@@ -136,7 +154,7 @@ impl Gate for Access {
             // The forwarder may answer this without the controller.
             GetMap::METHOD => {
                 let stream = Identify::Stream(call.peek::<GetMap>()?.stream);
-                principal.require_sight(&self.directory.stream(stream).await?)?;
+                principal.require_sight(&self.directory.stream(caller.client, stream).await?)?;
             }
             method if method.service == ControlCall::NUMBER => {
                 let quotas = self.quotas.table().of(caller.client);
@@ -147,6 +165,11 @@ impl Gate for Access {
         }
         Ok(())
     }
+}
+
+fn require_few<T>(items: &[T]) -> Result<()> {
+    let error = || Error::Invalid(format!("a call has {MAX_CALL_ITEMS} appends or segments at most"));
+    (items.len() <= MAX_CALL_ITEMS).then_some(()).ok_or_else(error)
 }
 
 fn only_for_nodes() -> Error {

@@ -21,6 +21,9 @@ crate::service! {
 /// The most bytes of events in one [`Append`], unless it is a single event.
 pub const MAX_APPEND_BYTES: usize = 256 << 10;
 
+/// The most appends in a client's [`Write`], and segments in its [`GetMarks`]. A host handles a call in one go.
+pub const MAX_CALL_ITEMS: usize = 4096;
+
 /// A batch of appends, by any writers to any segments. The call's body is their events, in the same order.
 ///
 /// Appends to one stream that arrive on one connection are taken in order. The reply waits for all of them, and
