@@ -18,6 +18,8 @@ pub struct Settings {
     pub log: LogSettings,
     /// How long another node that owes an answer may be silent.
     pub patience: Duration,
+    /// How long a container works at one batch of the controller's orders. It is sent the rest again.
+    pub time_slice: Duration,
     /// A busy container writes to its log this often. A quiet one writes at once.
     pub gather: Duration,
     /// The same, for appends that are relayed to another host. They leave just before its container writes, if they
@@ -51,6 +53,7 @@ impl Default for Settings {
             memory_bytes: 4_000_000_000,
             log: LogSettings::default(),
             patience: Duration::from_secs(1),
+            time_slice: Duration::from_millis(25),
             gather: Duration::from_millis(10),
             relay_gather: Duration::from_millis(10),
             bulk_window_bytes: 1 << 20,

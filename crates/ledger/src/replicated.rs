@@ -17,6 +17,8 @@ use crate::{Log, Stopped, heads};
 
 /// What reading one more entry costs a replay, as if it were this many bytes of records.
 const REPLAY_BYTES_PER_ENTRY: u64 = 1024;
+/// Going through the whole state costs a replay as much as one part in this many of its bytes would.
+const SCAN_SHARE: u64 = 8;
 /// In smaller parts than this, a snapshot would be largely what servers store with each entry.
 const MIN_SNAPSHOT_PART_BYTES: usize = 1024;
 /// A snapshot taken only to truncate must free this many times its own size.
@@ -189,6 +191,12 @@ impl<M: Machine> Replicated<M> {
             (self.is_halted, self.state) = (true, M::default());
         }
         self.log.next()
+    }
+
+    /// For a small record that goes through the whole state. A snapshot is then taken before many of those could make a
+    /// takeover's replay long.
+    pub fn note_scan(&mut self) {
+        self.snapshots.replay_bytes += (self.snapshots.last_bytes + self.snapshots.record_bytes) / SCAN_SHARE;
     }
 
     pub fn is_halted(&self) -> bool {

@@ -13,7 +13,7 @@ use anabranch_model::{Offset, Result, StreamId};
 
 use super::Container;
 use super::object::ObjectName;
-use crate::state::{Archived, ObjectNumber, State};
+use crate::state::{Archived, ObjectNumber, PageRef, State};
 
 /// Storage is listed once in this many rounds, for what earlier owners have left there, and after a stream's deletion.
 const ROUNDS_PER_LISTING: u32 = 120;
@@ -40,8 +40,8 @@ impl Collector<'_> {
     async fn round(&mut self) -> Result<()> {
         let container = self.container;
         let mut floors = BTreeMap::new();
-        for stream in container.inspect(|state| Vec::from_iter(state.shelves().keys().copied())) {
-            floors.insert(stream, self.oldest_in_use(stream).await);
+        for (stream, references) in container.inspect(References::of_every_stream) {
+            floors.insert(stream, self.oldest_in_use(stream, references).await);
         }
         let lost_a_stream = self.floors.keys().any(|stream| !floors.contains_key(stream));
         let garbage = if lost_a_stream || self.rounds_until_listing == 0 {
@@ -100,31 +100,14 @@ impl Collector<'_> {
     }
 
     /// The oldest object that the stream refers to, or will. A page that cannot be read keeps all that it ever referred to.
-    async fn oldest_in_use(&self, stream: StreamId) -> ObjectNumber {
-        let (mut oldest, mut cut_pages) = (ObjectNumber(u64::MAX), Vec::new());
-        // A page that is partly truncated must be opened, or it would keep all that it ever referred to.
-        let mut note = |items: &[Archived], head: Offset, cut_pages: &mut Vec<_>| {
-            for item in items.iter().filter(|item| item.end() > head) {
-                let cut_page = item.page().filter(|_| item.start < head);
-                oldest = oldest.min(cut_page.map_or(item.oldest_object(), |page| page.object));
-                cut_pages.extend(cut_page.map(|page| (page, head)));
-            }
-        };
-        let in_runs = self.container.inspect(|state| {
-            for (_, segment) in state.segments().filter(|(_, segment)| segment.stream == stream) {
-                note(&segment.archive, segment.head, &mut cut_pages);
-            }
-            let next = state.shelves().get(&stream).map_or(ObjectNumber(0), |shelf| shelf.next_object());
-            state
-                .runs()
-                .of_stream(stream)
-                .filter_map(|(_, run)| run.tiered.front())
-                .fold(next, |oldest, extent| oldest.min(extent.within))
-        });
+    async fn oldest_in_use(&self, stream: StreamId, mut references: References) -> ObjectNumber {
         let mut unread = ObjectNumber(u64::MAX);
-        while let Some((page, head)) = cut_pages.pop() {
+        while let Some((page, head)) = references.cut_pages.pop() {
             match self.container.page(stream, page).await {
-                Ok(items) => note(&items, head, &mut cut_pages),
+                Ok(items) => references.note(&items, head),
+                Err(_) if self.container.inspect(|state| !state.shelves().contains_key(&stream)) => {
+                    return ObjectNumber(0);
+                }
                 Err(error) => {
                     let container = self.container.id;
                     tracing::warn!(%container, %stream, %error, "keeping old objects, since an index page cannot be read");
@@ -133,6 +116,39 @@ impl Collector<'_> {
                 }
             }
         }
-        oldest.min(in_runs).min(unread)
+        references.oldest.min(unread)
+    }
+}
+
+/// What one stream refers to, as far as is known without opening pages.
+struct References {
+    oldest: ObjectNumber,
+    /// Those that are partly truncated, each with its segment's head. They must be opened, or they would keep all that
+    /// they ever referred to.
+    cut_pages: Vec<(PageRef, Offset)>,
+}
+
+impl References {
+    /// In one pass, since a client can give a container both many streams and many runs.
+    fn of_every_stream(state: &State) -> BTreeMap<StreamId, Self> {
+        let shelves = state.shelves().iter();
+        let mut all: BTreeMap<_, _> = shelves
+            .map(|(&stream, shelf)| (stream, Self { oldest: shelf.next_object(), cut_pages: Vec::new() }))
+            .collect();
+        for (_, segment) in state.segments() {
+            all.entry(segment.stream).and_modify(|it| it.note(&segment.archive, segment.head));
+        }
+        for (stream, extent) in state.runs().all().filter_map(|run| Some((run.stream, run.tiered.front()?))) {
+            all.entry(stream).and_modify(|it| it.oldest = it.oldest.min(extent.within));
+        }
+        all
+    }
+
+    fn note(&mut self, items: &[Archived], head: Offset) {
+        for item in items.iter().filter(|item| item.end() > head) {
+            let cut_page = item.page().filter(|_| item.start < head);
+            self.oldest = self.oldest.min(cut_page.map_or(item.oldest_object(), |page| page.object));
+            self.cut_pages.extend(cut_page.map(|page| (page, head)));
+        }
     }
 }

@@ -10,17 +10,24 @@ use crate::state::Record;
 
 impl Container {
     /// The orders are carried out before this returns, so calls keep their order. The future waits for the log.
+    ///
+    /// An order may go through all that the container holds, and a host that is silent for a second is replaced. So
+    /// the call ends when its time is up, and its answer says how far it got.
     pub fn obey(&self, obey: Obey) -> impl Future<Output = Result<Obeyed>> + use<> {
-        let env = self.env.clone();
+        let (env, slice_ends) = (self.env.clone(), self.env.now() + self.settings.time_slice);
         self.durably(Urgency::Control, move |core| {
             if core.state().keeps_results_up_to(obey.logged) {
                 core.propose(Record::Logged(obey.logged), Urgency::Control);
             }
             for (order, number) in obey.orders.into_iter().zip(obey.first.0..) {
-                if OrderNumber(number) == core.state().obeyed().next() {
-                    carry_out(core, order);
-                } else {
+                if OrderNumber(number) != core.state().obeyed().next() {
                     env.count("order_passed_over");
+                    continue;
+                }
+                carry_out(core, order);
+                if env.now() >= slice_ends {
+                    env.count("orders_ran_out_of_time");
+                    break;
                 }
             }
             Ok(core.state().results())
@@ -62,6 +69,9 @@ fn carry_out(core: &mut Core, order: Order) {
     let ends_segments = matches!(order, Order::Seal { .. } | Order::Delete { .. });
     let frees_room = matches!(order, Order::Delete { .. } | Order::FreeClient(_));
     let lsn = core.propose(Record::Order(order), if frees_room { Urgency::Relief } else { Urgency::Control });
+    if frees_room {
+        core.note_scan();
+    }
     grown.dedup();
     grown.into_iter().for_each(|segment| core.reveal(segment, lsn));
     if ends_segments {

@@ -4,6 +4,7 @@ mod bypass;
 mod carrying;
 mod collection;
 mod crash_points;
+mod crowded_container;
 mod distance;
 mod frozen_owner;
 mod full_queues;

@@ -167,6 +167,11 @@ impl Core {
         self.machine.propose_or_halt(record, &[], urgency)
     }
 
+    /// See [`Replicated::note_scan`].
+    pub fn note_scan(&mut self) {
+        self.machine.note_scan();
+    }
+
     /// Readers will see `segment` as it now is once `lsn` is durable.
     pub fn reveal(&mut self, segment: SegmentId, lsn: Lsn) {
         self.tails.expect(lsn, segment, self.machine.state());

@@ -1,0 +1,73 @@
+//! One client gives a container many streams and many shadows. No work may cost the product of the two at one go.
+
+use std::time::{Duration, Instant};
+
+use anabranch_client::{Event, Stream, Timestamp};
+use anabranch_model::{CallerId, Offset, Participant};
+use anabranch_sim::pipeline::Tuning;
+use anabranch_wire::calls::events::{Append, MAX_CALL_ITEMS, Outcome, Source, Write};
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_world::World;
+use futures::future::{try_join, try_join_all};
+
+use crate::rig::{AGES, Rig};
+
+const STREAMS: usize = 1000;
+const SHADOWS: usize = 16 * MAX_CALL_ITEMS;
+
+async fn crowded(world: &World, tuning: Tuning) -> (Rig, Vec<Stream>) {
+    let rig = Rig::start(world, Tuning { hosts: 1, ..tuning }, 1).await;
+    let create = async |number| rig.client.create_stream(&format!("s{number}"), 1, Default::default()).await;
+    let streams = rig.deployment.finish("creations", try_join_all((0..STREAMS).map(create))).await;
+    let (txn, segment) =
+        (rig.client.begin(AGES).await.unwrap().id(), rig.stream.map().await.unwrap().segments[0]);
+    let event = Event::encode(&mut Default::default(), b"", b"", Timestamp(0)).unwrap().encoded().clone();
+    let append = |participant| Append {
+        container: segment.container,
+        segment: segment.id,
+        bytes: event.len() as u32,
+        source: Source::Shadow { txn, participant: Participant(participant as u32), offset: Offset(0) },
+        caller: CallerId::default(),
+    };
+    let address = rig.client.routes().await.unwrap().hosts.remove(0).0;
+    let host = Peer::new(&world.env(), address, PeerSettings { cluster: None, patience: AGES });
+    for appends in Vec::from_iter((0..SHADOWS).map(append)).chunks(MAX_CALL_ITEMS) {
+        let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends: appends.to_vec() };
+        let (written, _) = host.call_with(&write, &vec![event.clone(); appends.len()]).await.unwrap();
+        assert!(written.outcomes.iter().all(|outcome| matches!(outcome, Outcome::Shadow { .. })));
+    }
+    (rig, streams)
+}
+
+/// These rounds take a second or two in all. With a pass over the shadows for each stream they take many minutes.
+#[test]
+#[expect(clippy::disallowed_methods, reason = "simulated time does not show work")]
+fn a_round_of_collection_goes_through_the_container_once() {
+    World::run(0, async |world| {
+        let (mut tuning, interval) = (Tuning::default(), Duration::from_millis(10));
+        tuning.host.collect_interval = interval;
+        let (_crowded, began) = (crowded(&world, tuning).await, Instant::now());
+        for _ in 0..2000 {
+            world.sleep(interval).await;
+            assert!(began.elapsed() < Duration::from_secs(60));
+        }
+    });
+}
+
+#[test]
+fn a_run_of_deletions_is_taken_in_pieces_and_is_not_left_for_a_takeover_to_replay() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.host.time_slice = Duration::ZERO;
+        let (rig, streams) = crowded(&world, tuning).await;
+        let mut transaction = rig.begin_filled(AGES, 100).await;
+        let counts = || ["orders_ran_out_of_time", "snapshot_taken"].map(|event| world.count(event));
+        let (before, deletions) = (counts(), try_join_all(streams[..100].iter().map(Stream::delete)));
+        rig.deployment
+            .finish("deletions and a commit", try_join(deletions, rig.commit(&mut transaction)))
+            .await;
+        let after = counts();
+        assert!(after[0] - before[0] >= 100 && after[1] - before[1] >= 4, "{before:?} {after:?}");
+        assert_eq!(rig.audit().await, 100);
+    });
+}
