@@ -3,7 +3,7 @@
 //! Each stream's transactions have a lane, and so do its other appends. The lane that has been given the fewest
 //! bytes goes next. So streams share a throttled log evenly, and a stage's burst does not bury the terminals.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anabranch_model::{Error, StreamId};
 use anabranch_platform::Env;
@@ -24,26 +24,32 @@ impl Lane {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Admission {
     /// Only those with appends waiting.
     lanes: BTreeMap<Lane, Queue>,
+    /// The same lanes in the order of their turns: those of transactions, and the direct ones.
+    turns: [BTreeSet<(u64, Lane)>; 2],
     /// What the last lane to go had been given. A new lane starts level with it.
     given_bytes: u64,
-    /// Lanes that have been given more than that. A large append is paid for even if it came alone.
+    /// Lanes that may have been given more than that. A large append is paid for even if it came alone.
     ahead: BTreeMap<Lane, u64>,
+    /// How many of those were left when the rest were last dropped.
+    ahead_kept: usize,
     held_bytes: u64,
     limit_bytes: u64,
 }
 
-#[derive(Default)]
 struct Queue {
+    /// Its key in `turns`.
+    given_bytes: u64,
     appends: VecDeque<Pending>,
     held_bytes: u64,
 }
 
 impl Admission {
     pub fn new(limit_bytes: u64) -> Self {
-        Self { lanes: BTreeMap::new(), given_bytes: 0, ahead: BTreeMap::new(), held_bytes: 0, limit_bytes }
+        Self { limit_bytes, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -57,7 +63,11 @@ impl Admission {
     /// Queues an append, or fails it if memory is short and its lane has its share. Gives whether the lane is new.
     pub fn push(&mut self, lane: Lane, mut pending: Pending, env: &Env) -> bool {
         let share_bytes = self.limit_bytes / (self.lanes.len() as u64).max(1);
-        let queue = self.lanes.entry(lane).or_default();
+        let given_bytes = self.given_to(lane);
+        let queue = self.lanes.entry(lane).or_insert_with(|| {
+            self.turns[usize::from(lane.is_direct)].insert((given_bytes, lane));
+            Queue { given_bytes, appends: VecDeque::new(), held_bytes: 0 }
+        });
         if self.held_bytes > self.limit_bytes && queue.held_bytes > share_bytes {
             env.count("append_turned_away");
             pending.slot.fail(Error::Unavailable("the stream is being throttled".into()));
@@ -73,15 +83,16 @@ impl Admission {
         queue.appends.len() == 1
     }
 
-    /// Gives the next append, among the lanes that are `open`.
+    /// Gives the next append, among the lanes that are open. That must be the same for all direct lanes, and for all others.
     pub fn pop(&mut self, is_open: impl Fn(Lane) -> bool) -> Option<(Lane, Pending)> {
-        let open = self.lanes.keys().copied().filter(|lane| is_open(*lane));
+        let open = self.turns.iter().filter_map(|turns| Some(turns.first()?.1)).filter(|lane| is_open(*lane));
         let lane = open.min_by_key(|lane| self.given_to(*lane))?;
         let queue = self.lanes.get_mut(&lane)?;
         let pending = queue.appends.pop_front().expect("an empty lane is removed");
         queue.held_bytes -= pending.held_bytes();
         self.held_bytes -= pending.held_bytes();
         if queue.appends.is_empty() {
+            self.turns[usize::from(lane.is_direct)].remove(&(queue.given_bytes, lane));
             self.lanes.remove(&lane);
         }
         Some((lane, pending))
@@ -90,16 +101,25 @@ impl Admission {
     /// Notes what came of a lane's turn. A repeat stores nothing, so it costs its lane nothing.
     pub fn charge(&mut self, lane: Lane, stored_bytes: u64) {
         self.given_bytes = self.given_to(lane);
-        self.ahead.insert(lane, self.given_bytes + stored_bytes);
-        self.ahead.retain(|_, given_bytes| *given_bytes > self.given_bytes);
+        let given_bytes = self.given_bytes + stored_bytes;
+        self.ahead.insert(lane, given_bytes);
+        if let Some(queue) = self.lanes.get_mut(&lane) {
+            let turns = &mut self.turns[usize::from(lane.is_direct)];
+            turns.remove(&(std::mem::replace(&mut queue.given_bytes, given_bytes), lane));
+            turns.insert((given_bytes, lane));
+        }
+        if self.ahead.len() > 2 * self.ahead_kept {
+            self.ahead.retain(|_, given_bytes| *given_bytes > self.given_bytes);
+            self.ahead_kept = self.ahead.len();
+        }
     }
 
     fn given_to(&self, lane: Lane) -> u64 {
-        self.ahead.get(&lane).copied().unwrap_or(self.given_bytes)
+        self.ahead.get(&lane).map_or(self.given_bytes, |&bytes| bytes.max(self.given_bytes))
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Pending> + use<> {
-        self.held_bytes = 0;
+        (self.held_bytes, self.turns) = Default::default();
         std::mem::take(&mut self.lanes).into_values().flat_map(|queue| queue.appends)
     }
 }
@@ -143,6 +163,21 @@ mod tests {
                 lane
             });
             assert_eq!(turns.filter(|lane| *lane == LARGE).count(), 10);
+        });
+    }
+
+    #[test]
+    fn choosing_whose_turn_it_is_does_not_look_at_every_lane() {
+        World::run(0, async |world| {
+            let (mut admission, looks) = (Admission::new(u64::MAX), std::cell::Cell::new(0));
+            let lanes = (0..1000).map(|id| Lane { is_direct: id % 2 == 0, stream: StreamId(id) });
+            lanes.clone().chain(lanes).for_each(|lane| _ = admission.push(lane, pending(1), &world.env()));
+            let mut turns = Vec::new();
+            while let Some((lane, _)) = admission.pop(|_| looks.replace(looks.get() + 1) < 4000) {
+                admission.charge(lane, 1);
+                turns.push(lane);
+            }
+            assert!(turns.len() == 2000 && turns[..1000] == turns[1000..]);
         });
     }
 }
