@@ -196,6 +196,12 @@ bring back a deleted group, shorten a transaction's timeout, and carry out a cre
   Every refusal of an append that depends on the state now waits for the log, as every other outcome did. Found in 1 of 2,500 seeds; `an_owner_that_has_been_replaced_does_not_call_a_writer_forgotten_that_it_never_heard_of`.
   No earlier refusal had rested on something being *absent*, which is just what a replaced owner cannot know.
 
+It also found an older bug:
+
+- A container's former owner, frozen and unaware that it had been replaced, took a merge that was meant for its successor, lacked the shadow, and halted on that. Nothing was lost, since it was fenced. The copy had been sent to every host;
+  without that, it takes a container that comes back to a host before the host has dropped its old one. Commands now name the owner epoch, and an earlier owner takes none. Found in 1 of 4,000 seeds;
+  `an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one`. In `pipeline`, a command reaches only the host that it was sent to.
+
 ## Found by delivering calls again in the audit
 
 The audit had missed late calls for two reasons. None of its clients changed a setting, deleted a group or forgot a writer, and a frozen host rarely

@@ -225,4 +225,8 @@ On the code before the fixes (3ae7653), all of seeds 0 to 299 failed, most of th
 | a second `commit()` | "not applied" or "refused" of a transaction that had committed | 14 | 11 |
 | none: copies, but no administrators | nothing | | 0 |
 
-The last row is the lesson. Late copies alone break nothing, and it takes someone who has changed their mind. The scenario then found [two bugs in the fixes](bugs.md#found-by-delivering-calls-again-in-the-simulator).
+The last row is the lesson. Late copies alone break nothing, and it takes someone who has changed their mind. The scenario then found [two bugs in the fixes, and an older one](bugs.md#found-by-delivering-calls-again-in-the-simulator).
+
+Eighteen mutants of the rules for late calls were tried on it, and sixteen were caught: thirteen by seed 44, and the rest by seed 428. Three of those survived 300 seeds at first. They need a call that its sender has *given up*, and a
+retry had nearly always overtaken the held copy. So administrators now abandon a third of their calls within 100 ms. Two were not caught in 300 seeds, and are left to their named tests: `late-begin`, which only delays a round, and
+`node-change-not-confirmed`, which needs a leader to stall at one step of a drain.

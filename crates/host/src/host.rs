@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anabranch_ledger::{LogClient, Node};
-use anabranch_model::{BootId, ClientId, NodeName, Resource, Result};
+use anabranch_model::{BootId, ClientId, Error, NodeName, Resource, Result};
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
@@ -200,7 +200,11 @@ impl Host {
     }
 
     fn obey(self: &Arc<Self>, Inbound { request, responder, .. }: Inbound<Obey>) {
-        let obeying = self.container(request.container).map(|container| (container.obey(request), container));
+        let obeying =
+            self.container(request.container).and_then(|container| match container.epoch < request.epoch {
+                true => Err(Error::NotOwner(request.container)),
+                false => Ok((container.obey(request), container)),
+            });
         self.answer(responder, |host| async move {
             let (durable, container) = obeying?;
             let obeyed = durable.await?;

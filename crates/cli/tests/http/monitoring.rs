@@ -111,8 +111,11 @@ fn a_container_that_halts_is_reported_while_its_host_lives_on_and_a_restart_rebu
     let index = status.hosts.iter().position(owns).unwrap();
     let settings = PeerSettings { cluster: None, patience: Duration::from_secs(60) };
     let owner = Peer::new(&site.env, status.hosts[index].address.clone(), settings);
-    let obey =
-        async |first, orders| owner.call(&Obey { container, first, orders, logged: OrderNumber(0) }).await;
+    let obey = async |first, orders| {
+        owner
+            .call(&Obey { container, epoch: Default::default(), first, orders, logged: OrderNumber(0) })
+            .await
+    };
     let shadow = ShadowId { txn: TxnId(9), origin: segment, participant: Participant(0) };
     let merge =
         Order::Merge { commit: CommitNumber(1), pieces: vec![Piece { shadow, segment, length: Offset(1) }] };

@@ -182,7 +182,8 @@ impl Couriers {
             }
             if has_orders {
                 let (first, orders) = (queue.obeyed().next(), queue.batch(courier.durable, weight));
-                let request = Obey { container, first, orders, logged: courier.logged };
+                let epoch = state.placement.seats[&container].epoch;
+                let request = Obey { container, epoch, first, orders, logged: courier.logged };
                 courier.obey(&self.around, &self.events, request, now);
             }
             if has_shadows {

@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use anabranch_client::{Event, Writer};
-use anabranch_model::{Segment, Sequence, WriterGeneration, WriterId, WriterName, WritersRevision};
+use anabranch_model::{
+    CommitNumber, Error, Offset, OrderNumber, Participant, Segment, Sequence, ShadowId, WriterGeneration,
+    WriterId, WriterName, WritersRevision,
+};
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_wire::calls::control::HostStatus;
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, Outcome, Sequenced, Source, Write, WriterChange, Written,
 };
+use anabranch_wire::calls::orders::{Obey, Order, Piece};
 use anabranch_wire::rpc::{Peer, PeerSettings};
-use anabranch_world::World;
+use anabranch_world::{Node, World};
 use bytes::BytesMut;
 use futures::future::try_join_all;
 
@@ -136,20 +140,61 @@ fn an_old_owner_that_reaches_only_long_term_storage_deletes_nothing() {
     World::run(0, |world| freeze_the_owner(world, &["controller", "log", "registry"]));
 }
 
+async fn freeze_and_cut_off_an_owner(world: &World) -> (Rig, Segment, Node) {
+    let rig = Rig::start(world, Tuning::default(), 1).await;
+    let segment = rig.stream.map().await.unwrap().segments[0];
+    let hosts = rig.client.status().await.unwrap().hosts;
+    let owns = |host: &&HostStatus| host.containers.iter().any(|it| it.container == segment.container);
+    let former = world.node(hosts.iter().find(owns).unwrap().name.as_str());
+    former.pause();
+    rig.deployment.cluster.processes().iter().for_each(|other| world.cut(&former, &other.node));
+    (rig, segment, former)
+}
+
+fn peer_of(world: &World, host: &Node) -> Peer {
+    Peer::new(&world.env(), host.address(7400), PeerSettings { cluster: None, patience: AGES })
+}
+
+#[test]
+fn an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one() {
+    World::run(1, |world| async move {
+        let (rig, Segment { id: segment, container, .. }, former) = freeze_and_cut_off_an_owner(&world).await;
+        let txn = rig.begin_filled(AGES, 1).await.id();
+        let epoch = rig
+            .containers()
+            .await
+            .iter()
+            .filter(|it| it.container == container)
+            .map(|it| it.epoch)
+            .max()
+            .unwrap();
+        let shadow = ShadowId { txn, origin: segment, participant: Participant(0) };
+        let merge = Order::Merge {
+            commit: CommitNumber(1),
+            pieces: vec![Piece { shadow, segment, length: Offset(1) }],
+        };
+        // One of these is the next that it expects.
+        let obey = Obey {
+            container,
+            epoch,
+            first: OrderNumber(1),
+            orders: vec![merge; 100],
+            logged: OrderNumber(0),
+        };
+        let answer = peer_of(&world, &former).call(&obey);
+        world.sleep(SECOND).await;
+        former.resume();
+        assert_eq!(answer.await.err(), Some(Error::NotOwner(container)));
+    });
+}
+
 #[test]
 fn an_owner_that_has_been_replaced_does_not_call_a_writer_forgotten_that_it_never_heard_of() {
     World::run(1, |world| async move {
-        let rig = Rig::start(&world, Tuning::default(), 1).await;
-        let segment = rig.stream.map().await.unwrap().segments[0];
-        let hosts = rig.client.status().await.unwrap().hosts;
-        let owns = |host: &&HostStatus| host.containers.iter().any(|it| it.container == segment.container);
-        let HostStatus { name, address, .. } = hosts.iter().find(owns).unwrap();
-        let former = world.node(name.as_str());
-        former.pause();
-        rig.deployment.cluster.processes().iter().for_each(|other| world.cut(&former, &other.node));
+        let (rig, segment, former) = freeze_and_cut_off_an_owner(&world).await;
         let generation = rig.deployment.finish("opening", rig.stream.named_writer("till")).await.generation();
 
-        let host = Peer::new(&world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES });
+        let host = peer_of(&world, &former);
         let answer = append_at(&rig, &host, segment, WriterId::Named(WriterName::of("till"), generation));
         world.sleep(SECOND).await;
         former.resume();
@@ -170,13 +215,13 @@ fn an_owner_that_has_been_replaced_does_not_refuse_a_writer_for_which_room_has_b
         let Segment { id: segment, container, .. } = rig.stream.map().await.unwrap().segments[0];
         let hosts = rig.client.status().await.unwrap().hosts;
         let owns = |host: &&HostStatus| host.containers.iter().any(|it| it.container == container);
-        let HostStatus { name, address, .. } = hosts.iter().find(owns).unwrap();
+        let HostStatus { name, .. } = hosts.iter().find(owns).unwrap();
         let former = world.node(name.as_str());
         former.pause();
         rig.deployment.cluster.processes().iter().for_each(|other| world.cut(&former, &other.node));
         rig.deployment.finish("forgetting", rig.stream.forget_writer("old")).await;
 
-        let host = Peer::new(&world.env(), address.clone(), PeerSettings { cluster: None, patience: AGES });
+        let host = peer_of(&world, &former);
         let change = WriterChange::Register { generation: WriterGeneration(3), seen: WritersRevision(2) };
         let (client, name) = (Default::default(), WriterName::of("new"));
         let answer = host.call(&ChangeWriter { relayed: true, container, segment, client, name, change });

@@ -116,7 +116,13 @@ fn a_container_that_halts_half_way_through_an_order_under_load_loses_and_repeats
                 let pieces = vec![Piece { shadow, segment, length: Offset(1) }];
                 let (owner, mut first) = (owner_of(&rig, container).await, OrderNumber(0));
                 let orders = vec![Order::Merge { commit: CommitNumber(1), pieces }];
-                let obey = |first| Obey { container, first, orders: orders.clone(), logged: OrderNumber(0) };
+                let obey = |first| Obey {
+                    container,
+                    epoch: Default::default(),
+                    first,
+                    orders: orders.clone(),
+                    logged: OrderNumber(0),
+                };
                 // The controller's own next order may get in between.
                 while let Ok(obeyed) = owner.call(&obey(first)).await {
                     first = obeyed.through.next();

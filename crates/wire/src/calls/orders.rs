@@ -121,6 +121,8 @@ pub struct SegmentReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Obey {
     pub container: ContainerId,
+    /// An owner of an earlier epoch takes none of them, since it may lack shadows that they merge.
+    pub epoch: OwnerEpoch,
     pub first: OrderNumber,
     pub orders: Vec<Order>,
     /// The controller's log has the results up to this order, so the container may forget them.
