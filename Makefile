@@ -53,7 +53,8 @@ lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
-# Commits of flushed transactions to 300 segments, at 18,000 a minute. It fails over 25 ms at p99. HOSTS is 3 unless given.
+# Commits to 300 segments at 18,000 a minute, and then the most commits a second within 25 ms. It fails over 10 ms at p99,
+# or under 5,000 narrow commits a second. HOSTS is 3 unless given.
 bench-commit:
 	cargo bench --locked -p anabranch-cli --bench commit -- $(HOSTS)
 
