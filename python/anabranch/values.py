@@ -32,12 +32,17 @@ class WriteCounts(NamedTuple):
 
 @dataclass(frozen=True)
 class StreamInfo:
-    """A stream's shape and settings, and its size and traffic as last reported."""
+    """A stream's shape and settings, and its size and traffic as last reported.
+
+    `bytes` is what can be read. `stored_bytes` is what the stream takes in long-term storage, or None if that is not
+    known yet.
+    """
 
     name: str
     segments: int
     epoch: int
     bytes: int
+    stored_bytes: int | None
     events_per_s: float
     retain_seconds: float | None
     retain_bytes: int | None
@@ -58,7 +63,7 @@ def _stream_info(summary: dict[str, Any]) -> StreamInfo:
     retention, autoscale = summary["settings"]["retention"], summary["settings"]["autoscale"]
     age = retention["age"]
     return StreamInfo(
-        **{field: summary[field] for field in ("name", "segments", "epoch", "bytes", "events_per_s")},
+        **{field: summary[field] for field in ("name", "segments", "epoch", "bytes", "stored_bytes", "events_per_s")},
         retain_seconds=age and age["secs"] + age["nanos"] / 1e9,
         retain_bytes=retention["bytes"],
         autoscale=autoscale and Autoscale(**autoscale),

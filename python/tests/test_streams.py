@@ -20,6 +20,7 @@ def test_a_stream_is_created_configured_scaled_and_deleted(client: Client) -> No
     client.scale_stream("life", 5)
     info = client.describe_stream("life")
     assert (info.segments, info.epoch, info.retain_seconds, info.retain_bytes) == (5, 1, 3600.5, 1 << 40)
+    assert info.stored_bytes in (None, 0)
     client.configure_stream("life", retain_seconds=None, retain_bytes=None, autoscale=Autoscale(5, 8, 100))
     [info] = [info for info in client.streams() if info.name == "life"]
     assert (info.retain_seconds, info.retain_bytes, info.autoscale) == (None, None, Autoscale(5, 8, 100))

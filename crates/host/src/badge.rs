@@ -16,7 +16,7 @@ use anabranch_model::{Checksum, ClusterId, Error, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::Badge;
 use anabranch_registry::{Registry, Swap};
-use anabranch_storage::LongTerm;
+use anabranch_storage::{Listing, LongTerm};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -56,7 +56,7 @@ impl Badged {
 
     /// Hosts that start together each leave a badge, and the registry names only one.
     async fn delete_badges_except(&self, kept: &[String]) -> Result<()> {
-        for name in self.storage.list(&self.full_name(BADGES)).await? {
+        for name in self.storage.list(&self.full_name(BADGES)).await?.into_keys() {
             if !kept.contains(&name) {
                 self.storage.delete(&name).await?;
             }
@@ -132,9 +132,10 @@ impl LongTerm for Badged {
         self.storage.get(name, range).await
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        let names = self.storage.list(&self.full_name(prefix)).await?;
-        Ok(names.iter().filter_map(|name| name.strip_prefix(&self.folder)).map(String::from).collect())
+    async fn list(&self, prefix: &str) -> Result<Listing> {
+        let objects = self.storage.list(&self.full_name(prefix)).await?;
+        let within = |(name, bytes): (String, u64)| Some((name.strip_prefix(&self.folder)?.into(), bytes));
+        Ok(objects.into_iter().filter_map(within).collect())
     }
 
     async fn delete(&self, name: &str) -> Result<()> {

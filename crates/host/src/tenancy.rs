@@ -211,6 +211,7 @@ impl Host {
                     throttled: false,
                     appended: Appended::default(),
                     segments: Vec::new(),
+                    stored_bytes: None,
                 },
             });
         HostReport {

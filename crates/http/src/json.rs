@@ -84,6 +84,7 @@ pub fn summary(stream: &StreamSummary) -> Value {
         "segments": stream.segments,
         "epoch": stream.epoch,
         "bytes": stream.bytes,
+        "stored_bytes": stream.stored_bytes,
         "events_per_s": stream.events_per_s,
         "retain_for_s": retention.age.map(|age| age.as_secs_f64()),
         "retain_bytes": retention.bytes,

@@ -19,7 +19,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::task::spawn_blocking;
 
 use crate::long_term::{check_name, missing};
-use crate::{LongTerm, partial_files};
+use crate::{Listing, LongTerm, partial_files};
 
 pub(crate) struct Bucket {
     store: Box<dyn ObjectStore>,
@@ -85,29 +85,30 @@ impl LongTerm for Bucket {
         })
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<String>> {
+    async fn list(&self, prefix: &str) -> Result<Listing> {
         // Only whole folders can be listed.
         let folder = prefix.rsplit_once('/').map(|(folder, _)| folder);
         folder.map_or(Ok(()), check_name)?;
-        let mut names = match self.root.clone() {
+        let objects = match self.root.clone() {
             Some(root) => {
                 let folder = PathBuf::from(folder.unwrap_or_default());
-                let names = spawn_blocking(move || partial_files::names_under(&root, &folder));
-                names.await.map_err(unavailable)?.map_err(unavailable)?
+                let files = spawn_blocking(move || partial_files::files_under(&root, &folder));
+                files.await.map_err(unavailable)?.map_err(unavailable)?
             }
             None => {
                 let objects = self.store.list(folder.map(Into::into).as_ref());
                 objects
-                    .map_ok(|object| object.location.to_string())
+                    .map_ok(|object| (object.location.to_string(), object.size))
                     .try_collect()
                     .await
                     .map_err(unavailable)?
             }
         };
-        names.retain(|name| name.starts_with(prefix));
-        names.sort();
-        names.dedup();
-        Ok(names)
+        let mut listing = Listing::new();
+        for (name, bytes) in objects.into_iter().filter(|(name, _)| name.starts_with(prefix)) {
+            *listing.entry(name).or_default() += bytes;
+        }
+        Ok(listing)
     }
 
     async fn delete(&self, name: &str) -> Result<()> {

@@ -9,4 +9,4 @@ mod long_term;
 mod partial_files;
 
 pub use location::Location;
-pub use long_term::LongTerm;
+pub use long_term::{Listing, LongTerm};

@@ -1,5 +1,6 @@
 //! What a host may ask of long-term storage.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anabranch_model::{Checksum, Error, Result};
@@ -8,6 +9,9 @@ use bytes::Bytes;
 
 /// Leaves room within a file system's limit of 255.
 const MAX_NAME_BYTES: usize = 200;
+
+/// Objects' names, each with its size in bytes.
+pub type Listing = BTreeMap<String, u64>;
 
 /// Immutable objects, named like `container-3/stream-7/0000000002-0000000031`.
 ///
@@ -27,9 +31,9 @@ pub trait LongTerm: Send + Sync + 'static {
     /// A range past the object's end is cut short. A missing object is `Error::NotFound`.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;
 
-    /// Every name that starts with `prefix`, in order, or else an error. It includes names that a killed process
-    /// left half-written, if those take room.
-    async fn list(&self, prefix: &str) -> Result<Vec<String>>;
+    /// Every object whose name starts with `prefix`, or else an error. It includes what a killed process left
+    /// half-written, if that takes room.
+    async fn list(&self, prefix: &str) -> Result<Listing>;
 
     /// Succeeds also if there is no such object, and then removes anything that was left half-written under the name.
     async fn delete(&self, name: &str) -> Result<()>;

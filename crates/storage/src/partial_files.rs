@@ -8,17 +8,19 @@ use std::fs::{self, DirEntry};
 use std::io;
 use std::path::Path;
 
-/// The name of every object under `folder`, whole or not, in no order and perhaps more than once.
-pub(crate) fn names_under(root: &Path, folder: &Path) -> io::Result<Vec<String>> {
-    let mut names = Vec::new();
+/// For every file under `folder`, whole or not, its object's name and its size. A name may come more than once.
+pub(crate) fn files_under(root: &Path, folder: &Path) -> io::Result<Vec<(String, u64)>> {
+    let mut files = Vec::new();
     for entry in entries(&root.join(folder))? {
-        if unless_gone(entry.file_type())?.is_some_and(|kind| kind.is_dir()) {
-            names.extend(names_under(root, &folder.join(entry.file_name()))?);
-        } else {
-            names.push(folder.join(object_of(&entry)).to_string_lossy().into());
+        match unless_gone(entry.metadata())? {
+            Some(found) if found.is_dir() => {
+                files.extend(files_under(root, &folder.join(entry.file_name()))?)
+            }
+            Some(found) => files.push((folder.join(object_of(&entry)).to_string_lossy().into(), found.len())),
+            None => {}
         }
     }
-    Ok(names)
+    Ok(files)
 }
 
 /// Removes the object at `path`, or if there is none, its half-written files. Looking for those reads the whole
@@ -42,7 +44,7 @@ fn entries(folder: &Path) -> io::Result<Vec<DirEntry>> {
     unless_gone(fs::read_dir(folder))?.into_iter().flatten().collect()
 }
 
-fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         other => other.map(Some),

@@ -25,11 +25,11 @@ async fn what_a_killed_host_left_half_written_in_a_directory_is_listed_and_delet
     for left in ["a/1#1", "a/1#3", "a/10#1"] {
         std::fs::write(folder.path().join(left), "half").unwrap();
     }
-    assert_eq!(store.list("a/").await.unwrap(), ["a/1", "a/10"]);
+    assert_eq!(store.list("a/").await.unwrap(), [("a/1".into(), 8), ("a/10".into(), 5)].into());
     assert!(matches!(store.get("a/1", 0..1).await, Err(Error::NotFound(_))));
     store.delete("a/1").await.unwrap();
-    assert_eq!((store.list("a/").await.unwrap(), files()), (vec!["a/10".into()], 2));
-    while let Some(name) = store.list("a/").await.unwrap().pop() {
+    assert_eq!((store.list("a/").await.unwrap(), files()), ([("a/10".into(), 5)].into(), 2));
+    while let Some((name, _)) = store.list("a/").await.unwrap().pop_last() {
         store.delete(&name).await.unwrap();
     }
     assert_eq!(files(), 0);
@@ -83,7 +83,7 @@ async fn conforms(env: &Env, location: &str) {
     objects_come_back_whole(&*store).await;
     ranges_are_cut_short_at_the_end(&*store).await;
     the_same_object_can_be_put_many_times_at_once(&*store).await;
-    a_list_has_every_name_with_the_prefix_in_order(&*store).await;
+    a_list_has_every_name_with_the_prefix_and_its_size(&*store).await;
     a_deleted_object_is_missing_and_can_be_deleted_again(&*store).await;
     names_cannot_lead_elsewhere(&*store).await;
 }
@@ -126,19 +126,20 @@ async fn the_same_object_can_be_put_many_times_at_once(store: &dyn LongTerm) {
         store.get("again/and/again", 0..u64::MAX).await
     };
     assert!(try_join_all((0..6).map(|_| put_and_get())).await.unwrap().iter().all(|read| read == &object));
-    assert_eq!(store.list("again").await.unwrap(), ["again/and/again"]);
+    assert_eq!(store.list("again").await.unwrap(), [("again/and/again".into(), object.len() as u64)].into());
 }
 
-async fn a_list_has_every_name_with_the_prefix_in_order(store: &dyn LongTerm) {
+async fn a_list_has_every_name_with_the_prefix_and_its_size(store: &dyn LongTerm) {
     let names = ["c-1/s-1/01", "c-1/s-1/02", "c-1/s-10/01", "c-1/s-2/01", "c-10/s-1/01", "c-2/s-1/01"];
     for name in names.iter().rev() {
-        store.put(name, vec![random(1)]).await.unwrap();
+        store.put(name, vec![random(name.len())]).await.unwrap();
     }
     for prefix in ["c", "c-1", "c-1/", "c-1/s-1", "c-1/s-1/", "c-1/s-1/02", "c-3/", "c-3/s-1/0"] {
-        let expected: Vec<_> = names.into_iter().filter(|name| name.starts_with(prefix)).collect();
+        let wanted = names.into_iter().filter(|name| name.starts_with(prefix));
+        let expected = wanted.map(|name| (name.into(), name.len() as u64)).collect();
         assert_eq!(store.list(prefix).await.unwrap(), expected, "{prefix}");
     }
-    assert!(store.list("").await.unwrap().contains(&names[0].into()));
+    assert!(store.list("").await.unwrap().contains_key(names[0]));
 }
 
 async fn a_deleted_object_is_missing_and_can_be_deleted_again(store: &dyn LongTerm) {

@@ -82,7 +82,7 @@ fn more_names_than_fit_in_a_frame_are_listed() {
         for name in &names {
             rig.instances[0].1.begin(name, 0).await.unwrap().publish().await.unwrap();
         }
-        assert!(rig.store.list("").await.unwrap() == names);
+        assert!(rig.store.list("").await.unwrap().into_keys().eq(names));
     });
 }
 
@@ -95,7 +95,7 @@ fn the_cap_is_for_the_store_as_a_whole_and_spares_reads() {
         assert!(rig.instances.iter().all(|(_, shelf)| shelf.objects().len() > 80));
         let names = rig.store.list("").await.unwrap();
         assert!(
-            rig.time(try_join_all(names.iter().map(|name| rig.store.get(name, 0..u64::MAX)))).await < SECOND
+            rig.time(try_join_all(names.keys().map(|name| rig.store.get(name, 0..u64::MAX)))).await < SECOND
         );
     });
 }
@@ -109,7 +109,7 @@ fn held_puts_block_nothing_else_and_go_on_as_soon_as_the_cap_is_lifted() {
             let mut held = try_join_all((0..50).map(|name| rig.put(name, MB / 10)));
             rig.world.sleep(3600 * SECOND).await;
             assert!((&mut held).now_or_never().is_none());
-            assert_eq!(rig.store.list("").await.unwrap(), ["old"]);
+            assert_eq!(Vec::from_iter(rig.store.list("").await.unwrap().into_keys()), ["old"]);
             assert_eq!(rig.store.get("old", 0..99).await.unwrap().len(), 10);
             rig.store.delete("old").await.unwrap();
 
@@ -161,7 +161,7 @@ fn a_restart_keeps_whole_objects_and_nothing_of_half_a_one() {
         rig.instances[0].0.crash();
         assert!(!half.await.unwrap_err().is_refusal());
         rig.start(0).await;
-        assert_eq!(rig.store.list("").await.unwrap(), ["whole"]);
+        assert_eq!(Vec::from_iter(rig.store.list("").await.unwrap().into_keys()), ["whole"]);
     });
 }
 
@@ -209,7 +209,7 @@ fn a_part_that_no_longer_matches_its_checksum_is_not_stored() {
         parts[0] = vec![8; PIECE_BYTES].into();
         let damaged = rig.store.put_with_checksums("damaged", parts, &checksums).await;
         assert!(matches!(damaged, Err(Error::Unavailable(_))));
-        assert_eq!(rig.store.list("").await.unwrap(), ["intact"]);
+        assert_eq!(Vec::from_iter(rig.store.list("").await.unwrap().into_keys()), ["intact"]);
     });
 }
 

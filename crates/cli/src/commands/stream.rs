@@ -177,7 +177,9 @@ fn describe(stream: &StreamDescription, output: Output) -> Result<()> {
             format!("{}\t{}\t{}\t{created}\t{}", segment.id, segment.range, segment.container, size(length.0))
         });
     let rows = table("SEGMENT\tKEYS\tCONTAINER\tSINCE EPOCH\tLENGTH", rows);
-    output.show(&description(stream), format!("{}\n\n{rows}", table(HEADING, [summary_row(&stream.summary)])))
+    let summary = table(HEADING, [summary_row(&stream.summary)]);
+    let stored = stream.summary.stored_bytes.map_or("not known yet".into(), |bytes| size(bytes).to_string());
+    output.show(&description(stream), format!("{summary}\n\nIn long-term storage: {stored}\n\n{rows}"))
 }
 
 fn epochs(stream: &StreamDescription, output: Output) -> Result<()> {

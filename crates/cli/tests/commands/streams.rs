@@ -1,3 +1,4 @@
+use anabranch_drills::Site;
 use anabranch_processes::{Role, wait_for};
 use serde_json::json;
 
@@ -34,6 +35,26 @@ fn commands_that_configure_different_things_at_once_all_have_their_way() {
         let listed = shell.run("stream list");
         assert!(listed.contains(&format!("{round}h or {round}.0 GB")), "{listed}");
     }
+}
+
+#[test]
+fn describe_gives_the_size_of_the_streams_files_in_long_term_storage() {
+    let mut shell = Shell::with_streams(&[]);
+    shell.run("stream create s --segments 1");
+    shell.pipe(format!("{}\n", "x".repeat(99_999)).repeat(300), "write s");
+    let folder = shell.node(Role::FileStore, 0).folder.clone();
+    let agreed = || {
+        let mut files = Site::files(&folder)?;
+        files.retain(|(path, _)| path.to_string_lossy().contains("+stream-"));
+        let real: u64 = files.iter().map(|(_, bytes)| bytes).sum();
+        Ok((real > 0 && shell.json("stream describe s")[0]["stored_bytes"] == real).then_some(()))
+    };
+    wait_for("the stored size", agreed).unwrap();
+    let text = shell.run("stream describe s");
+    assert!(
+        text.lines().any(|line| line.starts_with("In long-term storage: ") && line.ends_with("MB")),
+        "{text}"
+    );
 }
 
 #[test]

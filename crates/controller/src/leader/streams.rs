@@ -219,6 +219,8 @@ impl Leader {
             segments: segments.len() as u32,
             settings: stream.settings,
             bytes: kept.sum(),
+            stored_bytes: meter
+                .stored_bytes(stream.id(), streams.history(stream).map(|life| life.segment.container)),
             events_per_s: segments.iter().map(|segment| meter.reading(segment.id).events_per_s).sum(),
         }
     }

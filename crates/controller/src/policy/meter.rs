@@ -1,9 +1,9 @@
-//! Turns hosts' running counts into each segment's rate.
+//! Turns hosts' running counts into each segment's rate, and keeps the sizes that they report.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_model::{Offset, OwnerEpoch, SegmentId};
+use anabranch_model::{ContainerId, Offset, OwnerEpoch, SegmentId, StreamId};
 use anabranch_wire::calls::orders::{ContainerReport, SegmentReport};
 
 use crate::state::Streams;
@@ -15,6 +15,8 @@ pub struct Meter {
     /// Segments up to this one were counting before this leader was there to see it.
     inherited: SegmentId,
     gauges: BTreeMap<SegmentId, Gauge>,
+    /// What each container has in long-term storage, according to the latest owner that has said.
+    stored: BTreeMap<ContainerId, (OwnerEpoch, BTreeMap<StreamId, u64>)>,
     /// Whether any container has said so since the last sample, and in it.
     is_throttled: bool,
     was_throttled: bool,
@@ -46,6 +48,7 @@ impl Meter {
         Self {
             inherited: streams.last_segment(),
             gauges: BTreeMap::new(),
+            stored: BTreeMap::new(),
             is_throttled: false,
             was_throttled: false,
         }
@@ -53,6 +56,11 @@ impl Meter {
 
     pub fn note(&mut self, container: &ContainerReport) {
         self.is_throttled |= container.throttled;
+        if let Some(stored_bytes) = &container.stored_bytes
+            && self.stored.get(&container.container).is_none_or(|(owner, _)| *owner <= container.epoch)
+        {
+            self.stored.insert(container.container, (container.epoch, stored_bytes.clone()));
+        }
         for &report in &container.segments {
             let nothing = SegmentReport { events: 0, bytes: 0, ..report };
             let gauge = self.gauges.entry(report.segment).or_insert_with(|| {
@@ -97,6 +105,16 @@ impl Meter {
 
     pub fn reading(&self, segment: SegmentId) -> Reading {
         self.gauges.get(&segment).map(|gauge| gauge.reading).unwrap_or_default()
+    }
+
+    /// As last reported by all containers. `None` until each that is `needed` has reported.
+    pub fn stored_bytes(
+        &self,
+        stream: StreamId,
+        needed: impl IntoIterator<Item = ContainerId>,
+    ) -> Option<u64> {
+        let is_known = needed.into_iter().all(|container| self.stored.contains_key(&container));
+        is_known.then(|| self.stored.values().filter_map(|(_, streams)| streams.get(&stream)).sum())
     }
 
     /// Exact for a sealed segment, and otherwise as last reported.

@@ -45,8 +45,7 @@ impl Collector<'_> {
         }
         let lost_a_stream = self.floors.keys().any(|stream| !floors.contains_key(stream));
         let garbage = if lost_a_stream || self.rounds_until_listing == 0 {
-            let listed = container.storage.list(&ObjectName::folder(container.id)).await?;
-            let names = listed.iter().filter_map(|name| ObjectName::parse(container.id, name));
+            let names = self.list().await?;
             self.rounds_until_listing = ROUNDS_PER_LISTING;
             container.inspect(|state| names.filter(|name| self.is_garbage(state, &floors, name)).collect())
         } else {
@@ -58,15 +57,40 @@ impl Collector<'_> {
         self.delete(garbage).await.inspect_err(|_| self.rounds_until_listing = 0)
     }
 
+    /// Also brings the inventory up to date.
+    async fn list(&self) -> Result<impl Iterator<Item = ObjectName> + use<>> {
+        let container = self.container;
+        let next_objects = |state: &State| {
+            BTreeMap::from_iter(state.shelves().iter().map(|(&stream, shelf)| (stream, shelf.next_object())))
+        };
+        let before = container.inspect(next_objects);
+        let listed = container.storage.list(&ObjectName::folder(container.id)).await?.into_iter();
+        let listed: Vec<_> = listed
+            .filter_map(|(name, bytes)| Some((ObjectName::parse(container.id, &name)?, bytes)))
+            .collect();
+        // So that no upload for a stream that is just being created is noted between the look and the update.
+        let mut inventory = container.inventory.lock();
+        let after = container.inspect(next_objects);
+        inventory.note_listing(&listed, container.epoch, |stream| {
+            after.contains_key(&stream).then(|| before.get(&stream).copied().unwrap_or_default())
+        });
+        Ok(listed.into_iter().map(|(name, _)| name))
+    }
+
     /// Returns the last failure, having tried them all.
-    async fn delete(&self, names: Vec<ObjectName>) -> Result<()> {
+    async fn delete(&mut self, names: Vec<ObjectName>) -> Result<()> {
         if !names.is_empty() {
             self.container.durably(Urgency::Control, |_| Ok(())).await?;
         }
         let mut outcome = Ok(());
         for name in names {
             match self.container.storage.delete(&name.to_string()).await {
-                Ok(()) => self.container.env.count("object_deleted"),
+                Ok(()) => {
+                    self.container.env.count("object_deleted");
+                    if !self.container.inventory.lock().note_deletion(name) {
+                        self.rounds_until_listing = 0;
+                    }
+                }
                 Err(error) => outcome = Err(error),
             }
         }

@@ -11,6 +11,7 @@ mod core;
 mod expiry;
 mod fetch;
 mod gathering;
+mod inventory;
 mod load;
 mod obey;
 mod object;
@@ -48,6 +49,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use self::cache::Cache;
 use self::core::{Core, News};
 use self::fetch::Fetches;
+use self::inventory::Inventory;
 pub(crate) use self::read::Origin;
 pub(crate) use self::select::Selection;
 pub(crate) use self::turns::Turns;
@@ -91,6 +93,7 @@ pub(crate) struct Container {
     held: Notify,
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
+    inventory: Mutex<Inventory>,
     fetches: Fetches,
     block_fetches: Semaphore,
     cold_reads: Semaphore,
@@ -109,6 +112,7 @@ impl Container {
             work: Notify::new(),
             held: Notify::new(),
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
+            inventory: Mutex::default(),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
             cold_reads: Semaphore::new(BLOCK_FETCHES),
             tiering_turns: Turns::new(&env),
@@ -202,6 +206,7 @@ impl Container {
     }
 
     pub fn report(&self) -> ContainerReport {
+        let stored_bytes = self.inventory.lock().totals();
         let core = self.core.lock();
         ContainerReport {
             container: self.id,
@@ -211,6 +216,7 @@ impl Container {
             throttled: core.is_throttled(),
             appended: core.appended(),
             segments: core.segment_reports(),
+            stored_bytes,
         }
     }
 }

@@ -177,7 +177,11 @@ async fn upload(
                 .await
         };
         match attempt.await {
-            Ok(()) => break,
+            Ok(()) => {
+                let bytes = object.blocks.iter().map(|block| block.len() as u64).sum();
+                container.inventory.lock().note_upload(name, bytes);
+                break;
+            }
             Err(error) => tracing::warn!(%name, %error, "cannot store an object yet"),
         }
         container.env.count("upload_retried");

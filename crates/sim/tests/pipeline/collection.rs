@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_client::{Retention, StreamSettings};
+use anabranch_client::{Retention, ScalePlan, Stream, StreamSettings};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::{Draft, MemoryShelf, Shelf};
 use anabranch_world::World;
 use bytes::Bytes;
 
-use crate::rig::{Rig, SECOND};
+use crate::rig::{AGES, Rig, SECOND};
 
 /// One container, which makes an object every second, and an index page of every two.
 async fn start(world: &World) -> Rig {
@@ -31,6 +31,60 @@ async fn store(shelf: &MemoryShelf, objects: &BTreeMap<String, Bytes>) {
         draft.push(bytes);
         draft.publish().await.unwrap();
     }
+}
+
+/// Waits until the stream's description agrees with the store, and gives the size.
+async fn agreed_size(rig: &Rig, stream: &Stream) -> u64 {
+    let agrees = async || {
+        let described = stream.describe().await.map_err(|error| error.to_string())?.summary.stored_bytes;
+        let mut objects = rig.deployment.objects();
+        objects.retain(|name, _| name.contains(&format!("/stream-{}/", stream.id())));
+        let real = objects.values().map(|object| object.len() as u64).sum();
+        (described == Some(real)).then_some(real).ok_or(format!("{described:?} is not {real}"))
+    };
+    let began = rig.world.elapsed();
+    let bytes = rig.deployment.require("the stored size", agrees).await;
+    assert!(rig.world.elapsed() - began < 30 * SECOND, "it was put right only by a routine listing");
+    bytes
+}
+
+#[test]
+fn the_stored_size_follows_the_store_through_dead_copies_takeovers_and_collection() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        (tuning.host.tier_after, tuning.host.collect_interval) = (SECOND / 2, SECOND);
+        let rig = Rig::start(&world, tuning, 6).await;
+        let other = rig.client.create_stream("other", 1, Default::default()).await.unwrap();
+        assert_eq!(agreed_size(&rig, &rig.stream).await, 0);
+        other.writer().write("key", "data").await.unwrap().await.unwrap();
+        make_objects(&rig, 5, 1000).await;
+        let live = agreed_size(&rig, &rig.stream).await;
+        assert!(live > 50_000, "{live}");
+
+        let mut aborted = rig.begin_filled(AGES, 1000).await;
+        make_objects(&rig, 2, 10).await;
+        aborted.abort().await.unwrap();
+        rig.stream.scale(ScalePlan::To(2)).await.unwrap();
+        make_objects(&rig, 2, 10).await;
+        let with_dead = agreed_size(&rig, &rig.stream).await;
+        assert!(with_dead > rig.stream.describe().await.unwrap().summary.bytes + 10_000);
+
+        // Neither the new leader nor the new owners have heard of any upload.
+        for process in rig.deployment.hosts().into_iter().chain([rig.leader().await]) {
+            process.crash();
+            process.start();
+        }
+        let is_known =
+            async || rig.stream.describe().await.unwrap().summary.stored_bytes.ok_or(String::new());
+        assert_eq!(rig.deployment.require("a first figure", is_known).await, with_dead);
+
+        let retention = Retention { age: Some(SECOND), bytes: None };
+        rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
+        let is_collected = async || (rig.deployment.objects().len() == 1).then_some(()).ok_or(String::new());
+        rig.deployment.require("collection", is_collected).await;
+        assert_eq!(agreed_size(&rig, &rig.stream).await, 0);
+        assert!(agreed_size(&rig, &other).await > 0);
+    });
 }
 
 /// The second is also what the first becomes if its registry and its log servers are wiped.

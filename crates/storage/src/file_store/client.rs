@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Conditions;
-use crate::LongTerm;
+use crate::{Listing, LongTerm};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -77,7 +77,7 @@ impl Instance {
     }
 
     /// Made once more, as [`Instance::ask`] would be.
-    async fn list(&self, list: &List) -> Result<Vec<String>> {
+    async fn list(&self, list: &List) -> Result<Vec<(String, u64)>> {
         let list = || self.others.subscribe(list, BLOCK_BYTES as u32).map_ok(|(names, _)| names).try_concat();
         match list().await {
             Err(Error::ConnectionLost { .. }) => list().await,
@@ -139,12 +139,10 @@ impl LongTerm for FileStore {
         }
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<String>> {
+    async fn list(&self, prefix: &str) -> Result<Listing> {
         let list = List { prefix: prefix.into() };
         let shares = try_join_all(self.instances.iter().map(|instance| instance.list(&list))).await?;
-        let mut names: Vec<_> = shares.into_iter().flatten().collect();
-        names.sort();
-        Ok(names)
+        Ok(shares.into_iter().flatten().collect())
     }
 
     async fn delete(&self, name: &str) -> Result<()> {

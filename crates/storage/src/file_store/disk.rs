@@ -22,6 +22,8 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::blocks::{Block, Blocks, PAGE_BYTES};
 use super::{Draft, Shelf};
+use crate::Listing;
+use crate::partial_files::unless_gone;
 
 /// No object's name starts with this.
 const DRAFT_PREFIX: &str = ".draft-";
@@ -109,12 +111,15 @@ impl Shelf for DiskShelf {
         spawn_blocking(read).await?
     }
 
-    async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+    async fn list(&self, prefix: &str) -> io::Result<Listing> {
         let (folder, prefix) = (self.0.clone(), prefix.replace('/', "+"));
         let list = move || {
-            let objects =
-                file_names(&folder.path, &prefix)?.into_iter().filter(|name| !name.starts_with('.'));
-            Ok(objects.map(|name| name.replace('+', "/")).collect())
+            let mut listing = Listing::new();
+            for name in file_names(&folder.path, &prefix)?.into_iter().filter(|name| !name.starts_with('.')) {
+                let found = unless_gone(fs::metadata(folder.path.join(&name)))?;
+                listing.extend(found.map(|found| (name.replace('+', "/"), found.len())));
+            }
+            Ok(listing)
         };
         spawn_blocking(list).await?
     }

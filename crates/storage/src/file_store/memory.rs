@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{Draft, Shelf};
+use crate::Listing;
 
 /// Clones share their contents.
 #[derive(Clone, Default)]
@@ -48,8 +49,10 @@ impl Shelf for MemoryShelf {
         Ok(object.slice(range.start.min(end) as usize..end as usize))
     }
 
-    async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
-        Ok(self.0.lock().keys().filter(|name| name.starts_with(prefix)).cloned().collect())
+    async fn list(&self, prefix: &str) -> io::Result<Listing> {
+        let objects = self.0.lock();
+        let wanted = objects.iter().filter(|(name, _)| name.starts_with(prefix));
+        Ok(wanted.map(|(name, object)| (name.clone(), object.len() as u64)).collect())
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {

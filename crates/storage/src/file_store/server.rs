@@ -141,15 +141,15 @@ impl<S: Shelf> Instance<S> {
 
     async fn list(&self, List { prefix }: List, caller: &Responder<List>) -> Result<()> {
         self.gate.pass().await?;
-        let names = {
+        let objects = {
             let _turn = self.read_turns.acquire().await;
-            self.shelf.list(&prefix).await.map_err(unavailable)?
+            Vec::from_iter(self.shelf.list(&prefix).await.map_err(unavailable)?)
         };
-        for names in names.chunks(NAMES_PER_REPLY) {
+        for objects in objects.chunks(NAMES_PER_REPLY) {
             if !caller.ready().await {
                 return Err(Error::Unavailable("the listing was given up".into()));
             }
-            caller.push(&names.to_vec(), &[])?;
+            caller.push(&objects.to_vec(), &[])?;
         }
         Ok(())
     }

@@ -6,6 +6,8 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::Listing;
+
 #[async_trait]
 pub trait Shelf: Send + Sync + 'static {
     type Draft: Draft;
@@ -15,7 +17,7 @@ pub trait Shelf: Send + Sync + 'static {
     /// The range spans a block at most, and is cut short where the object ends.
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
 
-    async fn list(&self, prefix: &str) -> io::Result<Vec<String>>;
+    async fn list(&self, prefix: &str) -> io::Result<Listing>;
 
     async fn remove(&self, name: &str) -> io::Result<()>;
 }

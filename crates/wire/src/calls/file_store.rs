@@ -14,7 +14,7 @@ crate::service! {
         1: Put -> Wanted,
         2: Piece -> (),
         3: Get -> (),
-        4: List -> Vec<String>,
+        4: List -> Vec<(String, u64)>,
         5: Delete -> (),
         6: SetConditions -> (),
     }
@@ -58,7 +58,7 @@ pub struct Get {
     pub range: Range<u64>,
 }
 
-/// Asked for as a stream, since the names may not fit in one reply.
+/// Gives objects' names, and their sizes in bytes. Asked for as a stream, since they may not fit in one reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct List {
     pub prefix: String,

@@ -70,6 +70,8 @@ pub struct ContainerReport {
     pub appended: Appended,
     /// Its segments that are not sealed.
     pub segments: Vec<SegmentReport>,
+    /// What each stream has among its long-term objects. `None` until this owner has listed them.
+    pub stored_bytes: Option<BTreeMap<StreamId, u64>>,
 }
 
 /// What writers have appended to a container since this owner took over.

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use anabranch_model::{ContainerId, Offset, OwnerEpoch, SegmentId};
+use anabranch_model::{ContainerId, Offset, OwnerEpoch, SegmentId, StreamId};
 use anabranch_wire::calls::orders::{ContainerReport, Phase, SegmentReport};
 
 use crate::policy::Meter;
@@ -24,6 +24,7 @@ fn rates_survive_a_new_leader_a_takeover_and_an_old_owners_reports() {
             throttled: false,
             appended: Default::default(),
             segments,
+            stored_bytes: None,
         });
         meter.sample(Duration::from_secs(1), streams);
         meter.reading(segment).sampled_events_per_s
@@ -33,4 +34,27 @@ fn rates_survive_a_new_leader_a_takeover_and_an_old_owners_reports() {
     assert_eq!(rate_after(2, 70), 70.0);
     assert_eq!(rate_after(1, 1_000_200), 0.0);
     assert_eq!(rate_after(2, 100), 30.0);
+}
+
+#[test]
+fn a_stored_size_needs_every_container_and_stands_until_a_new_owner_has_listed() {
+    let (mut meter, stream) = (Meter::new(&Story::default().state.streams), StreamId(1));
+    let mut size_after = |container, epoch, bytes: Option<u64>| {
+        meter.note(&ContainerReport {
+            container: ContainerId(container),
+            epoch: OwnerEpoch(epoch),
+            phase: Phase::Serving,
+            backlog_bytes: 0,
+            throttled: false,
+            appended: Default::default(),
+            segments: Vec::new(),
+            stored_bytes: bytes.map(|bytes| [(stream, bytes), (StreamId(2), 7)].into()),
+        });
+        meter.stored_bytes(stream, [0, 1].map(ContainerId))
+    };
+    assert_eq!(size_after(0, 1, Some(100)), None);
+    assert_eq!(size_after(1, 1, Some(10)), Some(110));
+    assert_eq!(size_after(1, 2, None), Some(110));
+    assert_eq!(size_after(1, 2, Some(20)), Some(120));
+    assert_eq!(size_after(1, 1, Some(10)), Some(120));
 }

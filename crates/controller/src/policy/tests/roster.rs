@@ -59,6 +59,7 @@ impl Hosts {
                 throttled: false,
                 appended: Default::default(),
                 segments: Vec::new(),
+                stored_bytes: None,
             }
         };
         self.roster.note_report(&name(host), containers.iter().map(report).collect(), self.now);

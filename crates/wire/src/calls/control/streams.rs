@@ -48,6 +48,9 @@ pub struct StreamSummary {
     pub settings: StreamSettings,
     /// As last reported, without what has been truncated.
     pub bytes: u64,
+    /// The size of its objects in long-term storage as last reported, with whatever in them is no longer needed.
+    /// `None` until every container that has had a segment of it has reported to this controller.
+    pub stored_bytes: Option<u64>,
     pub events_per_s: f64,
 }
 
