@@ -18,6 +18,8 @@ use tokio::runtime::{Builder, Runtime};
 pub const SEGMENTS: u32 = 300;
 const CLIENTS: usize = 60;
 const EVENT_BYTES: usize = 100;
+/// The limits on shadows and on transactions follow it, and by default it would follow the disk's free space.
+const LOG_BUDGET: &str = "--budget=4GiB";
 /// Also each transaction's timeout.
 const HUNG_AFTER: Duration = Duration::from_secs(600);
 
@@ -38,7 +40,8 @@ pub struct Till {
 
 impl Rig {
     pub fn start(hosts: usize) -> Result<Self> {
-        let site = Site::start(env!("CARGO_BIN_EXE_anabranch"), |plan| Plan { hosts, ..plan })?;
+        let adjust = |plan| Plan { hosts, ..plan }.flag(Role::LogServer, LOG_BUDGET);
+        let site = Site::start(env!("CARGO_BIN_EXE_anabranch"), adjust)?;
         let threads = (std::thread::available_parallelism()?.get() / 2).max(4);
         let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
         let env = runtime.block_on(async { Env::real() });
