@@ -20,6 +20,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
+- [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.
 - [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
 - [writer-generations](writer-generations.md): forgetting a named writer, when any call may come late.
 - [sharing-a-container](sharing-a-container.md): why each token has its own stamps, and how clients share a container's room.

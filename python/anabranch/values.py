@@ -34,8 +34,8 @@ class WriteCounts(NamedTuple):
 class StreamInfo:
     """A stream's shape and settings, and its size and traffic as last reported.
 
-    `bytes` is what can be read. `stored_bytes` is what the stream takes in long-term storage, or None if that is not
-    known yet.
+    `bytes` is what can be read. `stored_bytes` is what the stream takes in long-term storage, or None
+    if that is not known yet.
     """
 
     name: str
@@ -62,8 +62,9 @@ class GroupInfo:
 def _stream_info(summary: dict[str, Any]) -> StreamInfo:
     retention, autoscale = summary["settings"]["retention"], summary["settings"]["autoscale"]
     age = retention["age"]
+    fields = ("name", "segments", "epoch", "bytes", "stored_bytes", "events_per_s")
     return StreamInfo(
-        **{field: summary[field] for field in ("name", "segments", "epoch", "bytes", "stored_bytes", "events_per_s")},
+        **{field: summary[field] for field in fields},
         retain_seconds=age and age["secs"] + age["nanos"] / 1e9,
         retain_bytes=retention["bytes"],
         autoscale=autoscale and Autoscale(**autoscale),
