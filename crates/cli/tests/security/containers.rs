@@ -213,3 +213,14 @@ fn a_call_that_would_keep_a_host_busy_is_refused_and_an_honest_client_sends_none
         Ok(writer.write(Sequence(1), "key", "event").await?.await?)
     })
 }
+
+#[test]
+fn a_client_with_more_writers_than_a_call_may_have_appends_is_not_refused() -> Result<()> {
+    Rig::secure(async |rig| {
+        rig.stream("s").await?;
+        let stream = rig.client("ann", &[(Right::Write, "s")]).await?.stream("s").await?;
+        let mut writers = Vec::from_iter((0..10 * MAX_CALL_ITEMS).map(|_| stream.writer()));
+        let writes = writers.iter_mut().map(async |writer| writer.write("", "").await?.await);
+        Ok(join_all(writes).await.into_iter().try_for_each(|written| written.map(drop))?)
+    })
+}
