@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anabranch_ledger::{LogClient, Node};
-use anabranch_model::{BootId, ClientId, NodeName, Resource, Result};
+use anabranch_model::{BootId, ClientId, Error, NodeName, Resource, Result};
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
@@ -98,7 +98,7 @@ pub async fn run(
         .serve(move |call| for_orders.take_orders_call(call, &connections))
         .serve_unparsed::<ControlCall>(move |call| {
             let host = for_control.clone();
-            for_control.env.spawn(async move { host.forwarder.forward(call).await }).detach();
+            for_control.env.spawn(async move { host.forwarder.forward(&host.env, call).await }).detach();
         });
     let server = Access::guard(server, env, &registry, host.forwarder.clone(), quotas);
     let rounds = host.surroundings.rounds.clone();
@@ -181,7 +181,9 @@ impl Host {
     }
 
     fn obey(self: &Arc<Self>, Inbound { request, responder, .. }: Inbound<Obey>) {
-        let obeying = self.container(request.container).map(|container| container.obey(request));
+        let owned = self.container(request.container).ok().filter(|it| it.epoch >= request.epoch);
+        let obeying =
+            owned.ok_or(Error::NotOwner(request.container)).map(|container| container.obey(request));
         self.answer(responder, |_| async move { obeying?.await });
     }
 

@@ -225,6 +225,7 @@ impl Host {
                     appended: Appended::default(),
                     segments: Vec::new(),
                     to_open: Vec::new(),
+                    stored_bytes: None,
                 },
             });
         HostReport {

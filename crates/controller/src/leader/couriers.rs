@@ -143,7 +143,8 @@ impl Couriers {
                 Some(_) if wait.is_some() => return wait,
                 Some(_) => {
                     let (first, orders) = (queue.accepted().next(), queue.batch(courier.durable, weight));
-                    let request = Obey { container, first, orders, logged: courier.logged };
+                    let epoch = state.placement.seats[&container].epoch;
+                    let request = Obey { container, epoch, first, orders, logged: courier.logged };
                     courier.obey(&self.around, &self.events, request, now);
                     self.pace.spend(1, now);
                 }

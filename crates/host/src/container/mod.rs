@@ -11,6 +11,7 @@ mod core;
 mod expiry;
 mod fetch;
 mod gathering;
+mod inventory;
 mod load;
 mod obey;
 mod object;
@@ -49,6 +50,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use self::cache::Cache;
 use self::core::{Core, News};
 use self::fetch::Fetches;
+use self::inventory::Inventory;
 pub(crate) use self::read::Origin;
 pub(crate) use self::select::Selection;
 pub(crate) use self::turns::Turns;
@@ -99,6 +101,7 @@ pub(crate) struct Container {
     report_due: Arc<Notify>,
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
+    inventory: Mutex<Inventory>,
     fetches: Fetches,
     block_fetches: Semaphore,
     cold_reads: Semaphore,
@@ -129,6 +132,7 @@ impl Container {
             obeyed: Mutex::default(),
             report_due,
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
+            inventory: Mutex::default(),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
             cold_reads: Semaphore::new(BLOCK_FETCHES),
             tiering_turns: Turns::new(&env),
@@ -221,6 +225,7 @@ impl Container {
     }
 
     pub fn report(&self) -> ContainerReport {
+        let stored_bytes = self.inventory.lock().totals();
         let core = self.core.lock();
         ContainerReport {
             container: self.id,
@@ -231,6 +236,7 @@ impl Container {
             appended: core.appended(),
             segments: core.segment_reports(),
             to_open: core.streams_to_open(),
+            stored_bytes,
         }
     }
 }

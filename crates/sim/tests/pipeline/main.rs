@@ -3,6 +3,7 @@
 mod bypass;
 mod collection;
 mod crash_points;
+mod crowded_container;
 mod distance;
 mod frozen_owner;
 mod full_queues;

@@ -70,6 +70,8 @@ pub struct ContainerReport {
     pub segments: Vec<SegmentReport>,
     /// The streams that writers are waiting to have opened.
     pub to_open: Vec<StreamId>,
+    /// What each stream has among its long-term objects. `None` until this owner has listed them.
+    pub stored_bytes: Option<BTreeMap<StreamId, u64>>,
 }
 
 /// What writers have appended to a container since this owner took over.
@@ -121,6 +123,8 @@ pub struct SegmentReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Obey {
     pub container: ContainerId,
+    /// An owner of an earlier epoch takes none of them, since it may lack shadows that they merge.
+    pub epoch: OwnerEpoch,
     pub first: OrderNumber,
     pub orders: Vec<Order>,
     /// The controller's log has the results up to this order, so the container may forget them.

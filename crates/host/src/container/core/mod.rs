@@ -162,8 +162,7 @@ impl Core {
     }
 
     pub fn streams_to_open(&self) -> Vec<StreamId> {
-        let waiting = self.admission.waiting().filter(|lane| awaits_opening(self.state(), *lane));
-        waiting.map(|lane| lane.stream).collect()
+        self.admission.unopened().collect()
     }
 
     pub fn appended(&self) -> Appended {
@@ -172,6 +171,11 @@ impl Core {
 
     pub fn propose(&mut self, record: Record, urgency: Urgency) -> Lsn {
         self.machine.propose_or_halt(record, &[], urgency)
+    }
+
+    /// See [`Replicated::note_scan`].
+    pub fn note_scan(&mut self) {
+        self.machine.note_scan();
     }
 
     /// Readers will see `segment` as it now is once `lsn` is durable.
@@ -227,7 +231,7 @@ impl Core {
     fn take_in(&mut self, pending: Pending) -> Option<News> {
         let lane = match self.state().destination(&pending.append) {
             _ if !self.is_serving() => Err(Error::NotOwner(self.id)),
-            destination => destination.map(|(stream, _)| Lane::of(stream, &pending.append)),
+            destination => destination.map(|(stream, _)| Lane::of(stream, &pending.append, self.state())),
         };
         match lane {
             Ok(lane)
@@ -239,7 +243,7 @@ impl Core {
                 (self.write_at() != was_due).then_some(News::Work)
             }
             Ok(lane) => {
-                let news = if awaits_opening(self.state(), lane) { News::Closed } else { News::Work };
+                let news = if lane.kind == Kind::Unopened { News::Closed } else { News::Work };
                 let is_first = self.admission.push(lane, pending, &self.env);
                 // An owner that is cut off will hear of no opening, and finds that out only by writing to its log.
                 if is_first && matches!(news, News::Closed) {
@@ -337,6 +341,9 @@ impl Core {
         }
 
         self.update_throttle(now, progress.room);
+        for stream in Vec::from_iter(self.admission.unopened().filter(|&it| !self.state().is_closed(it))) {
+            self.admission.take_unopened(stream).into_iter().for_each(|pending| _ = self.take_in(pending));
+        }
         while let Some((lane, pending)) =
             self.admission.pop(|lane| has_room_for(&self.machine, &self.throttle, &self.window, lane))
         {
@@ -439,12 +446,7 @@ fn load_of<'a>(
 fn has_room_for(machine: &Replicated<State>, throttle: &Throttle, window: &Window, lane: Lane) -> bool {
     let window_bytes = if lane.kind == Kind::Writer { window.direct_bytes() } else { window.bytes() };
     throttle.allows()
-        && !awaits_opening(machine.state(), lane)
+        && lane.kind != Kind::Unopened
         && machine.allowance().is_some()
         && machine.log().unacknowledged_bytes() + (machine.open_bytes() as u64) < window_bytes
-}
-
-/// A writer's append to a closed stream could overtake a commit that has been answered, and is not merged yet.
-fn awaits_opening(state: &State, lane: Lane) -> bool {
-    lane.kind == Kind::Writer && state.is_closed(lane.stream)
 }
