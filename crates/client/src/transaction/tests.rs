@@ -240,20 +240,19 @@ fn a_holders_refusal_sends_the_lane_home_where_a_refusal_is_final() {
 }
 
 #[test]
-fn a_lane_that_leaves_a_failing_container_is_no_longer_held_back_by_it() {
-    let (now, (mut store, mut shadows)) = (some_instant(), Store::new(&[], PACING));
-    shadows.push(now, &event(0, 1));
-    shadows.flush(now);
-    let ticket = shadows.take(now)[0].ticket;
-    shadows.answer(now, ticket, Outcome::Failed(Error::NotLeader));
-    shadows.detour(now + SECOND, &mut |_, _| Some(ContainerId(9)));
-    shadows.push(now + SECOND, &event(0, 2));
-    shadows.flush(now + SECOND);
-    assert_eq!(store.serve(now + SECOND, &mut shadows).len(), 2);
-    shadows.push(now + SECOND, &event(0, 3));
-    shadows.flush(now + SECOND);
-    assert_eq!(shadows.take(now + SECOND).len(), 1);
-    assert!(shadows.take(now + 2 * SECOND).is_empty());
+fn a_lane_that_has_left_a_failing_container_sends_no_more_of_its_probes() {
+    let (start, (_, mut shadows)) = (some_instant(), Store::new(&[], PACING));
+    let fail_one = |shadows: &mut Shadows, ms| {
+        let now = start + Duration::from_millis(ms);
+        let [parcel] = &shadows.take(now)[..] else { panic!("one append should be sent at {ms} ms") };
+        shadows.answer(now, parcel.ticket, Outcome::Failed(Error::NotLeader));
+        parcel.ticket.append.container.0
+    };
+    shadows.push(start, &event(0, 1));
+    shadows.flush(start);
+    assert_eq!([0, 20].map(|ms| fail_one(&mut shadows, ms)), [1, 1]);
+    shadows.detour(start + Duration::from_millis(30), &mut |_, _| Some(ContainerId(9)));
+    assert_eq!([30, 100].map(|ms| fail_one(&mut shadows, ms)), [9, 9]);
 }
 
 #[test]

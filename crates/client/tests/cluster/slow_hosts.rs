@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anabranch_client::{AbortReason, Client, Error, ErrorKind, Settings, Stream, Transaction};
+use anabranch_client::{AbortReason, Client, Error, ErrorKind, Stream, Transaction, TxnId};
 use anabranch_world::{Conditions, Node};
 use futures::future::join_all;
 
@@ -270,21 +270,15 @@ fn a_request_goes_first_through_a_host_that_has_just_answered() {
 }
 
 #[test]
-fn a_commit_is_in_doubt_while_a_copy_lies_at_a_frozen_gateway_whatever_another_says() {
-    run_with(false, 3, 1, async |cluster| {
-        let (world, mut committer) = (&cluster.world, Committer::new(&cluster, "user", 1).await);
-        let settings = Settings { write_deadline: Some(800 * MILLISECOND), ..Settings::default() };
-        committer.client = cluster.client_on(&world.node("hasty").env(), settings).await;
-        committer.stream = committer.client.stream("user").await.unwrap();
-        let (gateway, mut transaction) = (committer.owner().await, committer.begin().await);
-        transaction.flush().await.unwrap();
+fn one_copys_refusal_leaves_in_doubt_another_that_lies_at_a_frozen_gateway() {
+    run(1, async |cluster| {
+        let mut committer = Committer::new(&cluster, "user", 1).await;
+        committer.commit().await;
+        let (gateway, client) = (committer.owner().await, &committer.client);
+        let join = async || client.join_transaction(TxnId(1000)).await.err().unwrap().kind();
+        assert_eq!(join().await, ErrorKind::Refused);
         gateway.pause();
-        let lose_the_others = async {
-            while world.next_count().await.1 != "commit_request_repeated" {}
-            cluster.hosts.iter().filter(|host| host.name() != gateway.name()).for_each(Node::crash);
-        };
-        let error = futures::join!(transaction.commit(), lose_the_others).0.unwrap_err();
-        assert_eq!(error.kind(), ErrorKind::Unknown, "{error}");
+        assert_eq!((join().await, extra_work(&cluster)), (ErrorKind::Unknown, [0, 1]));
     });
 }
 
@@ -343,10 +337,12 @@ fn writes_go_on_when_a_frozen_host_fills_the_window() {
 fn throttling_causes_no_detour() {
     run(1, async |cluster| {
         cluster.set_budget(32 << 20);
-        let (world, mut committer) = (&cluster.world, Committer::new(&cluster, "user", 1).await);
+        let (world, mut committer) = (&cluster.world, Committer::new(&cluster, "user", 32).await);
         // The log servers' restarts are over by then.
         world.sleep(10 * SECOND).await;
         let mut transaction = committer.begin().await;
+        // Only one container is written to from here on, and the others are known to be quick.
+        transaction.flush().await.unwrap();
         world.node("files-0").pause();
         let fill = async {
             loop {
