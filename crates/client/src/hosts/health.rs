@@ -106,11 +106,18 @@ impl Health {
         let Some(usual) = median(takes).filter(|&usual| waited >= limit_for(usual)) else {
             return Vec::new();
         };
-        let prompt = self.within(usual.max(LATE_FLOOR), |it| elsewhere.contains(&it), now);
+        let prompt = self.within(usual, |it| elsewhere.contains(&it), now);
         if prompt.is_empty() { untried } else { prompt }
     }
 
-    fn within(&self, most: Duration, wanted: impl Fn(ContainerId) -> bool, now: Instant) -> Vec<ContainerId> {
+    /// Differences within the floor are ignored, or a crowd would all choose the same few.
+    fn within(
+        &self,
+        usual: Duration,
+        wanted: impl Fn(ContainerId) -> bool,
+        now: Instant,
+    ) -> Vec<ContainerId> {
+        let most = usual.max(LATE_FLOOR);
         let quick = self.records(now).filter(|&(id, record)| wanted(id) && record.takes(now) <= most);
         let served = quick.filter_map(|(id, it)| Some((id, it.last.filter(|it| it.1 == Answer::Served)?.0)));
         let served = Vec::from_iter(served);
