@@ -237,6 +237,7 @@ impl Worker {
     }
 
     /// Commits all that has been written, and the position after all that has been read. `None` if there is neither.
+    /// As with [`Transaction::commit`], readers may get the events a little later.
     ///
     /// After [`Error::Aborted`] the worker goes on from its committed position. If this is cancelled, or its outcome is
     /// unknown, the next step is a tick again.

@@ -334,6 +334,35 @@ fn writes_go_on_when_a_frozen_host_fills_the_window() {
 }
 
 #[test]
+fn appends_at_leisure_make_a_detour_only_at_the_flush_and_only_from_a_frozen_host() {
+    run(2, async |cluster| {
+        let (world, mut committer) = (&cluster.world, Committer::new(&cluster, "user", 32).await);
+        let owner = committer.owner().await;
+        for (first, freezes) in [(0, false), (500, true)] {
+            let mut transaction = committer.client.begin(60 * SECOND).await.unwrap();
+            transaction.expect_flush_in(5 * SECOND);
+            for number in first..first + 500 {
+                transaction
+                    .write(&committer.stream, key(number), payload(number).repeat(1000))
+                    .await
+                    .unwrap();
+                world.sleep(10 * MILLISECOND).await;
+                if freezes && number == first + 440 {
+                    owner.pause();
+                }
+            }
+            assert_eq!(extra_work(&cluster), [0, 0]);
+            let tick = world.elapsed();
+            transaction.commit().await.unwrap();
+            assert!(world.elapsed() - tick < USUAL_LIMIT, "{:?}", world.elapsed() - tick);
+            assert_eq!(extra_work(&cluster), [u64::from(freezes), 0]);
+        }
+        committer.events = 1000;
+        committer.require_all().await;
+    });
+}
+
+#[test]
 fn throttling_causes_no_detour() {
     run(1, async |cluster| {
         cluster.set_budget(32 << 20);
