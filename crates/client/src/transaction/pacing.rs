@@ -32,6 +32,10 @@ impl Pacing {
     pub fn gather_until(self, now: Instant) -> Instant {
         match self.flush_at.map(|at| at.saturating_duration_since(now)) {
             Some(left) if left > LAST_CALL_BEFORE => now + self.linger.min(left - LAST_CALL_BEFORE),
+            // Each participant has its own linger, so a crowd's last sends are spread over the last stretch.
+            Some(left) if left > LAST_STRETCH && self.is_in_crowd => {
+                now + self.linger.min(left - (self.linger / 7).min(LAST_STRETCH))
+            }
             Some(left) if left > LAST_STRETCH => now + self.linger.min(left * 3 / 4),
             _ => now + self.linger,
         }
@@ -43,6 +47,11 @@ impl Pacing {
         (LAST_CALL_BEFORE - SCOUTING_TIME..=LAST_CALL_BEFORE).contains(&left)
             && bytes >= self.leisurely_call_bytes
             && !self.longest_leisure.is_zero()
+    }
+
+    /// A crowd's flushes add up, so however thinly its events are spread, it leaves only the last stretch's for those.
+    pub fn is_last_send(self, now: Instant) -> bool {
+        self.is_in_crowd && self.flush_at.is_some_and(|at| at <= now + LAST_STRETCH)
     }
 
     /// Whether a gathering that begins now is the last to end before the flush.

@@ -200,7 +200,7 @@ impl Shadows {
 
     /// Sends what has been gathered, unless that is spread thinly and can wait.
     fn end_gathering(&mut self, now: Instant) {
-        if self.extensions >= MOST_EXTENSIONS || !self.is_spread_thin() {
+        if self.extensions >= MOST_EXTENSIONS || self.pacing.is_last_send(now) || !self.is_spread_thin() {
             return self.stop_gathering(now);
         }
         if self.pacing.is_last_call(now, self.bytes_per_call()) {

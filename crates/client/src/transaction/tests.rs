@@ -416,3 +416,18 @@ fn a_transaction_that_has_ended_sends_nothing_more() {
     shadows.push(now, &event(0, 3));
     assert_eq!((shadows.halt(), shadows.due(), shadows.is_idle()), (Some(&Halt::Ended), None, true));
 }
+
+#[test]
+fn one_of_a_crowd_sends_even_a_few_events_shortly_before_its_flush_and_a_lone_worker_keeps_them() {
+    let is_left_for_the_flush = |is_in_crowd| {
+        let (now, flush_at) = (some_instant(), some_instant() + SECOND * 10);
+        let pacing = Pacing { is_in_crowd, flush_at: Some(flush_at), ..PACING };
+        let (mut store, mut shadows) = Store::new(&Vec::from_iter(1..KEYS), pacing);
+        (0..KEYS).for_each(|key| shadows.push(now, &event(key, 0)));
+        while let Some(due) = shadows.due().filter(|due| *due < flush_at - SECOND / 10) {
+            store.serve(due, &mut shadows);
+        }
+        !shadows.is_flushed()
+    };
+    assert_eq!([true, false].map(is_left_for_the_flush), [false, true]);
+}
