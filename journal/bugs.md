@@ -180,6 +180,9 @@ An independent check found the first four. The decisions are in [stuck-without-a
   `a_stamp_from_the_end_of_time_does_not_stop_the_writers_of_an_insecure_cluster`. Every test of false stamps had tokens, and the fuzzer does not wait the hour after which a stamp is dropped.
 - An owner that had been replaced refused to open a named writer, for want of room that its successor had made. `an_owner_that_has_been_replaced_does_not_refuse_a_writer_for_which_room_has_been_made`. The same had been mended for appends, and no test had both a full container and a replaced owner.
 - A join that had been given up could bring back a group after its client was freed. `a_late_join_does_not_bring_back_a_group_of_a_client_that_has_been_freed`. Freeing was ordered against other requests to free, and not against those about the things that it removes.
+- With more log servers than copies, an entry that took them all longer than an upkeep interval to store was never acknowledged. They were shunned, the roll sent the entry again, and their queues only grew: 1,323 rolls in seed 900703 of `redelivery`.
+  A roll that follows one in vain is now waited for, twice as long each time. `an_entry_that_every_server_is_slow_to_store_is_not_sent_to_new_ledgers_for_ever`. [An earlier seed](room.md#an-append-that-barely-fits) had shown the same loop, and only its use of room was mended.
+- With just a quorum of working disks among many stuck ones, a log never chose those that worked. Short of a full set it forgave every server, and took the nearest. Found by a test of the last fix; `a_log_finds_the_servers_whose_disks_work_among_many_that_are_stuck`. No test had stalled so many disks for so long.
 
 ## Found by delivering calls again in the simulator
 

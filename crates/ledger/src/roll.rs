@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::NodeName;
+use anabranch_model::{Lsn, NodeName};
 use anabranch_platform::Task;
 use anabranch_registry::records::Ledger;
 
@@ -30,6 +30,8 @@ pub(crate) async fn keep_best_servers(
     let mut roster = log.client.roster.clone();
     let mut shunned = Shunned::default();
     let mut next_tick = env.now();
+    // The entry that was waiting at the last roll, and how long the next ledger gets if it is waiting still.
+    let (mut resent, mut grace) = (None, settings.upkeep_interval);
     loop {
         if env.now() >= next_tick {
             next_tick = env.now() + settings.upkeep_interval;
@@ -38,6 +40,16 @@ pub(crate) async fn keep_best_servers(
         }
         if let Some(chosen) = find_better(log, &mut shunned).await {
             roll(log, chosen, &mut feeds).await?;
+            let oldest = log.window.lock().oldest_unacknowledged();
+            match std::mem::replace(&mut resent, oldest).filter(|lsn| Some(*lsn) == oldest) {
+                Some(lsn) => {
+                    let began = env.now();
+                    grace = (grace * 2).min(settings.upkeep_interval * MAX_SHUN_INTERVALS);
+                    await_entry(log, lsn, grace).await;
+                    shunned.prolong(env.now() - began);
+                }
+                None => grace = settings.upkeep_interval,
+            }
         }
         env.sleep(settings.upkeep_interval / LOOKS_PER_INTERVAL).await;
         tokio::select! {
@@ -47,6 +59,14 @@ pub(crate) async fn keep_best_servers(
             () = env.sleep_until(next_tick) => {}
         }
     }
+}
+
+/// Each roll sends what is unacknowledged again, and servers must store it again. If that is slow and not stuck, more
+/// rolls only lengthen their queues. So they get `grace` to store it, for as long as a quorum of them is in touch.
+async fn await_entry(log: &Shared, lsn: Lsn, grace: Duration) {
+    let mut progress = log.progress.subscribe();
+    let settled = progress.wait_for(|progress| progress.acknowledged > lsn || !progress.has_quorum);
+    log.client.env.timeout(grace, settled).await;
 }
 
 async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidate>> {
@@ -63,13 +83,15 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         env.count("ledger_member_left_behind");
         shunned.add(follower.member.server.clone(), env.now(), client.settings.upkeep_interval);
     }
-    let answering = client.candidates_with(&answers, &followers);
+    let mut answering = client.candidates_with(&answers, &followers);
     let mut candidates = shunning(answering.clone(), |server| shunned.contains(server, env.now()));
     // Without a third copy, trouble at either of the others stalls the log. So a doubtful one is soon tried again.
     let fit = candidates.iter().filter(|candidate| !candidate.shunned);
     if on_distinct_machines(fit, |candidate| candidate.machine.clone()).len() < copies {
         let is_shunned =
             |server: &NodeName| shunned.failed_within(server, client.settings.upkeep_interval, env.now());
+        // It only makes up the number, or servers that are stuck could keep out the few that work.
+        answering.sort_by_key(|candidate| shunned.contains(&candidate.member.server, env.now()));
         candidates = shunning(answering, is_shunned);
     }
     let is_usable = |candidate: &&Candidate| {
@@ -139,6 +161,11 @@ impl Shunned {
             _ => interval * 2,
         };
         self.0.insert(server, Lapse { at: now, span });
+    }
+
+    /// Otherwise two sets of stuck servers could take turns for ever, each forgiven while the other was waited for.
+    fn prolong(&mut self, by: Duration) {
+        self.0.values_mut().for_each(|lapse| lapse.at += by);
     }
 
     fn contains(&self, server: &NodeName, now: Instant) -> bool {

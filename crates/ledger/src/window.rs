@@ -131,6 +131,10 @@ impl Window {
         self.acknowledged
     }
 
+    pub fn oldest_unacknowledged(&self) -> Option<Lsn> {
+        (self.acknowledged < self.next).then_some(self.acknowledged)
+    }
+
     pub fn unacknowledged_bytes(&self) -> u64 {
         self.appended_bytes - self.offset_bytes(self.acknowledged)
     }

@@ -107,6 +107,31 @@ fn a_record_that_breaks_an_invariant_is_never_logged_and_one_that_is_in_the_log_
 }
 
 #[test]
+fn an_entry_that_every_server_is_slow_to_store_is_not_sent_to_new_ledgers_for_ever() {
+    World::run(0, async |world| {
+        let (cluster, client) = start(&world, 5).await;
+        let log = take_over(&client, LogId::Controller, 1).await;
+        cluster.log_servers.iter().for_each(|server| server.node.disk().slow_writes(SECOND));
+        let appends = async {
+            for _ in 0..2 {
+                append(&log, 32 << 10).await;
+            }
+        };
+        world.env().timeout(300 * SECOND, appends).await.expect("they were never acknowledged");
+    });
+}
+
+#[test]
+fn a_log_finds_the_servers_whose_disks_work_among_many_that_are_stuck() {
+    World::run(0, async |world| {
+        let (cluster, client) = start(&world, 10).await;
+        let log = take_over(&client, LogId::Controller, 1).await;
+        cluster.log_servers[..8].iter().for_each(|server| server.node.disk().stall(true));
+        world.env().timeout(300 * SECOND, append(&log, 1)).await.expect("it was never acknowledged");
+    });
+}
+
+#[test]
 fn a_large_snapshot_is_not_rewritten_for_its_own_sake_but_the_records_after_it_are_truncated() {
     World::run(0, async |world| {
         let (_cluster, client) = start(&world, 3).await;
