@@ -216,7 +216,7 @@ deletion of a group, the late append of a forgotten writer, and writes that are 
 
 ## Found by attacking the commit that waits for no host
 
-An independent check wrote the simulator's tests of pulls, detours and openings. Random seeds found none of these three, because each needs a long stall or a hostile client.
+An independent check wrote the simulator's tests of pulls, detours and openings. Random seeds found none of the first three, because each needs a long stall or a hostile client.
 
 - One transaction could stop a stream's merges for good. A loss marker was recognised by all its fields but the key hash, and one key hash makes its checksum right. Such an event was accepted,
   was pulled to every successor after a scale, and was refused there for its key, for ever. `an_event_that_a_client_has_made_to_look_like_a_loss_marker_is_pulled_like_any_other`.
@@ -225,6 +225,9 @@ An independent check wrote the simulator's tests of pulls, detours and openings.
   `pulls_wait_outside_a_full_log_and_go_on_at_the_pace_of_storage`. The scenario only requires that a log stays within its budget, which it did.
 - A commit to a container without a quorum waited for 30 s whenever the other containers had been throttled for a moment, because the client remembered that for so long and never asked again.
   It now forgets it after five seconds. `at_the_bound_on_unmerged_bytes_only_commits_to_that_container_wait_and_logs_stay_within_their_budget`. Wide transactions hide it, since they keep hearing from every container.
+- Seed 195 of `redelivery`, once a new actor had changed what each seed does, found an older bug. While storage was down and the log full, every listing by an administrator took a little of the log servers' reserve,
+  until a new leader had no room for its takeover and the cluster was stopped for good. Administrators now get half of the reserve. `an_administrator_gets_through_when_only_the_log_servers_reserve_is_left`
+  had tested that they get in, and not what they leave.
 
 A piece whose object cannot be *found* is not given up, though a damaged one is. Storage that is mounted wrongly says "not found" too, and a loss marker cannot be taken back.
 So that merge waits, and is named as overdue, until the object is put back or the stream is deleted. `a_piece_whose_object_cannot_be_found_waits_until_that_is_put_back`.
