@@ -149,7 +149,7 @@ impl Evening {
 
     /// Waits for open transactions first, since a scale under them is the hard case.
     async fn scale(&self, why: &str, segments: u32) -> Result<()> {
-        self.transaction_that_is(&[TxnStatus::Open]).await?;
+        self.transaction_that(|status| status == TxnStatus::Open).await?;
         try_join_all(self.streams.iter().map(|stream| stream.scale(ScalePlan::To(segments)))).await?;
         self.progress.say(&format!("{why}: every stream now has {segments} segments."));
         Ok(())
@@ -159,9 +159,9 @@ impl Evening {
     async fn kill_a_host_during_a_commit(&mut self) -> Result<usize> {
         let (victim, txn) = loop {
             let victim = fastrand::usize(..self.cluster.addresses(Role::Host).len());
-            let txn = self.transaction_that_is(&[TxnStatus::Preparing, TxnStatus::Committing]).await?;
+            let txn = self.transaction_that(|status| status != TxnStatus::Open).await?;
             self.host(victim).process.freeze()?;
-            // Asking for its outcome would wait for the merges, which is just where it is likely to be stuck.
+            // A commit is listed until its last merge, though it may have been answered before.
             if let Ok(Ok(unfinished)) = timeout(ANSWER_WITHIN, self.client.transactions()).await
                 && unfinished.iter().any(|it| it.txn == txn)
             {
@@ -175,7 +175,10 @@ impl Evening {
         let news = loop {
             match self.client.outcome(txn).await? {
                 TxnStatus::Preparing | TxnStatus::Committing => sleep(Duration::from_millis(20)).await,
-                TxnStatus::Committed(_) => break "has committed, whole",
+                TxnStatus::Committed(_) => {
+                    self.client.wait_until_readable(txn).await?;
+                    break "has committed, whole";
+                }
                 _ => break "was aborted, and its stage does the work again",
             }
         };
@@ -183,11 +186,9 @@ impl Evening {
         Ok(victim)
     }
 
-    async fn transaction_that_is(&self, wanted: &[TxnStatus]) -> Result<TxnId> {
+    async fn transaction_that(&self, is_wanted: impl Fn(TxnStatus) -> bool) -> Result<TxnId> {
         loop {
-            if let Some(found) =
-                self.client.transactions().await?.iter().find(|txn| wanted.contains(&txn.status))
-            {
+            if let Some(found) = self.client.transactions().await?.iter().find(|txn| is_wanted(txn.status)) {
                 return Ok(found.txn);
             }
             sleep(Duration::from_millis(1)).await;

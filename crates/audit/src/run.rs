@@ -16,14 +16,16 @@ use crate::storm::Storm;
 use crate::{check, record};
 
 /// Paths that the load aims at, as the nodes' metrics name them. Whether a short run reaches one is a matter of chance.
-const AIMED_AT: [&str; 7] = [
+const AIMED_AT: [&str; 9] = [
     "log_bypassed",
     "bypass_given_up",
-    "shadows_carried_ahead",
+    "pieces_pulled",
+    "pull_retried",
+    "commit_answered_before_its_merges",
     "append_too_large_for_the_room",
     "throttle_engaged",
     "append_awaited_takeover",
-    "voucher_did_not_add_up",
+    "shadow_detoured",
 ];
 
 #[derive(clap::Args)]

@@ -94,6 +94,8 @@ mod tests {
             logs: vec![log(0), log(1)],
             open_transactions,
             commits: Default::default(),
+            merges: Default::default(),
+            merge_delay: Default::default(),
         };
         let (view, down) = (&View::new(status, vec![map(0), map(1)]), down.iter().copied().collect());
         let workload =

@@ -106,9 +106,8 @@ impl Till {
         Ok(transaction)
     }
 
-    /// A cut that is taken after a commit's answer includes all its merges.
-    pub async fn wait_until_readable(&self, _txn: TxnId) -> Result<()> {
-        Ok(self.stream.tail().await.map(drop)?)
+    pub async fn wait_until_readable(&self, txn: TxnId) -> Result<()> {
+        Ok(self.client.wait_until_readable(txn).await.map(drop)?)
     }
 
     /// Waits for the merges of every commit that has been answered.

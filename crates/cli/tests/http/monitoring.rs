@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use anabranch_client::WorkerOptions;
 use anabranch_drills::Site;
-use anabranch_model::{CommitNumber, Offset, OrderNumber, Participant, Segment, ShadowId, TxnId};
+use anabranch_model::{OrderNumber, Segment, SegmentId};
 use anabranch_processes::Role;
 use anabranch_storage::file_store::Conditions;
 use anabranch_wire::calls::control::HostStatus;
-use anabranch_wire::calls::orders::{Obey, Order, Piece};
+use anabranch_wire::calls::orders::{Obey, Order};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use serde_json::Value;
 
@@ -105,7 +105,7 @@ fn a_container_that_halts_is_reported_while_its_host_lives_on_and_a_restart_rebu
     let mut site = site_with(|plan| plan.flag(Role::Controller, "--patience=60s"));
     let stream = site.create_stream("s", Default::default()).unwrap();
     site.run(async { stream.writer().write("key", "data").await?.await }).unwrap();
-    let Segment { id: segment, container, .. } = site.run(stream.map()).unwrap().segments[0];
+    let Segment { container, .. } = site.run(stream.map()).unwrap().segments[0];
     let status = site.run(site.client.status()).unwrap();
     let owns = |host: &HostStatus| host.containers.iter().any(|it| it.container == container);
     let index = status.hosts.iter().position(owns).unwrap();
@@ -116,23 +116,24 @@ fn a_container_that_halts_is_reported_while_its_host_lives_on_and_a_restart_rebu
             .call(&Obey { container, epoch: Default::default(), first, orders, logged: OrderNumber(0) })
             .await
     };
-    let shadow = ShadowId { txn: TxnId(9), origin: segment, participant: Participant(0) };
-    let merge =
-        Order::Merge { commit: CommitNumber(1), pieces: vec![Piece { shadow, segment, length: Offset(1) }] };
+    let measure = Order::Measure { segments: vec![SegmentId(99)] };
     // The controller's own next order may get in between.
     while site
-        .run(async { obey(obey(OrderNumber(0), vec![]).await?.through.next(), vec![merge.clone()]).await })
+        .run(async { obey(obey(OrderNumber(0), vec![]).await?.through.next(), vec![measure.clone()]).await })
         .is_ok()
     {}
 
     let host = url(&site, Role::Host, index);
-    wait_until("the host to own up", || get(&format!("{host}/readyz")).text.contains("which is missing"));
+    wait_until("the host to own up", || {
+        get(&format!("{host}/readyz")).text.contains("orders for a segment come")
+    });
     assert_eq!(get(&format!("{host}/healthz")).status, 200);
     assert_eq!(["container_halted", "container_serving"].map(|it| total(&site, Role::Host, it)), [1.0, 2.0]);
     let shown = ["status", "--connect", &site.cluster.hosts()].map(String::from);
     wait_until("status to say so", || {
         let output = std::process::Command::new(crate::BINARY).args(&shown).output().unwrap();
-        String::from_utf8_lossy(&output.stdout).contains("HALTED by a broken invariant: commit 1 needs")
+        String::from_utf8_lossy(&output.stdout)
+            .contains("HALTED by a broken invariant: orders for a segment come")
     });
 
     site.host(index).kill().unwrap();

@@ -4,7 +4,8 @@ use anabranch_client::{Client, Stream};
 use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, GetMarks, GetRoutes, Sequenced, Source, Subscribe, Write, WriterChange,
+    Append, ChangeWriter, GetMarks, GetRoutes, Pull, Sequenced, ShadowRange, Source, Subscribe, Write,
+    WriterChange,
 };
 use anabranch_wire::calls::tokens::{CreateToken, GetQuotas, ListTokens, RevokeToken, SetQuotas};
 
@@ -119,7 +120,9 @@ impl Scene {
         let (Segment { id, container, range }, txn) = (self.segment, self.txn);
         let (name, participant, start) = (WriterName::of("till"), Participant(0), Offset(0));
         let (client, change) = (ClientId::default(), WriterChange::Forget { before: WriterGeneration(1) });
-        let shadow = ShadowId { txn, origin: SegmentId(1), participant };
+        let shadow = ShadowId { txn, origin: id, participant, part: ShadowPart(0) };
+        let ranges = vec![ShadowRange { shadow, keys: range, from: start, to: Offset(1) }];
+        let detour = Source::Detour { txn, participant, part: ShadowPart(1), keys: range, offset: start };
         let subscribe = |relayed| {
             Request::of(Subscribe {
                 relayed,
@@ -135,7 +138,8 @@ impl Scene {
         vec![
             (self.write(Self::from_a_writer()), WRITERS),
             (self.write(Source::Shadow { txn, participant, offset: start }), &[Writer, Root]),
-            (self.write(Source::Carried { shadow, from: start, to: Offset(1) }), &[]),
+            (self.write(detour), &[Writer, Root]),
+            (Request::of(Pull { no_relay: false, container, ranges, limit_bytes: 1 }), &[]),
             (subscribe(false), READERS),
             (subscribe(true), READERS),
             (Request::of(GetMarks { relayed: false, container, name, segments: vec![id] }), WRITERS),
@@ -149,8 +153,16 @@ impl Scene {
 
     fn transactions(&self) -> Vec<Case> {
         let (txn, attempt, member) = (self.txn, Attempt(1), Some(self.member.clone()));
-        let empty = Receipt { participant: Participant(0), shadows: Vec::new(), advances: Vec::new() };
+        let (voucher, Segment { id: origin, container: holder, .. }) = (Default::default(), self.segment);
+        let empty = Receipt {
+            participant: Participant(0),
+            shadows: Vec::new(),
+            detours: Vec::new(),
+            advances: Vec::new(),
+        };
         let writes = Receipt { shadows: vec![(self.segment.id, Offset(1))], ..empty.clone() };
+        let detour = Detour { origin, part: ShadowPart(1), holder, length: Offset(1) };
+        let detours = Receipt { detours: vec![detour], ..empty.clone() };
         let advance = Advance { member: self.member.clone(), from: self.head.clone(), to: self.head.clone() };
         let advances = Receipt { advances: vec![advance], ..empty.clone() };
         vec![
@@ -163,13 +175,16 @@ impl Scene {
             (Request::of(JoinTxn { attempt, txn, member }), &[Reader, Root]),
             (Request::of(Renew { request_id: self.request_id, txn, timeout: AN_HOUR }), OF_TXN),
             (Request::of(GetOutcome { txn }), OF_TXN),
-            (Request::of(HandIn { txn, receipt: empty, voucher: None }), OF_TXN),
-            (Request::of(HandIn { txn, receipt: writes.clone(), voucher: None }), &[Writer, Root]),
-            (Request::of(HandIn { txn, receipt: advances.clone(), voucher: None }), &[Reader, Root]),
+            (Request::of(HandIn { txn, receipt: empty, voucher }), OF_TXN),
+            (Request::of(HandIn { txn, receipt: writes.clone(), voucher }), &[Writer, Root]),
+            (Request::of(HandIn { txn, receipt: advances.clone(), voucher }), &[Reader, Root]),
+            (Request::of(HandIn { txn, receipt: detours.clone(), voucher }), &[Writer, Root]),
             (Request::of(Abort { txn }), OF_TXN),
-            (Request::of(Commit { txn, receipt: None, voucher: None }), OF_TXN),
-            (Request::of(Commit { txn, receipt: Some(writes), voucher: None }), &[Writer, Root]),
-            (Request::of(Commit { txn, receipt: Some(advances), voucher: None }), &[Reader, Root]),
+            (Request::of(AwaitMerges { txn }), OF_TXN),
+            (Request::of(Commit { txn, receipt: Some(detours), voucher }), &[Writer, Root]),
+            (Request::of(Commit { txn, receipt: None, voucher }), OF_TXN),
+            (Request::of(Commit { txn, receipt: Some(writes), voucher }), &[Writer, Root]),
+            (Request::of(Commit { txn, receipt: Some(advances), voucher }), &[Reader, Root]),
             (Request::of(ListTxns), Holder::ALL),
         ]
     }

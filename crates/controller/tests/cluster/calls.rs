@@ -9,33 +9,33 @@ use crate::cluster::*;
 use crate::tills::{KEYS, ONE_EVENT_BYTES, Tills, contents, one_event};
 
 #[test]
-fn commit_takes_one_verification_one_log_write_and_one_merge() {
+fn commit_takes_one_log_write() {
     run(1, 1, async |cluster @ Cluster { world, client }| {
         let stream = client.create_stream("payments", 300, Default::default()).await.unwrap();
         world.set_conditions(Conditions { latency: Duration::from_millis(40), ..Conditions::default() });
         let (peer, mut took) = (cluster.peer(&cluster.leader().await), Duration::ZERO);
         for _ in 0..20 {
-            let commit = one_event(client, &stream, ONE_EVENT_BYTES).await;
+            let commit = one_event(cluster, &stream, ONE_EVENT_BYTES).await;
             let began = world.elapsed();
             peer.call(&commit).await.unwrap();
             took += world.elapsed() - began;
         }
-        // The others are the call itself and the container's own log write.
+        // The other is the call itself.
         let round_trips = took.as_secs_f64() / 20.0 / 0.060;
         println!("{round_trips:.2} round trips");
-        assert!(round_trips < 5.5);
+        assert!(round_trips < 2.5);
     });
 }
 
 #[test]
-fn false_receipt_is_refused_whether_it_is_verified_or_carried() {
+fn false_receipt_is_refused_whether_or_not_its_segment_has_been_sealed() {
     for (scales, length) in [false, true]
         .into_iter()
         .flat_map(|it| [ONE_EVENT_BYTES - 1, ONE_EVENT_BYTES + 1, u64::MAX].map(|length| (it, length)))
     {
         run(1, 1, async |cluster @ Cluster { client, .. }| {
             let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
-            let commit = one_event(client, &stream, length).await;
+            let commit = one_event(cluster, &stream, length).await;
             stream.scale(ScalePlan::To(if scales { 4 } else { 1 })).await.unwrap();
             let answer = cluster.peer(&cluster.leader().await).call(&commit).await;
             assert_eq!(answer, Err(Error::Aborted { txn: commit.txn, reason: AbortReason::FalseReceipt }));

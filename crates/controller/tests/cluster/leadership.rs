@@ -90,7 +90,7 @@ fn leader_that_cannot_know_it_is_deposed_answers_no_read() {
 fn outcome_never_goes_back_from_committed_under_a_leader_that_has_not_heard_of_the_merges() {
     run(1, 2, async |cluster @ Cluster { world, client }| {
         let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
-        let (commit, old) = (one_event(client, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
+        let (commit, old) = (one_event(cluster, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
         let number = cluster.peer(&old).call(&commit).await.unwrap();
         old.lose_power();
         let hosts = HOSTS.map(|name| world.node(name));
@@ -109,7 +109,7 @@ fn outcome_never_goes_back_from_committed_under_a_leader_that_has_not_heard_of_t
 fn decision_that_never_reached_the_log_reaches_no_container() {
     run(1, 2, async |cluster @ Cluster { world, client }| {
         let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
-        let (commit, leader) = (one_event(client, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
+        let (commit, leader) = (one_event(cluster, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
         cluster.cut(&leader, &LOG_SERVERS);
         assert!(world.env().timeout(SECOND / 2, cluster.peer(&leader).call(&commit)).await.is_none());
         leader.lose_power();
@@ -237,7 +237,7 @@ fn crash_the_leader_at_any_moment(other_calls: usize, must_verify: bool) -> [u64
 fn new_leader_finishes_a_commit_whose_client_has_gone() {
     run(1, 2, async |cluster @ Cluster { world, client }| {
         let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
-        let (commit, leader) = (one_event(client, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
+        let (commit, leader) = (one_event(cluster, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
         cluster.cut(&leader, &HOSTS);
         assert!(world.env().timeout(SECOND / 2, cluster.peer(&leader).call(&commit)).await.is_none());
         leader.crash();

@@ -31,8 +31,16 @@ fn receipts_of_twice_the_log_servers_budget_stop_no_one_else_even_after_a_restar
             let hand_in = async {
                 let who = mallory.begin().await?;
                 let advances = advances.clone();
-                let receipt = Receipt { participant: who.participant, shadows: Vec::new(), advances };
-                mallory.call(&HandIn { txn: who.txn, receipt, voucher: None }).await.map(|()| who.txn)
+                let receipt = Receipt {
+                    participant: who.participant,
+                    shadows: Vec::new(),
+                    detours: Vec::new(),
+                    advances,
+                };
+                mallory
+                    .call(&HandIn { txn: who.txn, receipt, voucher: Default::default() })
+                    .await
+                    .map(|()| who.txn)
             };
             match world.env().timeout(10 * SECOND, hand_in).await.expect("the controller answers") {
                 Ok(txn) => held.push(txn),
@@ -45,7 +53,7 @@ fn receipts_of_twice_the_log_servers_budget_stop_no_one_else_even_after_a_restar
             world.node(name).crash();
             start(world, name);
         }
-        let commit = one_event(client, &stream, ONE_EVENT_BYTES).await;
+        let commit = one_event(cluster, &stream, ONE_EVENT_BYTES).await;
         let victim = Caller::new(cluster, "victim", &[(Read, "payments")]).await;
         victim.begin().await.unwrap();
         let root = Caller::new(cluster, "root", &[(Admin, "")]).await;
@@ -99,7 +107,9 @@ fn waiting_calls_and_their_replies_are_bounded_and_an_abort_still_gets_through()
         let over = Error::OverQuota { resource, limit };
         let txn = mallory.begin().await.unwrap().txn;
         // No receipt ever comes, so these wait.
-        let commits = join_all((0..100).map(|_| mallory.call(&Commit { txn, receipt: None, voucher: None })));
+        let commits = join_all(
+            (0..100).map(|_| mallory.call(&Commit { txn, receipt: None, voucher: Default::default() })),
+        );
         assert_eq!(mallory.begin().await, Err(over.clone()));
         Caller::new(cluster, "victim", &[(Read, "")]).await.begin().await.unwrap();
         mallory.call(&Abort { txn }).await.unwrap();
@@ -118,10 +128,14 @@ fn a_host_does_not_pass_on_a_call_that_would_take_long_to_decode() {
         let receipt = Receipt {
             participant: Participant(0),
             shadows: vec![Default::default(); 3 << 20],
+            detours: Vec::new(),
             advances: Vec::new(),
         };
-        let answer =
-            cluster.peer(&world.node(HOSTS[0])).call(&HandIn { txn: TxnId(1), receipt, voucher: None });
+        let answer = cluster.peer(&world.node(HOSTS[0])).call(&HandIn {
+            txn: TxnId(1),
+            receipt,
+            voucher: Default::default(),
+        });
         assert!(matches!(answer.await, Err(Error::TooLarge { .. })));
     });
 }

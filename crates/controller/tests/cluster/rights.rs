@@ -26,15 +26,16 @@ fn a_receipt_for_a_member_that_is_yet_to_join_moves_no_position() {
         let member = Membership { group, member, generation: Generation(1) };
         let planted = mallory.begin().await.unwrap();
         let advances = vec![Advance { member: member.clone(), from: from.clone(), to }];
-        let receipt = Receipt { participant: planted.participant, shadows: Vec::new(), advances };
-        mallory.call(&HandIn { txn: planted.txn, receipt, voucher: None }).await.ok();
+        let receipt =
+            Receipt { participant: planted.participant, shadows: Vec::new(), detours: Vec::new(), advances };
+        mallory.call(&HandIn { txn: planted.txn, receipt, voucher: Default::default() }).await.ok();
 
         let victim = Caller::new(cluster, "scoring", &[(Read, "payments")]).await;
         assert_eq!(victim.join(stream.id(), "scoring", "scorer-0").await, Ok(member.clone()));
         let poll = Poll { member, seen: None };
         cluster.until(async || victim.call(&poll).await.unwrap().position == from).await;
         assert_eq!(
-            mallory.call(&Commit { txn: planted.txn, receipt: None, voucher: None }).await,
+            mallory.call(&Commit { txn: planted.txn, receipt: None, voucher: Default::default() }).await,
             Err(Error::Aborted { txn: planted.txn, reason: AbortReason::MemberReplaced })
         );
         assert_eq!(victim.call(&poll).await.unwrap().position, from);

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_client::{Client, ReadOptions, Stream};
-use anabranch_model::{CommitNumber, EventHeader, Offset, Participant};
+use anabranch_model::{CommitNumber, Event, EventHeader, KeyHash, Offset, Participant, Segment, Timestamp};
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::control::{Commit, Receipt};
+use anabranch_wire::calls::events::{Append, Outcome, Source, Write};
 use tokio::sync::watch;
 
 use crate::cluster::{Cluster, SECOND};
@@ -75,11 +76,19 @@ pub async fn contents(stream: &Stream) -> BTreeMap<CommitNumber, usize> {
 }
 
 /// Writes one event in a transaction, and gives a request to commit it whose receipt claims `length`.
-pub async fn one_event(client: &Client, stream: &Stream, length: u64) -> Commit {
-    let mut transaction = client.begin(60 * SECOND).await.unwrap();
-    transaction.write(stream, b"key", b"payment").await.unwrap();
-    transaction.flush().await.unwrap();
-    let shadows = vec![(transaction.segments()[0], Offset(length))];
-    let receipt = Receipt { participant: Participant(0), shadows, advances: Vec::new() };
-    Commit { txn: transaction.id(), receipt: Some(receipt), voucher: None }
+pub async fn one_event(cluster @ Cluster { client, .. }: &Cluster, stream: &Stream, length: u64) -> Commit {
+    let (txn, participant) = (client.begin(60 * SECOND).await.unwrap().id(), Participant(0));
+    let &Segment { id: segment, container, .. } =
+        stream.map().await.unwrap().segment_for(KeyHash::of(b"key"));
+    let event = Event::encode(&mut Default::default(), b"key", b"payment", Timestamp(0)).unwrap();
+    let source = Source::Shadow { txn, participant, offset: Offset(0) };
+    let append =
+        Append { container, segment, bytes: ONE_EVENT_BYTES as u32, source, caller: Default::default() };
+    let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends: vec![append] };
+    let owner = cluster.peer(&cluster.world.node(&cluster.host_of(container.0).await));
+    let (written, _) = owner.call_with(&write, &[event.encoded().to_vec().into()]).await.unwrap();
+    let Outcome::Shadow { voucher, .. } = written.outcomes[0] else { panic!("{written:?}") };
+    let shadows = vec![(segment, Offset(length))];
+    let receipt = Receipt { participant, shadows, detours: Vec::new(), advances: Vec::new() };
+    Commit { txn, receipt: Some(receipt), voucher }
 }

@@ -199,7 +199,8 @@ mod tests {
     fn choosing_whose_turn_it_is_does_not_look_at_every_lane() {
         World::run(0, async |world| {
             let (mut admission, looks) = (Admission::new(u64::MAX), std::cell::Cell::new(0));
-            let lanes = (0..1000).map(|id| Lane { is_direct: id % 2 == 0, stream: StreamId(id) });
+            let lanes = (0..1000)
+                .map(|id| Lane { kind: [Kind::Writer, Kind::Shadow][id as usize % 2], stream: StreamId(id) });
             lanes.clone().chain(lanes).for_each(|lane| _ = admission.push(lane, pending(1), &world.env()));
             let mut turns = Vec::new();
             while let Some((lane, _)) = admission.pop(|_| looks.replace(looks.get() + 1) < 4000) {

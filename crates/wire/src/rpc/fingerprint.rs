@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anabranch_fingerprint::{Layout, check};
 use anabranch_model::{
-    Checksum, ClusterId, Error, Offset, Participant, SegmentId, ShadowId, TxnId, codec, formats,
+    Checksum, ClusterId, ContainerId, Error, KeyRange, Offset, Participant, SegmentId, ShadowId, ShadowPart,
+    TxnId, codec, formats,
 };
 
 use super::frame::{HEADER_BYTES, Header, Kind};
@@ -49,7 +50,8 @@ fn formats_have_not_changed_without_their_versions() {
     protocol.sample((Checksum::of(covered).0.to_le_bytes() == *checksum, &covered[1..]));
 
     let key: VoucherKey = codec::decode(&[1, 2]).unwrap();
-    let shadow = ShadowId { txn: TxnId(3), origin: SegmentId(4), participant: Participant(5) };
-    protocol.sample(codec::encode(&key.vouch(shadow, Offset(6))));
+    let shadow =
+        ShadowId { txn: TxnId(3), origin: SegmentId(4), participant: Participant(5), part: ShadowPart(7) };
+    protocol.sample(codec::encode(&key.vouch(shadow, ContainerId(8), KeyRange::ALL, Offset(6))));
     check(env!("CARGO_MANIFEST_DIR"), &[(formats::PROTOCOL, &protocol)]);
 }

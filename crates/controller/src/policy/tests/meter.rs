@@ -24,6 +24,7 @@ fn rates_survive_a_new_leader_a_takeover_and_an_old_owners_reports() {
             throttled: false,
             appended: Default::default(),
             segments,
+            to_open: Vec::new(),
             stored_bytes: None,
         });
         meter.sample(Duration::from_secs(1), streams);
@@ -48,6 +49,7 @@ fn a_stored_size_needs_every_container_and_stands_until_a_new_owner_has_listed()
             throttled: false,
             appended: Default::default(),
             segments: Vec::new(),
+            to_open: Vec::new(),
             stored_bytes: bytes.map(|bytes| [(stream, bytes), (StreamId(2), 7)].into()),
         });
         meter.stored_bytes(stream, [0, 1].map(ContainerId))

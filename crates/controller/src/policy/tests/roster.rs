@@ -59,6 +59,7 @@ impl Hosts {
                 throttled: false,
                 appended: Default::default(),
                 segments: Vec::new(),
+                to_open: Vec::new(),
                 stored_bytes: None,
             }
         };

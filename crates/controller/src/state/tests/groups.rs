@@ -160,7 +160,7 @@ fn position_cannot_skip_the_rest_of_a_sealed_segment_but_waits_to_learn_its_leng
         let (writer, advances) = (story.begin(), [Advance { member: ann, to: further(&from, 5), from }]);
         story.hand_in(writer, &[], &advances).unwrap();
         story.close(writer.txn);
-        assert!(matches!(story.step(writer.txn, &[]), Step::AwaitPublication(_)));
+        assert_eq!(story.obstacle(writer.txn), Some(Obstacle::Stream(stream)));
 
         story.obey_all();
         assert_eq!(story.commit(writer, &[], &advances), outcome.or_else(|reason| aborted(writer, reason)));

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod groups;
+mod merging;
 mod queues;
 mod requests;
 mod retention;
@@ -18,9 +19,10 @@ use std::time::Duration;
 
 use anabranch_model::*;
 use anabranch_wire::calls::control::*;
-use anabranch_wire::calls::orders::{Carry, Obeyed, Order, Piece};
+use anabranch_wire::calls::orders::{Obeyed, Order, Piece};
+use anabranch_wire::voucher::{Voucher, VoucherKey};
 
-use super::{Bounds, Carried, Change, Clock, Record, State, Step, Stream, Subject};
+use super::{Bounds, Change, Clock, Obstacle, Record, State, Stream, Subject};
 use crate::Limits;
 
 const CONTAINERS: [ContainerId; 2] = [ContainerId(0), ContainerId(1)];
@@ -28,7 +30,6 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// What an empty state takes, with its queues and accounts.
 const UNCHARGED_BYTES: u64 = 100;
 
-#[derive(Default)]
 pub struct Story {
     pub state: State,
     pub limits: Limits,
@@ -40,6 +41,15 @@ pub struct Story {
     /// As the containers have them.
     lengths: BTreeMap<SegmentId, Offset>,
     changes: Vec<Change>,
+}
+
+impl Default for Story {
+    fn default() -> Self {
+        let mut state = State::default();
+        state.placement.voucher_key = Some(VoucherKey::default());
+        let (limits, lengths, changes) = Default::default();
+        Self { state, limits, caller: None, skips_takeovers: false, attempts: 0, lengths, changes }
+    }
 }
 
 impl Story {
@@ -105,16 +115,14 @@ impl Story {
     /// Has a container obey all its orders, and gives them.
     fn obey(&mut self, container: ContainerId) -> Vec<Order> {
         let orders = self.queued(container);
-        let queue = self.state.queues.iter().find(|(id, _)| *id == container);
-        let mut answer =
-            Obeyed { through: queue.map_or(OrderNumber(0), |it| it.1.obeyed()), lengths: Vec::new() };
+        let mut answer = complete_through(self.state.queues.accepted(container));
         for order in &orders {
             answer.through = answer.through.next();
             let measured = match order {
                 Order::Seal { segment, .. } => vec![*segment],
                 Order::Measure { segments } => segments.clone(),
                 Order::Merge { pieces, .. } => {
-                    pieces.iter().for_each(|piece| self.append(piece.segment, piece.length.0));
+                    pieces.iter().for_each(|piece| self.append(piece.segment, self.bytes_in(piece)));
                     Vec::new()
                 }
                 _ => Vec::new(),
@@ -124,9 +132,22 @@ impl Story {
                 .lengths
                 .extend(measured.into_iter().map(|segment| (answer.through, segment, length(segment))));
         }
-        let progress = self.state.queues.admit_progress(container, &answer, answer.through);
-        self.enact(Ok(progress.map(Record::Progress))).unwrap();
+        self.hear(container, &answer);
         orders
+    }
+
+    fn hear(&mut self, container: ContainerId, answer: &Obeyed) {
+        let (_, queue) = self.state.queues.iter().find(|(id, _)| *id == container).unzip();
+        let durable = queue.map(|it| it.last()).unwrap_or_default();
+        let progress = self.state.queues.admit_progress(container, answer, durable, &self.state.streams);
+        self.enact(Ok(progress.map(Record::Progress))).unwrap();
+    }
+
+    /// Takes a shadow's bytes to be spread evenly over its keys.
+    fn bytes_in(&self, piece: &Piece) -> u64 {
+        let range = |id| self.state.streams.segment(id).map_or(KeyRange::ALL, |it| it.segment.range);
+        let (origin, target) = (range(piece.shadow.origin), range(piece.segment));
+        piece.length.0 * origin.intersection(target).unwrap().width() / origin.width()
     }
 
     fn obey_all(&mut self) -> Vec<Order> {
@@ -150,6 +171,11 @@ impl Story {
         ));
         self.obey_all();
         self.state.streams.named(&name).unwrap().id()
+    }
+
+    fn open(&mut self, stream: StreamId) {
+        self.apply(self.state.admit_open(stream).unwrap());
+        self.obey_all();
     }
 
     pub fn stream(&self, id: StreamId) -> &Stream {
@@ -214,27 +240,34 @@ impl Story {
     }
 
     fn hand_in(&mut self, who: Enlisted, shadows: &[(Segment, u64)], advances: &[Advance]) -> Result<()> {
-        let shadows = shadows.iter().map(|&(segment, length)| (segment.id, Offset(length))).collect();
-        let receipt = Receipt { participant: who.participant, shadows, advances: advances.to_vec() };
-        self.enact(self.state.admit_receipt(who.txn, receipt, &self.bounds()))
+        let (receipt, voucher) = vouched(who, shadows, advances);
+        self.enact(self.state.admit_receipt(who.txn, receipt, voucher, &self.bounds()))
     }
 
     fn close(&mut self, txn: TxnId) {
         self.enact(Ok(self.state.transactions.admit_close(txn))).unwrap();
     }
 
-    fn step(&self, txn: TxnId, carried: &[Carried]) -> Step {
-        self.state.next_step(txn, carried, &self.bounds())
+    fn obstacle(&self, txn: TxnId) -> Option<Obstacle> {
+        self.state.decide(txn, &self.bounds()).err()
     }
 
-    /// Carries what must be, and decides.
     fn decide(&mut self, txn: TxnId) {
-        let carried = match self.step(txn, &[]) {
-            Step::Carry(carries) => carries.into_iter().map(carry).collect(),
-            _ => Vec::new(),
-        };
-        let Step::Decide(decision) = self.step(txn, &carried) else { panic!("{txn} cannot be decided yet") };
-        self.apply(decision);
+        self.apply(self.state.decide(txn, &self.bounds()).unwrap());
+    }
+
+    /// Leaves it undecided, with its one receipt in.
+    fn closed(&mut self, shadows: &[(Segment, u64)]) -> Enlisted {
+        let writer = self.begin();
+        self.hand_in(writer, shadows, &[]).unwrap();
+        self.close(writer.txn);
+        writer
+    }
+
+    fn decided(&mut self, shadows: &[(Segment, u64)]) -> Enlisted {
+        let writer = self.closed(shadows);
+        self.decide(writer.txn);
+        writer
     }
 
     /// All of a commit by a lone participant.
@@ -297,18 +330,20 @@ impl Story {
     }
 }
 
-/// Takes a shadow's bytes to be spread evenly over its keys.
-fn carry(request: Carry) -> Carried {
-    let mut pieces = Vec::new();
-    for &(shadow, length) in &request.shadows {
-        let each = Offset(length.0 / request.targets.len() as u64);
-        pieces.extend(request.targets.iter().map(|target| Piece {
-            segment: target.id,
-            shadow,
-            length: each,
-        }));
-    }
-    (request, pieces)
+/// A receipt, with the voucher that the hosts would have given for it.
+fn vouched(who: Enlisted, shadows: &[(Segment, u64)], advances: &[Advance]) -> (Receipt, Voucher) {
+    let (Enlisted { txn, participant }, part) = (who, ShadowPart(0));
+    let vouch = |&(Segment { id: origin, container, range }, length): &_| {
+        let shadow = ShadowId { txn, origin, participant, part };
+        VoucherKey::default().vouch(shadow, container, range, Offset(length))
+    };
+    let voucher = shadows.iter().filter(|(_, length)| *length > 0).map(vouch).sum();
+    let shadows = shadows.iter().map(|&(segment, length)| (segment.id, Offset(length))).collect();
+    (Receipt { participant, shadows, detours: Vec::new(), advances: advances.to_vec() }, voucher)
+}
+
+fn complete_through(through: OrderNumber) -> Obeyed {
+    Obeyed { through, waiting: Vec::new(), lengths: Vec::new() }
 }
 
 fn aborted<T>(who: Enlisted, reason: AbortReason) -> Result<T> {
@@ -318,7 +353,7 @@ fn aborted<T>(who: Enlisted, reason: AbortReason) -> Result<T> {
 /// Each merged piece, as its commit, the segment it goes into, the one it was written for, and its participant.
 fn merges(orders: &[Order]) -> Vec<(u64, SegmentId, SegmentId, u32)> {
     let pieces = |order: &Order| match order {
-        Order::Merge { commit, pieces } => pieces
+        Order::Merge { commit, pieces, .. } => pieces
             .iter()
             .map(|it| (commit.0, it.segment, it.shadow.origin, it.shadow.participant.0))
             .collect(),

@@ -1,14 +1,6 @@
 use super::*;
 use crate::state::Uptime;
 
-fn decided(story: &mut Story, shadows: &[(Segment, u64)]) -> Enlisted {
-    let writer = story.begin();
-    story.hand_in(writer, shadows, &[]).unwrap();
-    story.close(writer.txn);
-    story.decide(writer.txn);
-    writer
-}
-
 #[test]
 fn merge_lost_in_a_takeover_is_sent_again_ahead_of_later_orders() {
     let mut story = Story::default();
@@ -16,7 +8,7 @@ fn merge_lost_in_a_takeover_is_sent_again_ahead_of_later_orders() {
     let segment = story.segments(stream)[0];
     story.plan_scale(stream, &ScalePlan::To(2)).unwrap();
     story.obey_all();
-    decided(&mut story, &[(segment, 10)]);
+    story.decided(&[(segment, 10)]);
     let lost = story.queued(segment.container);
     story.plan_scale(other, &ScalePlan::To(2)).unwrap();
     story.apply(Record::Scale(stream));
@@ -33,10 +25,10 @@ fn no_cut_splits_a_transaction() {
     let (payments, audit) = (story.create("payments", 2), story.create("audit", 1));
     let all: Vec<_> =
         [payments, audit].iter().flat_map(|&it| story.segments(it)).map(|it| (it, 10)).collect();
-    decided(&mut story, &all);
+    story.decided(&all);
     story.obey(CONTAINERS[0]);
     story.begin_cut(&[payments, audit]);
-    decided(&mut story, &all);
+    story.decided(&all);
 
     story.obey(CONTAINERS[0]);
     assert!(story.cuts().is_empty());
@@ -50,14 +42,22 @@ fn cut_whose_reply_is_lost_is_not_measured_again_after_the_next_merge() {
     let stream = story.create("payments", 1);
     let segment = story.segments(stream)[0];
     story.begin_cut(&[stream]);
-    decided(&mut story, &[(segment, 10)]);
+    story.decided(&[(segment, 10)]);
 
     // The container obeyed both orders, and only its answer to the repeat arrives.
-    let answer = Obeyed { through: OrderNumber(3), lengths: vec![(OrderNumber(2), segment.id, Offset(0))] };
-    let progress = story.state.queues.admit_progress(segment.container, &answer, OrderNumber(3));
+    let answer =
+        Obeyed { lengths: vec![(OrderNumber(2), segment.id, Offset(0))], ..complete_through(OrderNumber(3)) };
+    let progress =
+        story.state.queues.admit_progress(segment.container, &answer, OrderNumber(3), &story.state.streams);
     story.apply(Record::Progress(progress.unwrap()));
     assert_eq!(story.cuts(), [[0]]);
-    assert!(story.state.queues.admit_progress(segment.container, &answer, OrderNumber(3)).is_none());
+    assert!(
+        story
+            .state
+            .queues
+            .admit_progress(segment.container, &answer, OrderNumber(3), &story.state.streams)
+            .is_none()
+    );
 }
 
 #[test]
@@ -65,15 +65,15 @@ fn deposed_leader_does_not_mistake_its_successors_orders_for_its_own() {
     let mut story = Story::default();
     let stream = story.create("payments", 1);
     let segment = story.segments(stream)[0];
-    decided(&mut story, &[(segment, 10)]);
-    decided(&mut story, &[(segment, 10)]);
+    story.decided(&[(segment, 10)]);
+    story.decided(&[(segment, 10)]);
     story.begin_cut(&[stream]);
 
-    let far_ahead = Obeyed { through: OrderNumber(50), lengths: Vec::new() };
-    let through =
-        |durable| story.state.queues.admit_progress(segment.container, &far_ahead, durable).unwrap().through;
-    assert_eq!(through(OrderNumber(2)), OrderNumber(2));
-    assert_eq!(through(OrderNumber(4)), OrderNumber(3));
+    let (far_ahead, State { queues, streams, .. }) = (complete_through(OrderNumber(50)), &story.state);
+    let completed =
+        |durable| queues.admit_progress(segment.container, &far_ahead, durable, streams).unwrap().completed;
+    assert_eq!(completed(OrderNumber(2)), [OrderNumber(2)]);
+    assert_eq!(completed(OrderNumber(4)), [OrderNumber(2), OrderNumber(3)]);
 }
 
 #[test]
@@ -81,18 +81,19 @@ fn dead_container_holds_up_only_its_own_commits_and_its_queue_is_bounded() {
     let mut story = Story::default();
     story.limits.queue_weight = 4;
     let stream = story.create("payments", 2);
+    story.open(stream);
     let [dead, live] = story.segments(stream)[..] else { unreachable!() };
-    let stuck = [decided(&mut story, &[(dead, 10)]), decided(&mut story, &[(dead, 10)])];
-    let free = decided(&mut story, &[(live, 10)]);
+    let stuck = [story.decided(&[(dead, 10)]), story.decided(&[(dead, 10)])];
+    let free = story.decided(&[(live, 10)]);
     story.obey(live.container);
     assert_eq!(story.status(free), TxnStatus::Committed(CommitNumber(3)));
     assert_eq!(story.status(stuck[0]), TxnStatus::Committing);
 
-    let refused = story.begin();
-    assert_eq!(story.hand_in(refused, &[(dead, 10)], &[]).unwrap_err().kind(), ErrorKind::NotApplied);
+    let held = story.closed(&[(dead, 10)]);
+    assert_eq!(story.obstacle(held.txn), Some(Obstacle::Container(dead.container)));
     assert_eq!(story.state.admit_cut(&[stream], &story.bounds()).unwrap_err().kind(), ErrorKind::NotApplied);
     story.obey(dead.container);
-    assert_eq!(story.commit(refused, &[(dead, 10)], &[]), Ok(CommitNumber(4)));
+    assert_eq!(story.commit(held, &[(dead, 10)], &[]), Ok(CommitNumber(4)));
 }
 
 #[test]
@@ -102,15 +103,17 @@ fn sweep_follows_the_merges_spares_the_undecided_and_does_not_pile_up() {
     let segment = story.segments(stream)[0];
     let open = story.begin();
     assert!(story.state.admit_sweep(Uptime::default()).is_none());
-    let first = decided(&mut story, &[(segment, 10)]);
+    let first = story.decided(&[(segment, 10)]);
+    assert!(story.state.admit_sweep(Uptime::default()).is_none(), "its merge may yet pull a shadow");
+    story.obey_all();
+    let second = story.decided(&[(segment, 10)]);
     story.apply(story.state.admit_sweep(Uptime::default()).unwrap());
-    let second = decided(&mut story, &[(segment, 10)]);
+    let third = story.begin();
+    story.enact(story.state.transactions.admit_abort(third.txn)).unwrap();
     assert!(story.state.admit_sweep(Uptime::default()).is_none());
 
-    let [Order::Merge { .. }, Order::Sweep(sweep), Order::Merge { .. }] = &story.obey_all()[..] else {
-        panic!()
-    };
-    assert_eq!([open, first, second].map(|it| sweep.has_ended(it.txn)), [false, true, false]);
+    let [Order::Merge { .. }, Order::Sweep(sweep)] = &story.obey_all()[..] else { panic!() };
+    assert_eq!([open, first, second, third].map(|it| sweep.has_ended(it.txn)), [false, true, false, false]);
     assert!(story.state.admit_sweep(Uptime::default()).is_some());
 }
 
@@ -131,8 +134,39 @@ fn batch_is_bounded_but_never_empty() {
     let mut story = Story::default();
     let stream = story.create("payments", 1);
     let segment = story.segments(stream)[0];
-    (0..3).for_each(|_| _ = decided(&mut story, &[(segment, 10)]));
+    (0..3).for_each(|_| _ = story.decided(&[(segment, 10)]));
     let (_, queue) = story.state.queues.iter().next().unwrap();
     assert_eq!([1, 4, 99].map(|weight| queue.batch(queue.last(), weight).len()), [1, 2, 3]);
     assert_eq!(queue.batch(queue.obeyed().next(), 99).len(), 1);
+}
+
+#[test]
+fn order_that_waits_is_overtaken_and_is_not_sent_again() {
+    let mut story = Story::default();
+    let (payments, audit) = (story.create("payments", 1), story.create("audit", 1));
+    let [slow, quick] = [payments, audit].map(|it| story.decided(&[(story.segments(it)[0], 10)]));
+
+    story.hear(CONTAINERS[0], &Obeyed { waiting: vec![OrderNumber(3)], ..complete_through(OrderNumber(4)) });
+    assert_eq!([slow, quick].map(|it| story.state.transactions.is_merging(it.txn)), [true, false]);
+    assert_eq!(story.queued(CONTAINERS[0]), []);
+    let (_, queue) = story.state.queues.iter().next().unwrap();
+    assert_eq!(queue.obeyed(), OrderNumber(2), "the container must keep the results of later orders");
+
+    story.hear(CONTAINERS[0], &complete_through(OrderNumber(4)));
+    assert!(!story.state.transactions.is_merging(slow.txn));
+}
+
+#[test]
+fn commit_of_any_size_is_let_in_below_the_bound_on_unmerged_bytes_and_none_above_it() {
+    let mut story = Story::default();
+    story.limits.unmerged_bytes = 100;
+    let stream = story.create("payments", 2);
+    let [behind, other] = story.segments(stream)[..] else { unreachable!() };
+    story.decided(&[(behind, 99)]);
+    story.decided(&[(behind, 5000)]);
+    let (held, free) = (story.closed(&[(behind, 1), (other, 1)]), story.closed(&[(other, 1)]));
+    assert_eq!(story.obstacle(held.txn), Some(Obstacle::Container(behind.container)));
+    assert_eq!(story.obstacle(free.txn), None);
+    story.obey(behind.container);
+    assert_eq!(story.obstacle(held.txn), None);
 }

@@ -8,13 +8,6 @@ fn range(from: u64, to: u64) -> KeyRange {
     KeyRange::new(from << 28, to << 28).unwrap()
 }
 
-fn closed(story: &mut Story, shadows: &[(Segment, u64)]) -> TxnId {
-    let writer = story.begin();
-    story.hand_in(writer, shadows, &[]).unwrap();
-    story.close(writer.txn);
-    writer.txn
-}
-
 #[test]
 fn scaling_to_a_count_halves_the_widest_or_merges_the_narrowest_lowest_first() {
     let mut story = Story::default();
@@ -75,13 +68,20 @@ fn commit_waits_for_publication_only_if_it_wrote_to_the_scaled_keys() {
     let mut story = Story::default();
     let stream = story.create("payments", 2);
     let [scaled, untouched] = story.segments(stream)[..] else { unreachable!() };
-    let (waiting, free) = (closed(&mut story, &[(scaled, 10)]), closed(&mut story, &[(untouched, 10)]));
+    story.open(stream);
+    let (waiting, free) = (story.closed(&[(scaled, 10)]), story.closed(&[(untouched, 10)]));
     story.begin_scale(stream, &ScalePlan::To(3)).unwrap();
+    [waiting, free].iter().for_each(|it| story.decide(it.txn));
 
-    assert!(matches!(story.step(waiting, &[]), Step::AwaitPublication(_)));
-    assert!(matches!(story.step(free, &[]), Step::Decide(Record::Commit { .. })));
-    story.obey_all();
-    assert!(matches!(story.step(waiting, &[]), Step::Carry(_)));
+    // Its merges are complete, but the seal before them is not.
+    let seal = story.state.queues.accepted(scaled.container).next();
+    story.obey(untouched.container);
+    story.hear(scaled.container, &Obeyed { waiting: vec![seal], ..complete_through(seal.next()) });
+    assert_eq!(story.status(waiting), TxnStatus::Committing);
+    assert_eq!(story.status(free), TxnStatus::Committed(CommitNumber(2)));
+    let lengths = vec![(seal, scaled.id, Offset(0))];
+    story.hear(scaled.container, &Obeyed { lengths, ..complete_through(seal.next()) });
+    assert_eq!(story.status(waiting), TxnStatus::Committed(CommitNumber(1)));
 }
 
 #[test]
@@ -91,11 +91,12 @@ fn planned_scale_holds_up_no_commit_and_its_successors_take_none() {
     let origin = story.segments(stream)[0];
     story.plan_scale(stream, &ScalePlan::To(2)).unwrap();
     story.obey(CONTAINERS[0]);
-    assert_eq!(story.stream(stream).coming(), None);
+    assert!(story.stream(stream).admit_seals().is_none());
     story.obey(CONTAINERS[1]);
-    let successor = story.stream(stream).coming().unwrap().segments[0];
+    assert!(story.stream(stream).admit_seals().is_some());
+    let successor = story.stream(stream).plan.as_ref().unwrap().successors[0];
 
-    let (honest, early) = (closed(&mut story, &[(origin, 10)]), story.begin());
+    let (honest, early) = (story.closed(&[(origin, 10)]).txn, story.begin());
     assert_eq!(story.commit(early, &[(successor, 10)], &[]), aborted(early, AbortReason::FalseReceipt));
     story.decide(honest);
     story.obey_all();
@@ -131,34 +132,27 @@ fn writes_on_both_sides_of_a_merge_and_a_second_seal_land_oldest_first() {
 }
 
 #[test]
-fn scale_does_not_wait_for_a_carrying_commit_which_carries_again() {
+fn scales_do_not_wait_for_an_undecided_commit_which_is_pulled_once_into_the_latest_epoch() {
     let mut story = Story::default();
     let stream = story.create("payments", 1);
-    let origin = story.segments(stream)[0];
-    let txn = closed(&mut story, &[(origin, 40)]);
+    let writer = story.closed(&[(story.segments(stream)[0], 40)]);
     story.scale(stream, 2);
-    let Step::Carry(carries) = story.step(txn, &[]) else { panic!() };
-    let in_vain: Vec<_> = carries.into_iter().map(carry).collect();
     let latest = story.scale(stream, 4);
 
-    let Step::Carry(again) = story.step(txn, &in_vain) else { panic!() };
-    assert_eq!(again[0].targets, latest);
-    story.decide(txn);
-    story.obey_all();
+    story.decide(writer.txn);
+    assert_eq!(merges(&story.obey_all()).len(), 4);
     assert_eq!(story.lengths, latest.iter().map(|segment| (segment.id, Offset(10))).collect());
 }
 
 #[test]
-fn carry_that_does_not_add_up_aborts_rather_than_commit_a_part() {
+fn receipt_that_overstates_a_sealed_segments_shadow_aborts_rather_than_commit_a_part() {
     let mut story = Story::default();
     let stream = story.create("payments", 1);
-    let origin = story.segments(stream)[0];
-    let txn = closed(&mut story, &[(origin, 40)]);
+    let (origin, writer) = (story.segments(stream)[0], story.begin());
     story.scale(stream, 2);
-    let Step::Carry(carries) = story.step(txn, &[]) else { panic!() };
-    let (request, mut pieces) = carry(carries[0].clone());
-    pieces.pop();
-    assert!(matches!(story.step(txn, &[(request, pieces)]), Step::Decide(Record::Abort(..))));
+    let [(receipt, _), (_, voucher)] = [40, 20].map(|length| vouched(writer, &[(origin, length)], &[]));
+    story.enact(story.state.admit_receipt(writer.txn, receipt, voucher, &story.bounds())).unwrap();
+    assert_eq!(story.status(writer), TxnStatus::Aborted(AbortReason::FalseReceipt));
 }
 
 #[test]

@@ -8,8 +8,9 @@ fn two_segments() -> (Story, Segment, Segment) {
 }
 
 #[test]
-fn commit_is_answered_only_when_every_container_has_merged() {
+fn commit_to_an_open_stream_is_answered_only_when_every_container_has_merged() {
     let (mut story, left, right) = two_segments();
+    story.open(StreamId(1));
     let writer = story.begin();
     story.hand_in(writer, &[(left, 10), (right, 20)], &[]).unwrap();
     story.close(writer.txn);
@@ -22,7 +23,7 @@ fn commit_is_answered_only_when_every_container_has_merged() {
 
     story.obey(right.container);
     assert_eq!(story.status(writer), TxnStatus::Committed(CommitNumber(1)));
-    assert_eq!(story.changes.last(), Some(&Change::Ended(writer.txn)));
+    assert!(story.changes.ends_with(&[Change::Outcome(writer.txn), Change::Merged(Duration::ZERO)]));
 }
 
 #[test]
@@ -174,17 +175,18 @@ fn first_receipt_is_final() {
 }
 
 #[test]
-fn refusal_that_arrives_after_the_decision_changes_nothing() {
+fn false_receipt_that_arrives_after_the_decision_changes_nothing() {
     let (mut story, left, _) = two_segments();
     let writer = story.begin();
+    let lie = |story: &Story| {
+        let (receipt, _) = vouched(writer, &[(left, 10)], &[]);
+        story.state.admit_receipt(writer.txn, receipt, Voucher::default(), &story.bounds())
+    };
+    assert!(matches!(lie(&story), Ok(Some(Record::Abort(_, AbortReason::FalseReceipt)))));
     story.hand_in(writer, &[(left, 10)], &[]).unwrap();
     story.close(writer.txn);
-    assert!(matches!(
-        story.state.admit_refusal(writer.txn, AbortReason::FalseReceipt),
-        Some(Record::Abort(_, AbortReason::FalseReceipt))
-    ));
     story.decide(writer.txn);
-    assert!(story.state.admit_refusal(writer.txn, AbortReason::FalseReceipt).is_none());
+    assert!(matches!(lie(&story), Ok(None)));
 }
 
 #[test]

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use anabranch_ledger::{Log, LogClient, LogSettings, Node, Replicated, Urgency};
 use anabranch_model::{
-    ContainerId, KeyRange, LogId, Lsn, Offset, OwnerEpoch, Participant, Segment, SegmentId, ShadowId,
+    ContainerId, KeyRange, LogId, Lsn, OwnerEpoch, Participant, Segment, SegmentId, ShadowId, ShadowPart,
     StreamId, TxnId,
 };
 use anabranch_sim::{Cluster, Shape};
 use anabranch_wire::calls::orders::Order;
 use anabranch_wire::voucher::VoucherKey;
 use anabranch_world::World;
+use tokio::sync::watch;
 
 use super::Core;
 use crate::state::{ObjectNumber, Record};
@@ -41,7 +42,17 @@ async fn start(world: &World) -> (Arc<Cluster>, Core) {
     let log =
         Log::take_over(&client, LogId::Container(SEGMENT.container), OwnerEpoch(1), &drop).await.unwrap();
     let machine = Replicated::recover(log, &drop).await.unwrap();
-    (cluster, Core::new(SEGMENT.container, machine, &env, &Arc::default(), VoucherKey::draw(&env), None))
+    (
+        cluster,
+        Core::new(
+            SEGMENT.container,
+            machine,
+            &env,
+            &Arc::default(),
+            watch::channel(VoucherKey::draw(&env)).1,
+            None,
+        ),
+    )
 }
 
 /// Sends what has been proposed, and compacts both before and after `lsn` is durable, as the driver would.
@@ -56,10 +67,13 @@ async fn write_through(core: &mut Core, lsn: Lsn) {
 fn a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room() {
     World::run(0, async |world| {
         let (_cluster, mut core) = start(&world).await;
-        core.propose(Record::Order(Order::Create { stream: STREAM, segment: SEGMENT }), Urgency::Control);
-        let shadow = ShadowId { txn: TxnId(1), origin: SEGMENT.id, participant: Participant(0) };
-        let append =
-            Record::Shadow { segment: SEGMENT.id, shadow, client: Default::default(), mark: Offset(100) };
+        core.propose(
+            Record::Order(Order::Create { stream: STREAM, segment: SEGMENT, is_open: true }),
+            Urgency::Control,
+        );
+        let shadow =
+            ShadowId { txn: TxnId(1), origin: SEGMENT.id, participant: Participant(0), part: ShadowPart(0) };
+        let append = Record::Shadow { shadow, client: Default::default() };
         let body = core.machine.propose_with(append, &[0; 100], Urgency::Data);
         write_through(&mut core, body).await;
         assert_eq!(core.oldest_body, body);

@@ -2,24 +2,31 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{CommitNumber, Error, Offset, Participant, SegmentId, ShadowId, TxnId};
+use anabranch_model::{
+    CommitNumber, ContainerId, Error, Offset, Participant, SegmentId, ShadowId, ShadowPart, TxnId,
+};
 use anabranch_wire::calls::events::{Outcome, Source};
 use anabranch_wire::calls::orders::{OpenTransactions, Order, Piece};
 
 use super::marks::numbered;
-use super::{Bench, event};
+use super::{Bench, STREAM, event};
 
-fn to_shadow(txn: u64, offset: usize) -> Source {
+pub fn to_shadow(txn: u64, offset: usize) -> Source {
     Source::Shadow { txn: TxnId(txn), participant: Participant(0), offset: Offset(offset as u64) }
 }
 
-fn merge(txn: u64, segment: u64, length: usize) -> Order {
+pub fn merge(txn: u64, segment: u64, length: usize) -> Order {
     let (segment, length) = (SegmentId(segment), Offset(length as u64));
-    let shadow = ShadowId { txn: TxnId(txn), origin: segment, participant: Participant(0) };
-    Order::Merge { commit: CommitNumber(txn), pieces: vec![Piece { segment, shadow, length }] }
+    let shadow =
+        ShadowId { txn: TxnId(txn), origin: segment, participant: Participant(0), part: ShadowPart(0) };
+    Order::Merge {
+        commit: CommitNumber(txn),
+        stream: STREAM,
+        pieces: vec![Piece { segment, shadow, holder: ContainerId(0), length }],
+    }
 }
 
-fn sweep(next: u64, open: impl IntoIterator<Item = u64>) -> Order {
+pub fn sweep(next: u64, open: impl IntoIterator<Item = u64>) -> Order {
     Order::Sweep(Arc::new(OpenTransactions {
         next: TxnId(next),
         open: open.into_iter().map(TxnId).collect(),
@@ -52,7 +59,7 @@ fn a_damaged_event_is_not_let_in() {
     let (mut bench, mut damaged) = (Bench::with_segments(1), event(b"payload"));
     *damaged.last_mut().unwrap() ^= 1;
     assert!(matches!(bench.append(1, to_shadow(1, 0), &damaged), Err(Error::Damaged(_))));
-    assert_eq!(bench.state.shadows().count(), 0);
+    assert!(bench.state.shadows.is_empty());
 }
 
 #[test]

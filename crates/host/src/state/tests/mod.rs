@@ -2,6 +2,7 @@
 
 mod layout;
 mod marks;
+mod merges;
 mod named;
 mod quotas;
 
@@ -44,6 +45,7 @@ impl Bench {
             bench.order(Order::Create {
                 stream: STREAM,
                 segment: Segment { id, container: ContainerId(0), range: KeyRange::ALL },
+                is_open: true,
             });
         }
         bench

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anabranch_model::{
-    CallerId, ClientId, CommitNumber, Error, Offset, Participant, Resource, Result, SegmentId, ShadowId,
-    Timestamp, TokenId, TxnId, WriterName, codec,
+    CallerId, ClientId, CommitNumber, ContainerId, Error, Offset, Participant, Resource, Result, SegmentId,
+    ShadowId, ShadowPart, Timestamp, TokenId, TxnId, WriterName, codec,
 };
 use anabranch_wire::calls::events::{Outcome, Source};
 use anabranch_wire::calls::orders::{OpenTransactions, Order, Piece};
@@ -83,10 +83,16 @@ fn without_security_only_the_total_is_limited() {
 fn a_shadow_stops_counting_when_it_is_merged_or_swept_or_its_stream_is_deleted() {
     let mut bench = Bench::with_segments(1);
     (0..3).for_each(|_| bench.by(HONEST).take_one_more(Resource::Shadows).unwrap());
-    let shadow = ShadowId { txn: TxnId(1), origin: SegmentId(1), participant: Participant(0) };
-    let piece = Piece { segment: shadow.origin, shadow, length: Offset(event(b"hidden").len() as u64) };
+    let shadow =
+        ShadowId { txn: TxnId(1), origin: SegmentId(1), participant: Participant(0), part: ShadowPart(0) };
+    let piece = Piece {
+        segment: shadow.origin,
+        shadow,
+        holder: ContainerId(0),
+        length: Offset(event(b"hidden").len() as u64),
+    };
     for (order, left) in [
-        (Order::Merge { commit: CommitNumber(1), pieces: vec![piece] }, 2),
+        (Order::Merge { commit: CommitNumber(1), stream: STREAM, pieces: vec![piece] }, 2),
         (Order::Sweep(Arc::new(OpenTransactions { next: TxnId(3), open: Vec::new() })), 1),
         (Order::Delete { stream: STREAM }, 0),
     ] {
