@@ -59,7 +59,7 @@ fn transaction_times_out_on_time_and_is_later_forgotten() {
 }
 
 #[test]
-fn scales_without_pause_and_carrying_commits_do_not_starve_each_other() {
+fn scales_without_pause_and_commits_with_pulls_do_not_starve_each_other() {
     run(1, 1, async |cluster @ Cluster { world, .. }| {
         let tills = Tills::open(cluster).await;
         for count in (0..300).map(|scale| [2, 9, 5][scale % 3]) {
@@ -69,7 +69,7 @@ fn scales_without_pause_and_carrying_commits_do_not_starve_each_other() {
             );
         }
         assert!(tills.audit().await < SECOND / 2);
-        assert!(world.count("carry_overtaken") > 0);
+        assert!(world.count("seal_awaited_pulls") > 0);
     });
 }
 

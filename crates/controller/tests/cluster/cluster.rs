@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::Client;
+use anabranch_controller::Limits;
 use anabranch_model::{Address, ContainerId, LogId};
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::records::{LogRecord, Owner};
@@ -43,14 +44,19 @@ pub fn run(seed: u64, controllers: usize, scenario: impl AsyncFnOnce(&Cluster)) 
 
 /// Starts the role that the name begins with.
 pub fn start(world: &World, name: &str) {
+    start_with(world, name, Limits::default());
+}
+
+/// The limits are a controller's.
+fn start_with(world: &World, name: &str, limits: Limits) {
     let (world, node) = (world.clone(), world.node(name));
-    node.clone().start(|env| async move {
+    node.clone().start(move |env| async move {
         let listener = env.listen(&node.address(PORT)).await.unwrap();
-        panic!("{node} stopped: {}", serve(&world, &node, &env, listener).await);
+        panic!("{node} stopped: {}", serve(&world, &node, &env, listener, limits).await);
     });
 }
 
-async fn serve(world: &World, node: &Node, env: &Env, listener: Box<dyn Listener>) -> String {
+async fn serve(world: &World, node: &Node, env: &Env, listener: Box<dyn Listener>, limits: Limits) -> String {
     let (name, machine, address) =
         (node.name().parse().unwrap(), node.name().parse().unwrap(), node.address(PORT));
     let registry = registry(world, env);
@@ -79,7 +85,8 @@ async fn serve(world: &World, node: &Node, env: &Env, listener: Box<dyn Listener
         }
         _ => {
             let node = anabranch_ledger::Node { name, machine, address };
-            anabranch_controller::run(env, registry, listener, node, Default::default()).await.to_string()
+            let settings = anabranch_controller::Settings { limits, ..Default::default() };
+            anabranch_controller::run(env, registry, listener, node, settings).await.to_string()
         }
     }
 }
@@ -101,6 +108,15 @@ impl Cluster {
 
     pub async fn leader(&self) -> Node {
         self.world.node(self.owner(LogId::Controller).await.node.as_str())
+    }
+
+    /// Restarts two controllers, so that a commit is decided only when its containers have nothing else to merge.
+    pub async fn allow_one_merge_at_a_time(&self) {
+        for name in &CONTROLLERS[..2] {
+            self.world.node(name).crash();
+            start_with(&self.world, name, Limits { unmerged_bytes: 1, ..Limits::default() });
+        }
+        self.world.sleep(10 * SECOND).await;
     }
 
     pub async fn host_of(&self, container: u32) -> String {

@@ -177,33 +177,45 @@ fn leader_is_replaced_if_it_alone_lacks_log_servers_but_not_if_all_do() {
 fn commit_and_scale_survive_the_leaders_crash_at_any_moment() {
     // A receipt is logged ahead of its decision only if the decision must wait, and another call needs the log meanwhile.
     crash_the_leader_at_any_moment(0, false);
-    let [_, while_carried] = crash_the_leader_at_any_moment(20, false);
-    let without_vouchers = crash_the_leader_at_any_moment(20, true);
-    let resumed = [while_carried, without_vouchers[0], without_vouchers[1]];
-    println!("{resumed:?} commits were resumed");
-    assert!(resumed.iter().all(|&count| count > 0), "{resumed:?}");
+    let [_, while_pulled] = crash_the_leader_at_any_moment(20, false);
+    let undecided = crash_the_leader_at_any_moment(20, true);
+    let inherited = [while_pulled, undecided[0], undecided[1]];
+    println!("{inherited:?} commits were inherited");
+    assert!(inherited.iter().all(|&count| count > 0), "{inherited:?}");
 }
 
-/// Gives how many commits were resumed, when moments count from the plan and when from the seals.
-fn crash_the_leader_at_any_moment(other_calls: usize, must_verify: bool) -> [u64; 2] {
-    let mut resumed = [0, 0];
+/// Gives how many commits the next leader inherited, when moments count from the plan and when from the seals. Those
+/// are the undecided ones if another commit is `in_the_way`, and otherwise those that had yet to be pulled.
+fn crash_the_leader_at_any_moment(other_calls: usize, in_the_way: bool) -> [u64; 2] {
+    let mut inherited = [0, 0];
     for (moment, is_from_seals) in (0..80).flat_map(|moment| [(moment, false), (moment, true)]) {
         run(moment, 2, async |cluster @ Cluster { world, client }| {
-            let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
-            let (leader, mut transaction) =
-                (cluster.leader().await, client.begin(60 * SECOND).await.unwrap());
-            for key in 0..KEYS {
-                transaction.write(&stream, [key], b"payment").await.unwrap();
+            if in_the_way {
+                cluster.allow_one_merge_at_a_time().await;
             }
-            transaction.flush().await.unwrap();
-            if must_verify {
-                // Its vouchers are worthless once it has restarted.
+            let prepare = async |name, segments| {
+                let stream = client.create_stream(name, segments, Default::default()).await.unwrap();
+                let mut transaction = client.begin(60 * SECOND).await.unwrap();
+                for key in 0..KEYS {
+                    transaction.write(&stream, [key], b"payment").await.unwrap();
+                }
+                transaction.flush().await.unwrap();
+                (stream, transaction)
+            };
+            let (stream, mut transaction) = prepare("payments", 3).await;
+            let mut other = None;
+            if in_the_way {
+                other = Some(prepare("audit", 7).await);
+                // Its vouchers must outlive it.
                 world.node(HOSTS[0]).crash();
                 start(world, HOSTS[0]);
                 world.sleep(10 * SECOND).await;
             }
+            let (leader, mut was_unpulled) = (cluster.leader().await, false);
             let crash = async {
                 world.sleep(Duration::from_micros(250 * moment)).await;
+                was_unpulled =
+                    world.count("commit_answered_before_its_merges") > world.count("pieces_pulled");
                 leader.crash();
             };
             let commit_and_crash = async {
@@ -215,37 +227,46 @@ fn crash_the_leader_at_any_moment(other_calls: usize, must_verify: bool) -> [u64
                         stream.map().await.unwrap();
                     }
                 };
-                let slow_verifying = async {
-                    if must_verify {
+                let slow_merging = async {
+                    let Some((audit, other)) = &mut other else { return };
+                    let pause = async {
                         world.node(HOSTS[0]).pause();
                         world.sleep(SECOND / 100).await;
                         world.node(HOSTS[0]).resume();
-                    }
+                    };
+                    let (commit, ()) = join(other.commit(), pause).await;
+                    assert_eq!(contents(audit).await, [(commit.unwrap(), KEYS.into())].into());
                 };
-                join(join(transaction.commit(), crash), join(others, slow_verifying)).await.0
+                join(join(transaction.commit(), crash), join(others, slow_merging)).await.0
             };
             let (map, (commit, ())) = join(stream.scale(ScalePlan::To(7)), commit_and_crash).await;
             assert_eq!(map.map(|map| (map.epoch.0, map.segments.len())), Ok((1, 7)));
             assert_eq!(contents(&stream).await, [(commit.unwrap(), KEYS.into())].into());
-            resumed[usize::from(is_from_seals)] += world.count("commit_resumed");
+            inherited[usize::from(is_from_seals)] += match in_the_way {
+                true => world.count("commit_resumed"),
+                false => u64::from(was_unpulled && world.count("pieces_pulled") > 0),
+            };
         });
     }
-    resumed
+    inherited
 }
 
 #[test]
-fn new_leader_finishes_a_commit_whose_client_has_gone() {
+fn new_leader_finishes_commits_whose_clients_have_gone() {
     run(1, 2, async |cluster @ Cluster { world, client }| {
+        cluster.allow_one_merge_at_a_time().await;
         let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
+        let unmerged = one_event(cluster, &stream, ONE_EVENT_BYTES).await;
         let (commit, leader) = (one_event(cluster, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
         cluster.cut(&leader, &HOSTS);
+        cluster.peer(&leader).call(&unmerged).await.unwrap();
         assert!(world.env().timeout(SECOND / 2, cluster.peer(&leader).call(&commit)).await.is_none());
         leader.crash();
 
         cluster.until(async || matches!(client.outcome(commit.txn).await, Ok(TxnStatus::Committed(_)))).await;
         assert_eq!(
             (contents(&stream).await.into_values().sum::<usize>(), world.count("commit_resumed")),
-            (1, 1)
+            (2, 1)
         );
     });
 }

@@ -33,6 +33,8 @@ fn formats_have_not_changed_without_their_versions() {
     standby::StandbyCall::visit_calls(&mut protocol);
     tokens::TokensCall::visit_calls(&mut protocol);
     protocol.shape::<Error>().shape::<control::OnBehalfOf>().shape::<Datagram>().event();
+    // It is never sent, but is declared here.
+    protocol.shape::<events::PieceId>();
 
     let mut hello = Hello { heartbeat: Duration::from_millis(1), cluster: Some(ClusterId(2)) }.encode();
     let version = Vec::from_iter(hello.drain(8..12));

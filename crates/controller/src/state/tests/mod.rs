@@ -147,7 +147,7 @@ impl Story {
     fn bytes_in(&self, piece: &Piece) -> u64 {
         let range = |id| self.state.streams.segment(id).map_or(KeyRange::ALL, |it| it.segment.range);
         let (origin, target) = (range(piece.shadow.origin), range(piece.segment));
-        piece.length.0 * origin.intersection(target).unwrap().width() / origin.width()
+        piece.length.0 / (origin.width() / origin.intersection(target).unwrap().width())
     }
 
     fn obey_all(&mut self) -> Vec<Order> {

@@ -101,7 +101,10 @@ fn segments_read_the_same_through_any_mix_of_merges_aborts_tiering_and_truncatio
                 }
                 (5, Some(index)) => {
                     let (txn, segment, written) = open.remove(index);
-                    bench.order(merge(txn, segment, written.len()));
+                    // The controller orders no empty pieces.
+                    if !written.is_empty() {
+                        bench.order(merge(txn, segment, written.len()));
+                    }
                     segments[segment as usize - 1].1.extend(written);
                 }
                 (6, Some(index)) => {
