@@ -116,8 +116,17 @@ impl Scene {
         self.input_until[worker as usize].store((at + INPUT_LASTS).0.into(), Relaxed);
     }
 
+    /// Whether the director is waiting for a commit request.
+    pub fn awaits_commit(&self, at: Moment) -> bool {
+        self.commits_told.load(Relaxed) < self.awaited_by(at)
+    }
+
+    fn awaited_by(&self, at: Moment) -> usize {
+        self.awaited_commits.partition_point(|from| Moment::from(*from) <= at)
+    }
+
     pub fn committing(&self, at: Moment, segments: impl FnOnce() -> Vec<u64>) {
-        let passed = self.awaited_commits.partition_point(|from| Moment::from(*from) <= at);
+        let passed = self.awaited_by(at);
         if self.commits_told.fetch_max(passed, Relaxed) < passed {
             self.news.send(News::Committing { at, segments: segments() }).ok();
         }

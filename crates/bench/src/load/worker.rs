@@ -232,9 +232,13 @@ impl Worker {
         let outcome = if request == Request::Abort {
             member.abort().await
         } else {
-            let segments =
-                || member.transaction().iter().flat_map(|txn| txn.segments()).map(|id| id.0).collect();
-            self.scene.committing(self.clock.now(), segments);
+            // A fault is timed from the request, which follows the flush. The commit reports a flush that failed.
+            if self.scene.awaits_commit(self.clock.now()) {
+                member.flush().await.ok();
+                let segments =
+                    || member.transaction().iter().flat_map(|txn| txn.segments()).map(|id| id.0).collect();
+                self.scene.committing(self.clock.now(), segments);
+            }
             member.commit().await.map(drop)
         };
         let (now, answer) = (self.clock.now(), store::answer(&outcome));
