@@ -1,4 +1,4 @@
-# `page` means that writers or commits are waiting, or soon will be. `ticket` means that the store is coping.
+# `page` means that clients are waiting, or soon will be, or that events are lost. `ticket` means that the store is coping.
 groups:
   - name: anabranch
     rules:
@@ -117,6 +117,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "One commit in a hundred takes over 3 s."
+      - alert: AnabranchMergesOverdue
+        expr: anabranch_merge_delay_seconds > 5
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Commits are not being merged, so their readers are waiting. `anabranch node wait` names the containers."
+      - alert: AnabranchPieceLost
+        expr: increase(anabranch_occurrences_total{what="piece_lost"}[1h]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Committed events were damaged or missing before they were merged. The log of {{ $labels.instance }} says which."
       - alert: AnabranchOldTransaction
         expr: anabranch_oldest_transaction_age_seconds > 900
         labels: { severity: ticket }

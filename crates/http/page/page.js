@@ -4,6 +4,9 @@ import { byId, clock, count, fillTable, html, size, span, svg } from "./draw.js"
 import { drawRiver } from "./river.js";
 import { growth, noteOverview } from "./trends.js";
 
+/** As in deploy/alerts.yml. */
+const OVERDUE_US = 5e6;
+
 const REFRESH_MS = 2000;
 const PATIENCE_MS = 8000;
 /** The share of a log server's room below which it is pointed out. */
@@ -43,6 +46,8 @@ function show(overview) {
   const ailing = [...hosts, ...logServers].filter((tile) => tile.tone !== "good");
   showTroubles([
     ...(overview.trouble ? [{ tone: "bad", text: `The controller cannot answer: ${overview.trouble}` }] : []),
+    ...(overview.merge_delay_us > OVERDUE_US
+      ? [{ tone: "bad", text: `A commit has waited ${span(overview.merge_delay_us)} to be merged` }] : []),
     ...[...Map.groupBy(ailing, (tile) => tile.state)].map(([state, tiles]) =>
       ({ tone: tiles[0].tone, text: `${tiles.map((tile) => tile.name).join(", ")}: ${state}` })),
   ]);

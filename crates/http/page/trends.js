@@ -48,17 +48,19 @@ function measure(now, before, rate) {
   const earlier = new Map(before.hosts.map((host) => [host.name, host.acknowledgements]));
   const acknowledged = (bucket) => (host) => rise(host.acknowledgements[bucket], earlier.get(host.name)?.[bucket]);
   const acknowledgements = now.commits.map((_, bucket) => sum(now.hosts, acknowledged(bucket)));
-  const commits = now.commits.map((it, bucket) => (now.leader === before.leader ? rise(it, before.commits[bucket]) : 0));
+  const ofLeader = (name) => now[name].map((it, bucket) => (now.leader === before.leader ? rise(it, before[name][bucket]) : 0));
+  const merge = span(quantile(ofLeader("merges"), now.bounds_us, 0.5));
   const latency = (counts) => ({
     value: quantile(counts, now.bounds_us, 0.99),
     note: `median ${span(quantile(counts, now.bounds_us, 0.5))}`,
   });
+  const commit = latency(ofLeader("commits"));
   const all = containers(now), throttled = all.filter((it) => it.throttled).length;
   return {
     at: now.taken_us,
     throughput: { value: rate(all, "events"), note: `${size(rate(all, "bytes"))}/s` },
     acknowledgement: latency(acknowledgements),
-    commit: latency(commits),
+    commit: { ...commit, note: `${commit.note}, merged in ${merge}` },
     backlog: { value: sum(all, (it) => it.backlog_bytes), note: throttled ? `${throttled} throttled` : "no throttling" },
   };
 }

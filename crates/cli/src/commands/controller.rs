@@ -31,6 +31,10 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     max_state: Option<u64>,
 
+    /// How much may be committed to one container and not yet merged, before further commits to it wait. By default, 1GiB
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
+    max_unmerged: Option<u64>,
+
     #[command(flatten)]
     logs: LogArgs,
 
@@ -50,6 +54,8 @@ pub fn run(settings: &Settings) -> Result<()> {
         limits: anabranch_controller::Limits {
             metadata_bytes: settings.max_state.unwrap_or(defaults.limits.metadata_bytes),
             transaction_bytes: settings.max_state.unwrap_or(defaults.limits.transaction_bytes),
+            // With nothing unmerged, a commit must be let in.
+            unmerged_bytes: settings.max_unmerged.unwrap_or(defaults.limits.unmerged_bytes).max(1),
             ..defaults.limits
         },
         log: settings.logs.settings(),

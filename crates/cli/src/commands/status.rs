@@ -1,5 +1,7 @@
 //! `anabranch status`.
 
+use std::time::Duration;
+
 use anabranch_client::Status;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anyhow::Result;
@@ -10,12 +12,22 @@ use crate::output::{joined, size, table};
 pub fn run(client: &ClientArgs) -> Result<()> {
     client.run(async |_, client, output| {
         let status = client.status().await?;
-        let summary = format!("{} leads. Open transactions: {}", status.leader, status.open_transactions);
+        let (leader, open) = (&status.leader, status.open_transactions);
+        let summary = format!("{leader} leads. Open transactions: {open}\n{}", merges(&status));
         output.show(
             &status,
             [summary, hosts(&status), containers(&status), log_servers(&status), logs(&status)].join("\n\n"),
         )
     })
+}
+
+fn merges(status: &Status) -> String {
+    let merged: u64 = status.merges.counts.iter().sum();
+    let waiting = match status.merge_delay {
+        Duration::ZERO => String::new(),
+        delay => format!(". The oldest unmerged one has waited {delay:.1?}"),
+    };
+    format!("Commits merged: {merged}{waiting}")
 }
 
 fn hosts(status: &Status) -> String {

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anabranch_client::WorkerOptions;
+use anabranch_client::{Client, WorkerOptions};
 use anabranch_drills::Site;
-use anabranch_model::{OrderNumber, Segment, SegmentId};
-use anabranch_processes::Role;
+use anabranch_model::{KeyHash, OrderNumber, Segment, SegmentId};
+use anabranch_processes::{Plan, Role};
 use anabranch_storage::file_store::Conditions;
-use anabranch_wire::calls::control::HostStatus;
+use anabranch_wire::calls::control::{HostStatus, TxnStatus};
 use anabranch_wire::calls::orders::{Obey, Order};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use serde_json::Value;
@@ -141,6 +141,49 @@ fn a_container_that_halts_is_reported_while_its_host_lives_on_and_a_restart_rebu
     site.wait_until_whole().unwrap();
     let read = async { stream.reader(Default::default()).await?.next_batch().await };
     assert_eq!(site.run(read).unwrap().unwrap().len(), 1);
+}
+
+#[test]
+fn an_overdue_merge_is_shown_and_holds_up_later_commits_at_the_limit() {
+    // A takeover would finish the merge.
+    let flags = |plan: Plan| {
+        plan.flag(Role::Controller, "--patience=60s").flag(Role::Controller, "--max-unmerged=1B")
+    };
+    let mut site = site_with(flags);
+    let stream = site.create_stream("s", Default::default()).unwrap();
+    let container = site.run(stream.map()).unwrap().segment_for(KeyHash::of(b"key")).container;
+    let owns = |host: &HostStatus| host.containers.iter().any(|it| it.container == container);
+    let owner = site.run(site.client.status()).unwrap().hosts.iter().position(owns).unwrap();
+    let [first, second] = [(); 2].map(|()| {
+        let prepare = async {
+            let mut transaction = site.client.begin(Duration::from_secs(600)).await?;
+            transaction.write(&stream, "key", "data").await?;
+            transaction.hand_in().await.map(|()| transaction.id())
+        };
+        site.run(prepare).unwrap()
+    });
+    let other = site.cluster.addresses(Role::Host).swap_remove((owner + 1) % 3);
+    let client = site.run(Client::connect_with(&site.env, &[other.clone()], Default::default())).unwrap();
+
+    site.host(owner).freeze().unwrap();
+    site.run(client.commit(first)).unwrap();
+    wait_until("the second commit to be held", || {
+        site.run(async { anyhow::Ok(site.env.timeout(Duration::from_secs(1), client.commit(second)).await) })
+            .unwrap();
+        site.run(client.outcome(second)).unwrap() != TxnStatus::Open
+    });
+    wait_until("the delay to show", || total(&site, Role::Controller, "merge_delay_seconds") > 0.0);
+    let shown =
+        std::process::Command::new(crate::BINARY).args(["status", "--connect", other.as_str()]).output();
+    assert!(String::from_utf8_lossy(&shown.unwrap().stdout).contains("merged: 0. The oldest unmerged one"));
+    assert_eq!(site.run(client.outcome(second)).unwrap(), TxnStatus::Preparing);
+
+    site.host(owner).resume().unwrap();
+    site.run(client.wait_until_readable(second)).unwrap();
+    wait_until("the merges to show", || {
+        ["merge_delay_seconds", "merge_seconds_count"].map(|it| total(&site, Role::Controller, it))
+            == [0.0, 2.0]
+    });
 }
 
 #[test]

@@ -8,13 +8,15 @@ const HOST_UP: Metric = Metric::new("host_up", "1 if the leader hears from the h
 const LOG_SERVER_UP: Metric = Metric::new("log_server_up", "1 if the log server answers the leader");
 const OPEN: Metric = Metric::new("open_transactions", "Transactions that have not ended");
 const OLDEST: Metric = Metric::new("oldest_transaction_age_seconds", "Of the oldest open transaction, or 0");
+const MERGE_DELAY: Metric =
+    Metric::new("merge_delay_seconds", "Since the decision of the oldest commit that is not merged, or 0");
 const SEGMENTS: Metric = Metric::new("stream_segments", "Segments in the stream's latest epoch");
 const STREAM_BYTES: Metric = Metric::new("stream_bytes", "What the stream retains");
 const LAG: Metric = Metric::new("group_lag_bytes", "What lies past the group's committed position");
 const MEMBERS: Metric = Metric::new("group_members", "Members of the group");
 
 pub fn readings(View { status, contents, taken }: &View) -> Vec<Reading> {
-    let mut readings = vec![OPEN.is(status.open_transactions)];
+    let mut readings = vec![OPEN.is(status.open_transactions), MERGE_DELAY.is(status.merge_delay.as_secs())];
     readings.extend(status.hosts.iter().map(|host| HOST_UP.is(host.up).of("host", &host.name)));
     let log_servers = status.log_servers.iter();
     readings.extend(log_servers.map(|it| LOG_SERVER_UP.is(it.room.is_some()).of("log_server", &it.name)));

@@ -19,6 +19,8 @@ pub fn overview(View { taken, status, contents }: &View) -> Value {
         "leader": status.leader,
         "bounds_us": Latencies::BOUNDS_US,
         "commits": status.commits.counts,
+        "merges": status.merges.counts,
+        "merge_delay_us": status.merge_delay.as_micros() as u64,
         "open_transactions": status.open_transactions,
         "hosts": status.hosts.iter().map(host).collect::<Value>(),
         "log_servers": status.log_servers,
@@ -73,6 +75,7 @@ fn transaction(transaction: &TxnSummary) -> Value {
         "state": match transaction.status {
             TxnStatus::Open => "open",
             TxnStatus::Preparing => "preparing",
+            TxnStatus::Committed(_) => "merging",
             _ => "committing",
         },
         "began_us": transaction.began,
