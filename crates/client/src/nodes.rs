@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anabranch_model::{Error, NodeName, Result};
-use anabranch_wire::calls::control::{ChangeNode, GetPending, NodeChange, NodeRole, Pending};
+use anabranch_wire::calls::control::{ChangeNode, GetPending, NodeChange, NodeRole, Pending, RotateKey};
 
 use crate::Client;
 use crate::doubt::Doubt;
@@ -45,6 +45,11 @@ impl Client {
     pub async fn wait_until_whole(&self, controllers: u32, progress: impl FnMut(&[String])) -> Result<()> {
         let request = GetPending { controllers };
         self.follow(|| self.hosts.query(&request), progress).await.map_err(Error::without_effect)
+    }
+
+    /// Replaces the key that hosts vouch for transactions' writes with. Every undecided transaction is aborted.
+    pub async fn rotate_key(&self) -> Result<()> {
+        self.hosts.change(|request_id| RotateKey { request_id }).await
     }
 
     async fn change_node(

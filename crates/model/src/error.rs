@@ -111,6 +111,8 @@ pub enum AbortReason {
     OverQuota(Resource),
     #[error("an administrator freed all that its client held")]
     ClientFreed,
+    #[error("an administrator replaced the key that its writes were vouched for with")]
+    KeyRotated,
 }
 
 impl Error {

@@ -26,6 +26,8 @@ enum Command {
     Undrain(Target),
     /// Drains a node, running or dead, and takes it out of the cluster
     Remove(Target),
+    /// Replaces the key that hosts vouch for transactions' writes with, and aborts every undecided transaction
+    RotateKey,
     /// Waits until every node that is not drained does its share, and every log has all its copies
     Wait {
         /// Also wait until this many controllers lead or stand by
@@ -70,6 +72,10 @@ pub fn run(settings: &Settings) -> Result<()> {
             Command::Remove(target) => {
                 client.remove_node(target.role(), &target.node, show_progress).await?;
                 ("removed", format!("{} is removed. Stop it for good: a start makes it join.", target.node))
+            }
+            Command::RotateKey => {
+                client.rotate_key().await?;
+                ("rotated", "The key is replaced. Transactions that were open have been aborted.".into())
             }
             Command::Wait { controllers } => {
                 client.wait_until_whole(*controllers, show_progress).await?;

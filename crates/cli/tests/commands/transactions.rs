@@ -70,3 +70,13 @@ async fn a_group_shows_its_members_and_position_and_is_deleted_only_when_empty()
     shell.fails("", "group describe g", "does not exist");
     shell.fails("", "group delete g", "does not exist");
 }
+
+#[test]
+fn rotating_the_key_aborts_an_open_transaction() {
+    let shell = Shell::with_streams(&["s"]);
+    let txn = shell.run("txn begin");
+    shell.pipe("never", &format!("write s --txn {txn}"));
+    shell.run("node rotate-key");
+    shell.fails("", &format!("txn commit {txn}"), "replaced the key");
+    assert_eq!(shell.run("read s"), "");
+}

@@ -230,6 +230,7 @@ impl Scene {
             (Request::of(ListTokens), &[Root]),
             (Request::of(GetQuotas), &[Root]),
             (Request::of(GetUsage), &[Root]),
+            (Request::of(RotateKey { request_id: self.request_id }), &[Root]),
             (
                 Request::of(FreeClient {
                     request_id: self.request_id,

@@ -118,7 +118,7 @@ impl Rules<'_> {
             C::ListStreams(_) | C::ListTxns(_) | C::ListGroups(_) => Ok(()),
             C::NewRequestId(_) => Ok(()),
             C::GetStatus(_) => principal.require_monitor(),
-            C::ChangeNode(_) | C::GetPending(_) | C::GetUsage(_) | C::FreeClient(_) => {
+            C::ChangeNode(_) | C::RotateKey(_) | C::GetPending(_) | C::GetUsage(_) | C::FreeClient(_) => {
                 principal.require_cluster_admin()
             }
             C::Identify(_) | C::GetOwner(_) => Err(Error::Denied("only a node may make this call".into())),

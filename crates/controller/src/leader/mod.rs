@@ -328,6 +328,7 @@ impl Leader {
 
             ControlCall::GetStatus(call) => self.get_status(call),
             ControlCall::ChangeNode(call) => self.change_node(call),
+            ControlCall::RotateKey(call) => self.rotate_key(call),
             ControlCall::GetPending(call) => self.get_pending(call),
             ControlCall::GetUsage(call) => self.get_usage(call),
             ControlCall::FreeClient(call) => self.free_client(call),

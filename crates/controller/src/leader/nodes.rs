@@ -1,4 +1,4 @@
-//! Draining and removing nodes.
+//! Draining and removing nodes, and replacing the key that they share.
 //!
 //! A drain is one flag in the node's record, which owners and the roster follow as they do any change there. It is
 //! only a preference: a draining node is still used when nothing else would do. So what makes a stop safe is not the
@@ -13,13 +13,16 @@ use std::collections::BTreeSet;
 use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
-use anabranch_wire::calls::control::{ChangeNode, GetPending, NodeChange, NodeRole, Pending, RequestId};
+use anabranch_wire::calls::control::{
+    ChangeNode, GetPending, NodeChange, NodeRole, Pending, RequestId, RotateKey,
+};
 use anabranch_wire::rpc::Inbound;
+use anabranch_wire::voucher::VoucherKey;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 
 use super::{Event, Events, Leader, Surroundings, survey_log_servers};
-use crate::state::Subject;
+use crate::state::{PlacementChange, Record, Subject};
 
 /// A request that has been checked against its node's record, and waits to be admitted.
 pub struct Checked {
@@ -79,6 +82,14 @@ impl Leader {
             })
         });
         self.journal.when_confirmed(move || drop(reply.send(admitted.map(|()| is_first))));
+    }
+
+    pub(super) fn rotate_key(&mut self, Inbound { request, responder, .. }: Inbound<RotateKey>) {
+        let change = Record::Placement(PlacementChange::VoucherKey(VoucherKey::draw(&self.around.env)));
+        let outcome = self
+            .require_log()
+            .and_then(|()| self.once(request.request_id, Subject::VoucherKey, |_| Ok(Some(change))));
+        self.journal.answer(responder, outcome);
     }
 
     pub(super) fn get_pending(&mut self, Inbound { request, responder, .. }: Inbound<GetPending>) {

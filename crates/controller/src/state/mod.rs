@@ -149,6 +149,10 @@ impl State {
         match record {
             Record::Clock(clock) => self.clock = clock,
             Record::Placement(change) => {
+                // A receipt that was believed under the old key may have been forged with it.
+                if let PlacementChange::VoucherKey(_) = change {
+                    self.abort_undecided(AbortReason::KeyRotated, |_| true);
+                }
                 self.placement.apply(change, self.clock.uptime);
                 self.placement.seats.keys().for_each(|&container| self.queues.add(container));
             }
@@ -189,7 +193,7 @@ impl State {
                     self.queues.push(container, Order::FreeClient(ClientId::of(&client)));
                 }
                 let owner = Some(client);
-                self.abort_all_of(&owner);
+                self.abort_undecided(AbortReason::ClientFreed, |it| *it == owner);
                 self.free_groups_of(&owner, deletes_groups);
             }
         }

@@ -25,7 +25,7 @@ pub struct Placement {
     pub seats: BTreeMap<ContainerId, Seat>,
     /// The containers over which segments were last spread.
     pub spread_over: Vec<ContainerId>,
-    /// The first leader draws it. It is here because hosts are told it with their containers.
+    /// The first leader draws it, and an administrator can have it drawn again. It is here because hosts are told it with their containers.
     pub voucher_key: Option<VoucherKey>,
 }
 

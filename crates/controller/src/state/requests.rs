@@ -23,6 +23,7 @@ pub enum Subject {
     Group(GroupName, Option<MemberName>),
     Node(NodeRole, NodeName),
     Client(ClientName),
+    VoucherKey,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -331,10 +331,10 @@ impl State {
         self.changes.push(Change::Outcome(txn));
     }
 
-    pub(super) fn abort_all_of(&mut self, owner: &Owner) {
-        let own = self.transactions.open.keys().filter(|txn| self.transactions.owner(**txn) == Some(owner));
-        for txn in own.copied().collect::<Vec<_>>() {
-            self.abort(txn, AbortReason::ClientFreed);
+    pub(super) fn abort_undecided(&mut self, reason: AbortReason, of: impl Fn(&Owner) -> bool) {
+        let meant = self.transactions.open.keys().filter(|txn| of(&self.transactions.bill(**txn).owner));
+        for txn in meant.copied().collect::<Vec<_>>() {
+            self.abort(txn, reason);
         }
     }
 

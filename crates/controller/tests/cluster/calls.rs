@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anabranch_client::ReadOptions;
 use anabranch_model::{AbortReason, Autoscale, Error, Retention, StreamSettings};
-use anabranch_wire::calls::control::{ScalePlan, TxnStatus};
+use anabranch_wire::calls::control::{Commit, HandIn, RotateKey, ScalePlan, TxnStatus};
 use anabranch_world::Conditions;
 
 use crate::cluster::*;
@@ -42,6 +42,36 @@ fn false_receipt_is_refused_whether_or_not_its_segment_has_been_sealed() {
             assert_eq!(contents(&stream).await, [].into());
         });
     }
+}
+
+#[test]
+fn rotated_key_voids_undecided_receipts_once_and_outlives_the_leader() {
+    run(1, 2, async |cluster @ Cluster { world, client }| {
+        let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
+        let prepare = async || one_event(cluster, &stream, ONE_EVENT_BYTES).await;
+        let (decided, handed_in, unsent) = (prepare().await, prepare().await, prepare().await);
+        let (old, Commit { txn, receipt, voucher }) = (cluster.leader().await, handed_in.clone());
+        let leader = cluster.peer(&old);
+        leader.call(&HandIn { txn, receipt: receipt.unwrap(), voucher }).await.unwrap();
+        let first = leader.call(&decided).await.unwrap();
+
+        let rotate = RotateKey { request_id: client.request_id().await.unwrap() };
+        leader.call(&rotate).await.unwrap();
+        for commit @ Commit { txn, .. } in [&handed_in, &unsent] {
+            assert_eq!(
+                leader.call(commit).await,
+                Err(Error::Aborted { txn: *txn, reason: AbortReason::KeyRotated })
+            );
+        }
+        world.sleep(SECOND).await;
+        let redone = prepare().await;
+        old.crash();
+        cluster.until(async || cluster.leader().await != old).await;
+        let leader = cluster.peer(&cluster.leader().await);
+        cluster.until(async || leader.call(&rotate).await.is_ok()).await;
+        let second = leader.call(&redone).await.unwrap();
+        assert_eq!(contents(&stream).await, [(first, 1), (second, 1)].into());
+    });
 }
 
 #[test]

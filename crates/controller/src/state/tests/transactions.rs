@@ -1,4 +1,5 @@
 use super::*;
+use crate::state::PlacementChange;
 
 fn two_segments() -> (Story, Segment, Segment) {
     let mut story = Story::default();
@@ -162,6 +163,14 @@ fn garbage_receipts_reach_no_container() {
     assert!(matches!(story.hand_in(stranger, &[(left, 10)], &[]), Err(Error::Invalid(_))));
     assert_eq!(story.commit(writer, &[(left, 0)], &[]), Ok(CommitNumber(1)));
     assert!(story.lengths.is_empty());
+}
+
+#[test]
+fn voucher_made_with_a_replaced_key_is_false() {
+    let (mut story, left, _) = two_segments();
+    story.apply(Record::Placement(PlacementChange::VoucherKey(codec::decode(&[1, 2]).unwrap())));
+    let forger = story.begin();
+    assert_eq!(story.commit(forger, &[(left, 10)], &[]), aborted(forger, AbortReason::FalseReceipt));
 }
 
 #[test]

@@ -62,6 +62,7 @@ crate::service! {
         62: GetPending -> Pending,
         63: GetUsage -> ClusterUsage,
         64: FreeClient -> (),
+        65: RotateKey -> (),
 
         80: Identify -> Identified,
         81: GetOwner -> Option<ClientName>,

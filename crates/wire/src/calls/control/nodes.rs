@@ -52,3 +52,9 @@ pub struct GetPending {
     /// How many should be leading or standing by.
     pub controllers: u32,
 }
+
+/// Replaces the key that hosts make vouchers with, and aborts every transaction that is undecided.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RotateKey {
+    pub request_id: RequestId,
+}
