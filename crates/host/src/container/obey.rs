@@ -72,15 +72,22 @@ fn carry_out(core: &mut Core, order: Order) {
         Order::Seal { segment, .. } => vec![*segment],
         _ => Vec::new(),
     };
-    let ends_segments = matches!(order, Order::Seal { .. } | Order::Delete { .. });
+    let deleted = match order {
+        Order::Delete { stream } => core.state().segments_of(stream).to_vec(),
+        _ => Vec::new(),
+    };
+    let (seals, scans) = (matches!(order, Order::Seal { .. }), matches!(order, Order::FreeClient(_)));
     let frees_room = matches!(order, Order::Delete { .. } | Order::FreeClient(_));
     let lsn = core.propose(Record::Order(order), if frees_room { Urgency::Relief } else { Urgency::Control });
-    if frees_room {
+    if scans {
         core.note_scan();
     }
     grown.dedup();
     grown.into_iter().for_each(|segment| core.reveal(segment, lsn));
-    if ends_segments {
-        core.forget_ended_segments();
+    if !deleted.is_empty() {
+        core.forget_deleted_segments(&deleted);
+    }
+    if seals {
+        core.forget_sealed_segments();
     }
 }

@@ -78,9 +78,9 @@ impl Tails {
         self.visible.values().for_each(|watched| watched.changed.notify_waiters());
     }
 
-    pub fn drop_deleted(&mut self, state: &State) {
-        let deleted = self.visible.extract_if(|id, _| state.segment(*id).is_err());
-        deleted.for_each(|(_, watched)| watched.changed.notify_waiters());
-        self.coming.retain(|(_, id, _)| state.segment(*id).is_ok());
+    /// `deleted` must be in order.
+    pub fn drop_deleted(&mut self, deleted: &[SegmentId]) {
+        deleted.iter().filter_map(|id| self.visible.remove(id)).for_each(|it| it.changed.notify_waiters());
+        self.coming.retain(|(_, id, _)| deleted.binary_search(id).is_err());
     }
 }

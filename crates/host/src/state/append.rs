@@ -75,7 +75,7 @@ impl State {
     /// that each hold a part of the room.
     pub fn require_room_for_shadow(&self, append: &Append, limits: &Limits) -> Result<()> {
         let Some((shadow, _)) = append.shadow() else { return Ok(()) };
-        let found = self.shadows.get(&shadow);
+        let found = self.shadows.get(&shadow.into());
         if found.is_some_and(|shadow| weight_once_longer(self.runs.get(shadow.run)) <= shadow.weight) {
             return Ok(());
         }
@@ -195,7 +195,7 @@ impl State {
     }
 
     fn grow_shadow(&mut self, id: ShadowId, client: ClientId) -> RunId {
-        let shadow = self.shadows.entry(id).or_insert_with(|| {
+        let shadow = self.shadows.entry(id.into()).or_insert_with(|| {
             let stream = if id.is_detour() { DETOURS } else { self.segments[&id.origin].stream };
             Shadow { client, weight: 0, run: self.runs.create(stream, id.origin) }
         });
@@ -207,7 +207,7 @@ impl State {
 
     /// What a participant has written for a segment, if it has written anything and it has not been merged.
     pub fn shadow(&self, shadow: ShadowId) -> Option<&Run> {
-        self.shadows.get(&shadow).map(|shadow| self.runs.get(shadow.run))
+        self.shadows.get(&shadow.into()).map(|shadow| self.runs.get(shadow.run))
     }
 }
 

@@ -4,6 +4,9 @@
 //! detour or from the shadow of a segment that has been replaced. All waiting pieces are pulled at once. Whatever the
 //! controller ordered later for the same segment waits behind them, and no other segment waits at all.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use anabranch_ledger::BodyPlace;
 use anabranch_model::{
     CommitNumber, ContainerId, Offset, OrderNumber, Segment, SegmentId, ShadowId, StreamId,
@@ -84,7 +87,7 @@ impl State {
     fn take_piece(&mut self, piece: &Piece, index: u32) -> RunId {
         let &Piece { segment, shadow, holder, length } = piece;
         if piece.is_in_place() && self.shadow(shadow).is_some_and(|run| run.length >= length.0) {
-            let shadow = self.shadows.remove(&shadow).expect("it was just found");
+            let shadow = self.shadows.remove(&shadow.into()).expect("it was just found");
             self.shadows_held.change(shadow.client, shadow.weight, 0);
             self.runs.cut_to(shadow.run, length.0);
             return shadow.run;
@@ -121,7 +124,7 @@ impl State {
     }
 
     fn first_step(&self, segment: SegmentId) -> Option<(OrderNumber, &Step)> {
-        let mut steps = self.steps.range((segment, OrderNumber(0))..(segment.next(), OrderNumber(0)));
+        let mut steps = self.steps.range(steps_of(segment));
         steps.next().map(|(&(_, order), step)| (order, step))
     }
 
@@ -162,14 +165,27 @@ impl State {
 
     /// Drops the waiting steps of a stream that is being deleted, since their holders may have deleted it already.
     pub(super) fn cancel_steps(&mut self, stream: StreamId) {
-        self.pulls.retain(|_, pull| self.segments[&pull.segment].stream != stream);
-        let cancelled = self.steps.extract_if(.., |(segment, _), _| self.segments[segment].stream == stream);
-        for (_, step) in cancelled {
-            if let Step::Merge { runs, .. } = step {
-                runs.into_iter().for_each(|run| self.runs.remove(run));
+        let mut merges = BTreeSet::new();
+        for &segment in self.segments_by_stream.get(&stream).into_iter().flatten() {
+            for ((_, order), step) in self.steps.extract_if(steps_of(segment), |_, _| true) {
+                if let Step::Merge { runs, .. } = step {
+                    runs.into_iter().for_each(|run| self.runs.remove(run));
+                    merges.insert(order);
+                }
+            }
+        }
+        // A merge order is for one stream, so all its pulls go.
+        for holder in self.holders() {
+            let first_of = |order| PieceId { holder, order, index: 0 };
+            for &order in &merges {
+                self.pulls.extract_if(first_of(order)..first_of(order.next()), |_, _| true).for_each(drop);
             }
         }
     }
+}
+
+fn steps_of(segment: SegmentId) -> Range<(SegmentId, OrderNumber)> {
+    (segment, OrderNumber(0))..(segment.next(), OrderNumber(0))
 }
 
 fn first_piece_of(holder: ContainerId) -> PieceId {

@@ -22,8 +22,8 @@ use std::sync::Arc;
 use anabranch_ledger::{BodyPlace, Machine};
 use anabranch_model::formats::CONTAINER_LOG;
 use anabranch_model::{
-    ClientId, Error, Offset, OrderNumber, Resource, Result, SegmentId, ShadowId, StreamId, Timestamp, Usage,
-    WriterName,
+    ClientId, Error, Offset, OrderNumber, Participant, Resource, Result, SegmentId, ShadowId, ShadowPart,
+    StreamId, Timestamp, TxnId, Usage, WriterName,
 };
 use anabranch_wire::calls::events::{PieceId, WriterChange};
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
@@ -49,9 +49,10 @@ pub(crate) const DETOURS: StreamId = StreamId(0);
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {
     segments: BTreeMap<SegmentId, SegmentState>,
+    segments_by_stream: BTreeMap<StreamId, Vec<SegmentId>>,
     /// Segments are created in order, so a lower id that is not here has been deleted.
     newest_segment: Option<SegmentId>,
-    shadows: BTreeMap<ShadowId, Shadow>,
+    shadows: BTreeMap<ShadowKey, Shadow>,
     shadows_held: Holdings,
     open_transactions: Arc<OpenTransactions>,
     runs: Runs,
@@ -66,6 +67,22 @@ pub(crate) struct State {
     closed: BTreeMap<StreamId, BTreeSet<SegmentId>>,
     /// Orders' results, until the controller has logged them.
     lengths: VecDeque<(OrderNumber, SegmentId, Offset)>,
+}
+
+/// A shadow's id, in an order that keeps those of each segment together.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct ShadowKey {
+    /// First, since detours do not go with their stream.
+    part: ShadowPart,
+    origin: SegmentId,
+    txn: TxnId,
+    participant: Participant,
+}
+
+impl From<ShadowId> for ShadowKey {
+    fn from(ShadowId { txn, origin, participant, part }: ShadowId) -> Self {
+        Self { part, origin, txn, participant }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -157,6 +174,10 @@ impl State {
 
     pub fn segments(&self) -> impl Iterator<Item = (SegmentId, &SegmentState)> {
         self.segments.iter().map(|(id, segment)| (*id, segment))
+    }
+
+    pub fn segments_of(&self, stream: StreamId) -> &[SegmentId] {
+        self.segments_by_stream.get(&stream).map_or(&[], Vec::as_slice)
     }
 
     pub fn shelves(&self) -> &BTreeMap<StreamId, Shelf> {

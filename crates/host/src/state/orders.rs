@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anabranch_model::{OrderNumber, StreamId};
 use anabranch_wire::calls::orders::{Obeyed, OpenTransactions, Order};
 
-use super::{SegmentState, State, Step};
+use super::{SegmentState, ShadowKey, State, Step};
 
 impl State {
     pub fn obeyed(&self) -> OrderNumber {
@@ -38,6 +38,7 @@ impl State {
                 assert!(Some(segment.id) > self.newest_segment, "segments are created in order");
                 self.newest_segment = Some(segment.id);
                 self.segments.insert(segment.id, SegmentState::new(stream, segment));
+                self.segments_by_stream.entry(stream).or_default().push(segment.id);
                 self.shelves.entry(stream).or_default();
                 if !is_open {
                     self.closed.entry(stream).or_default().insert(segment.id);
@@ -67,14 +68,16 @@ impl State {
         self.open_transactions = open;
     }
 
+    /// It looks at nothing of another stream's, since one client's deletions must not hold up everyone's commits.
     fn delete(&mut self, stream: StreamId) {
         self.cancel_steps(stream);
         self.closed.remove(&stream);
-        let shadows = self.shadows.extract_if(.., |_, shadow| self.runs.get(shadow.run).stream == stream);
-        let shadows: Vec<_> = shadows.collect();
-        shadows.into_iter().for_each(|(_, shadow)| shadow.discard(&mut self.runs, &mut self.shadows_held));
-        let segments = self.segments.extract_if(.., |_, segment| segment.stream == stream);
-        segments.for_each(|(_, segment)| segment.delete(&mut self.runs));
+        let first_of = |origin| ShadowKey { origin, ..ShadowKey::default() };
+        for id in self.segments_by_stream.remove(&stream).unwrap_or_default() {
+            let shadows = self.shadows.extract_if(first_of(id)..first_of(id.next()), |_, _| true);
+            shadows.for_each(|(_, shadow)| shadow.discard(&mut self.runs, &mut self.shadows_held));
+            self.segments.remove(&id).expect(ORDERED).delete(&mut self.runs);
+        }
         self.shelves.remove(&stream);
         self.marks.drop_stream(stream);
     }

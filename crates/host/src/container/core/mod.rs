@@ -183,13 +183,19 @@ impl Core {
         self.tails.expect(lsn, segment, self.machine.state());
     }
 
-    /// Drops what was kept beside the state for segments that have been sealed or deleted.
-    pub fn forget_ended_segments(&mut self) {
+    /// Drops what was kept beside the state for segments that have been sealed.
+    pub fn forget_sealed_segments(&mut self) {
         let state = self.machine.state();
         let ended =
             self.loads.extract_if(|id, _| !state.segment(*id).is_ok_and(|segment| !segment.is_sealed()));
         self.ended_loads = ended.fold(self.ended_loads, |sum, (_, load)| Load::add_to(sum, &load));
-        self.tails.drop_deleted(state);
+    }
+
+    /// The same for these, which have been deleted.
+    pub fn forget_deleted_segments(&mut self, deleted: &[SegmentId]) {
+        let ended = deleted.iter().filter_map(|id| self.loads.remove(id));
+        self.ended_loads = ended.fold(self.ended_loads, |sum, load| Load::add_to(sum, &load));
+        self.tails.drop_deleted(deleted);
     }
 
     pub fn barrier(&mut self, urgency: Urgency) -> oneshot::Receiver<()> {

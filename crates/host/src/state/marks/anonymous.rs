@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use anabranch_model::{CallerId, ClientId, SegmentId, Sequence, StreamId, Timestamp, TokenId};
 use anabranch_wire::calls::events::Sequenced;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::by_stream::ByStream;
 use super::{MarkUpdate, WriterMarks};
 use crate::state::holdings::{Holdings, Limit};
 
@@ -35,7 +35,7 @@ pub(crate) struct AnonymousWriters {
 
 #[derive(Default, Serialize, Deserialize)]
 struct TokenWriters {
-    writers: FxHashMap<Key, Writer>,
+    writers: ByStream<[u8; 16], Writer>,
     weight: u64,
     /// The newest stamp of any writer that has been dropped.
     forgotten: Option<Timestamp>,
@@ -143,8 +143,15 @@ impl AnonymousWriters {
 
     pub(in crate::state) fn expire(&mut self, Expiry { caller, through }: Expiry) {
         let token = self.tokens.get_mut(&caller).expect("an expiry is for a token that has writers");
-        let newest = token.remove(caller, &mut self.held, |_, writer| writer.newest_stamp <= through);
-        token.forgotten = token.forgotten.max(newest);
+        let before = token.weight;
+        token.writers.remove_if(
+            |writer| writer.newest_stamp <= through,
+            |writer| {
+                token.weight -= writer.marks.weight();
+                token.forgotten = token.forgotten.max(Some(writer.newest_stamp));
+            },
+        );
+        self.held.change(caller.client, before, token.weight);
     }
 
     pub(super) fn can_compact(&self, before: Timestamp) -> bool {
@@ -159,7 +166,9 @@ impl AnonymousWriters {
     /// No append to a deleted stream is stored, so `forgotten` need not move.
     pub(super) fn drop_stream(&mut self, stream: StreamId) {
         for (caller, token) in &mut self.tokens {
-            token.remove(*caller, &mut self.held, |(of, _), _| *of == stream);
+            let weight: u64 = token.writers.remove_stream(stream).map(|writer| writer.marks.weight()).sum();
+            token.weight -= weight;
+            self.held.change(caller.client, weight, 0);
         }
     }
 
@@ -175,23 +184,6 @@ impl TokenWriters {
         let stamps =
             self.writers.values().flat_map(|it| repeat_n(it.newest_stamp, it.marks.weight() as usize));
         *stamps.collect::<Vec<_>>().select_nth_unstable((self.weight - keep - 1) as usize).1
-    }
-
-    /// Returns the newest stamp among those removed.
-    fn remove(
-        &mut self,
-        caller: CallerId,
-        held: &mut Holdings,
-        goes: impl Fn(&Key, &Writer) -> bool,
-    ) -> Option<Timestamp> {
-        let (before, mut newest) = (self.weight, None);
-        for (_, writer) in self.writers.extract_if(|key, writer| goes(key, writer)) {
-            self.weight -= writer.marks.weight();
-            newest = newest.max(Some(writer.newest_stamp));
-        }
-        self.writers.shrink_to(2 * self.writers.len());
-        held.change(caller.client, before, self.weight);
-        newest
     }
 
     fn is_spent(&self, before: Timestamp) -> bool {

@@ -6,6 +6,7 @@
 //! Marks cannot be kept for ever. `anonymous` and `named` each say why dropping theirs lets no late copy be stored.
 
 mod anonymous;
+mod by_stream;
 mod named;
 
 use anabranch_model::{CallerId, ClientId, SegmentId, Sequence, StreamId, Timestamp, WriterId};

@@ -10,9 +10,9 @@ use anabranch_model::{
     ClientId, Error, Result, SegmentId, Sequence, StreamId, WriterGeneration, WriterName, WritersRevision,
 };
 use anabranch_wire::calls::events::{Registration, Sequenced, WriterChange};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::by_stream::ByStream;
 use super::{MarkUpdate, WriterMarks};
 use crate::state::holdings::{Holdings, Limit};
 
@@ -20,7 +20,7 @@ type Key = (StreamId, WriterName);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct NamedWriters {
-    writers: FxHashMap<Key, Writer>,
+    writers: ByStream<WriterName, Writer>,
     held: Holdings,
     revision: WritersRevision,
     /// When a name was last forgotten, for each client and each first byte of a name. That takes little room, and yet a
@@ -96,7 +96,7 @@ impl NamedWriters {
                 is_meant.then(|| self.writers.remove(&key)).flatten()
             }
         };
-        dropped.inspect(|writer| self.held.change(writer.client, writer.marks.weight(), 0));
+        dropped.inspect(|writer| writer.release(&mut self.held));
     }
 
     pub(super) fn update(&mut self, key: Key, segment: SegmentId, update: &MarkUpdate) {
@@ -116,18 +116,18 @@ impl NamedWriters {
     }
 
     pub(super) fn drop_stream(&mut self, stream: StreamId) {
-        self.remove(|(of, _), _| *of == stream);
+        self.writers.remove_stream(stream).for_each(|writer| writer.release(&mut self.held));
     }
 
     pub(super) fn drop_client(&mut self, client: ClientId) {
-        self.remove(|_, writer| writer.client == client);
+        self.writers.remove_if(|writer| writer.client == client, |writer| writer.release(&mut self.held));
         self.revision = self.revision.next();
         self.forgotten_at.extend((0..=u8::MAX).map(|byte| ((client, byte), self.revision)));
     }
+}
 
-    fn remove(&mut self, goes: impl Fn(&Key, &Writer) -> bool) {
-        for (_, writer) in self.writers.extract_if(|key, writer| goes(key, writer)) {
-            self.held.change(writer.client, writer.marks.weight(), 0);
-        }
+impl Writer {
+    fn release(&self, held: &mut Holdings) {
+        held.change(self.client, self.marks.weight(), 0);
     }
 }

@@ -4,6 +4,7 @@ use anabranch_model::{CommitNumber, OrderNumber, Participant, ShadowId, ShadowPa
 use anabranch_wire::calls::orders::Piece;
 
 use super::layout::{merge, sweep, to_shadow};
+use super::marks::numbered;
 use super::*;
 
 const HOLDER: ContainerId = ContainerId(7);
@@ -95,4 +96,26 @@ fn deletion_cancels_what_waits_and_frees_what_was_pulled() {
     let results = bench.state.results();
     assert!(results.waiting.is_empty() && results.lengths.is_empty() && bench.state.holders().is_empty());
     assert_eq!(bench.state.runs().logged_extents(), 0);
+}
+
+#[test]
+fn deletion_does_not_look_at_what_other_streams_hold() {
+    let (mut bench, doomed) = (Bench::with_segments(1), StreamId(2));
+    let segment = Segment { id: SegmentId(2), container: ContainerId(0), range: KeyRange::ALL };
+    bench.order(Order::Create { stream: doomed, segment, is_open: true });
+    for segment in [1, 2] {
+        bench.append(segment, to_shadow(9, 0), &event(b"hidden")).unwrap();
+        bench.append(segment, numbered(1, 0, 1..=1, 1), &event(b"plain")).unwrap();
+        bench.order(merge_of_detour(segment, segment, 100));
+    }
+
+    // Whatever asked which stream a shadow, a step or a pull belongs to would now panic.
+    let State { segments, shadows, runs, .. } = &mut bench.state;
+    segments.remove(&SegmentId(1));
+    runs.remove(shadows.values().next().unwrap().run);
+    bench.order(Order::Delete { stream: doomed });
+
+    let State { shadows, steps, pulls, marks, .. } = &bench.state;
+    assert_eq!([shadows.len(), steps.len(), pulls.len(), marks.anonymous.held().total() as usize], [1; 4]);
+    assert_eq!(bench.state.results().waiting, [OrderNumber(3)]);
 }
