@@ -99,7 +99,7 @@ fn scales_without_pause_and_commits_with_pulls_do_not_starve_each_other() {
             );
         }
         assert!(tills.audit().await < SECOND / 2);
-        assert!(world.count("seal_awaited_pulls") > 0);
+        assert!(world.count("pieces_pulled") > 0);
     });
 }
 

@@ -3,13 +3,15 @@
 use std::time::{Duration, Instant};
 
 use anabranch_client::{Event, Stream, Timestamp};
-use anabranch_model::{CallerId, Offset, Participant};
+use anabranch_model::{CallerId, Offset, Participant, Result};
 use anabranch_sim::pipeline::Tuning;
+use anabranch_wire::calls::control::FreeClient;
 use anabranch_wire::calls::events::{Append, MAX_CALL_ITEMS, Outcome, Source, Write};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 use futures::future::{try_join, try_join_all};
 
+use crate::raw::call;
 use crate::rig::{AGES, Rig};
 
 const STREAMS: usize = 1000;
@@ -54,20 +56,36 @@ fn a_round_of_collection_goes_through_the_container_once() {
     });
 }
 
-#[test]
-fn a_run_of_deletions_is_taken_in_pieces_and_is_not_left_for_a_takeover_to_replay() {
+/// Runs a hundred orders beside a commit. Gives how many snapshots were taken meanwhile.
+fn snapshots_during(orders: impl AsyncFn(&Rig, &Stream) -> Result<()>) -> u64 {
+    let mut snapshots = 0;
     World::run(0, async |world| {
         let mut tuning = Tuning::default();
         tuning.host.time_slice = Duration::ZERO;
         let (rig, streams) = crowded(&world, tuning).await;
         let mut transaction = rig.begin_filled(AGES, 100).await;
         let counts = || ["orders_ran_out_of_time", "snapshot_taken"].map(|event| world.count(event));
-        let (before, deletions) = (counts(), try_join_all(streams[..100].iter().map(Stream::delete)));
-        rig.deployment
-            .finish("deletions and a commit", try_join(deletions, rig.commit(&mut transaction)))
-            .await;
+        let (before, orders) = (counts(), try_join_all(streams[..100].iter().map(|it| orders(&rig, it))));
+        rig.deployment.finish("orders and a commit", try_join(orders, rig.commit(&mut transaction))).await;
         let after = counts();
-        assert!(after[0] - before[0] >= 100 && after[1] - before[1] >= 4, "{before:?} {after:?}");
+        assert!(after[0] - before[0] >= 100, "{before:?} {after:?}");
         assert_eq!(rig.audit().await, 100);
+        snapshots = after[1] - before[1];
     });
+    snapshots
+}
+
+#[test]
+fn a_run_of_deletions_is_taken_in_pieces_and_costs_no_snapshots_of_what_others_hold() {
+    let snapshots = snapshots_during(async |_, stream| stream.delete().await);
+    assert!(snapshots < 4, "{snapshots}");
+}
+
+#[test]
+fn a_run_of_orders_to_free_clients_is_taken_in_pieces_and_is_not_left_for_a_takeover_to_replay() {
+    let snapshots = snapshots_during(async |rig, stream| {
+        let (request_id, client) = (rig.client.request_id().await?, stream.name().to_string().parse()?);
+        call(rig, &FreeClient { request_id, client, tokens: 0, deletes_groups: false }).await
+    });
+    assert!(snapshots >= 4, "{snapshots}");
 }
