@@ -149,7 +149,7 @@ The figures are from real processes of a development build.
 
 - A client that knew another's request id could use it first. The owner's request was then answered as a repeat, with success, and did nothing. Ids travel in URLs, and their random part came from a generator that is not cryptographic. Each client's ids are now its own. `a_request_id_that_another_client_has_used_first_is_not_taken_for_a_repeat`. No test had given one id to two clients.
 - A client with any right to a stream could keep its writers from following a scale, by asking for an epoch that never comes. Its call was the one that the host shared among all who asked. The host now chooses what to ask. `callers_that_wait_for_an_epoch_that_never_comes_keep_no_writer_from_following_a_scale`. The same cache kept deleted streams' maps for ever, charged to no one; `a_host_does_not_keep_the_map_of_a_deleted_stream`. The fuzzer sends such calls, but one at a time, and not while anyone else needs the answer.
-- With 900 streams and 400,000 shadows, well within the quotas, one client had each host that took over its container declared dead in turn, without sending anything more. The collector went through every run once for each stream, for 3.5 s at a time. `a_round_of_collection_goes_through_the_container_once`. Deleting those streams did the same, in the owner and again in each replay. A container now takes its orders in time slices, and takes a snapshot before deletions can make a replay long; `a_run_of_deletions_is_taken_in_pieces_and_is_not_left_for_a_takeover_to_replay`. Each deletion still goes through all the shadows, so commits waited for 29 s. Products of two large things had been looked for in the controller only, and simulated time does not show work.
+- With 900 streams and 400,000 shadows, well within the quotas, one client had each host that took over its container declared dead in turn, without sending anything more. The collector went through every run once for each stream, for 3.5 s at a time. `a_round_of_collection_goes_through_the_container_once`. Deleting those streams did the same, in the owner and again in each replay. A container now takes its orders in time slices, and takes a snapshot before orders that go through all it holds can make a replay long; `a_run_of_orders_to_free_clients_is_taken_in_pieces_and_is_not_left_for_a_takeover_to_replay`. Each deletion still went through all the shadows, so commits waited for 29 s. Shadows are now kept in the order of their segments, and writers stream by stream, so a deletion finds its own without an index to maintain; `deletion_does_not_look_at_what_other_streams_hold`. Products of two large things had been looked for in the controller only, and simulated time does not show work.
 - A client that queued small appends for 990 streams cost the container five takeovers in 16 s, since each append's turn was chosen by looking at every lane. The lanes are now kept in order. `choosing_whose_turn_it_is_does_not_look_at_every_lane`. No test of a throttled container had more than a few streams.
 - One call for the marks in 28 million segments kept a host silent for seconds, and cost it its containers. A client's calls about events are now bounded before they are decoded. `a_call_that_would_keep_a_host_busy_is_refused_and_an_honest_client_sends_none`. The tests of abuse ran on hosts with so little memory that another limit turned such a call away.
 - One client could fill a host's room for calls with idle subscriptions. A client with many connections then had every large call refused, though it held next to nothing, since only each connection's share was looked at. `a_client_within_its_share_of_calls_is_served_however_many_connections_it_has`. In the earlier test the honest client had one connection.

@@ -33,7 +33,7 @@ be part of a cycle, because publication waits only for orders, and those wait fo
 
 Since a scale does not wait for carries, it can make one useless, and a run of scales could do so for ever. So a commit that has
 been overtaken once holds back that stream's next scale, and at publication commits are woken before scales. With the rule
-taken out, `scales_without_pause_and_carrying_commits_do_not_starve_each_other` fails. With it, no transaction takes
+taken out, `scales_without_pause_and_commits_with_pulls_do_not_starve_each_other` fails. With it, no transaction takes
 half a second during 300 scales in a row.
 
 ## What a commit costs
