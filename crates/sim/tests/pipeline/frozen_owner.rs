@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anabranch_client::{Event, Writer};
 use anabranch_model::{
-    CommitNumber, Error, Offset, OrderNumber, Participant, Segment, Sequence, ShadowId, WriterGeneration,
-    WriterId, WriterName, WritersRevision,
+    CommitNumber, Error, Offset, OrderNumber, Participant, Segment, Sequence, ShadowId, ShadowPart,
+    WriterGeneration, WriterId, WriterName, WritersRevision,
 };
 use anabranch_sim::pipeline::{Draft, Tuning};
 use anabranch_wire::calls::control::HostStatus;
@@ -168,10 +168,11 @@ fn an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one(
             .map(|it| it.epoch)
             .max()
             .unwrap();
-        let shadow = ShadowId { txn, origin: segment, participant: Participant(0) };
+        let shadow = ShadowId { txn, origin: segment, participant: Participant(0), part: ShadowPart(0) };
         let merge = Order::Merge {
             commit: CommitNumber(1),
-            pieces: vec![Piece { shadow, segment, length: Offset(1) }],
+            stream: rig.stream.id(),
+            pieces: vec![Piece { shadow, segment, holder: container, length: Offset(1) }],
         };
         // One of these is the next that it expects.
         let obey = Obey {
