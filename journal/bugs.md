@@ -230,7 +230,8 @@ An independent check wrote the simulator's tests of pulls, detours and openings.
   It now forgets it after five seconds. `at_the_bound_on_unmerged_bytes_only_commits_to_that_container_wait_and_logs_stay_within_their_budget`. Wide transactions hide it, since they keep hearing from every container.
 - Seed 195 of `redelivery`, once a new actor had changed what each seed does, found an older bug. While storage was down and the log full, every listing by an administrator took a little of the log servers' reserve,
   until a new leader had no room for its takeover and the cluster was stopped for good. Administrators now get half of the reserve. `an_administrator_gets_through_when_only_the_log_servers_reserve_is_left`
-  had tested that they get in, and not what they leave.
+  had tested that they get in, and not what they leave. That was not enough: their calls then piled up as one entry each, and the next placement carried 161 of them into the other half.
+  So a log that is far behind now gets no more entries, and calls share its open batch. Only that seed guards this second rule.
 
 A piece whose object cannot be *found* is not given up, though a damaged one is. Storage that is mounted wrongly says "not found" too, and a loss marker cannot be taken back.
 So that merge waits, and is named as overdue, until the object is put back or the stream is deleted. `a_piece_whose_object_cannot_be_found_waits_until_that_is_put_back`.

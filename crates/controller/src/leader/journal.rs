@@ -38,6 +38,8 @@ pub struct Journal {
     placed: bool,
     /// An administrator is waiting for the entries before this.
     administrator_awaits: Option<Lsn>,
+    /// The latest entry to be given the reserve for an administrator is before this.
+    reserve_used: Lsn,
     held: VecDeque<(Lsn, Answer)>,
     /// When the log last moved on, or had nothing to do, and how far it had got.
     moved: (Instant, Lsn),
@@ -55,6 +57,7 @@ impl Journal {
             urgent: false,
             placed: false,
             administrator_awaits: None,
+            reserve_used: durable,
             held,
             moved: (now, durable),
         }
@@ -122,9 +125,10 @@ impl Journal {
 
     /// For a log that has stalled. Returns whether it did.
     pub fn use_reserve_if_allowed(&mut self) -> bool {
-        let is_allowed = self.administrator_awaits.take().is_some_and(|lsn| lsn > self.durable());
+        let is_allowed = self.reserve_used <= self.durable()
+            && self.administrator_awaits.take().is_some_and(|lsn| lsn > self.durable());
         if is_allowed {
-            self.replicated.barrier_at(Urgency::Administration);
+            self.reserve_used = self.replicated.barrier_at(Urgency::Administration).next();
             self.urgent = true;
         }
         is_allowed
@@ -136,7 +140,14 @@ impl Journal {
     }
 
     /// Sends the open batch if that is due, or says when it will be.
+    ///
+    /// A log that is far behind gets no more entries that it cannot take, because the next placement would carry them
+    /// all into the servers' reserve. Calls share the open batch meanwhile.
     pub fn flush(&mut self, now: Instant) -> Option<Instant> {
+        let may_use_reserve = self.placed || self.reserve_used > self.replicated.log().next();
+        if !may_use_reserve && self.require_room().is_err() {
+            return None;
+        }
         let wait = self.pace.wait_until(now).filter(|_| self.urgent);
         if self.urgent && wait.is_none() {
             self.urgent = false;
