@@ -235,3 +235,14 @@ An independent check wrote the simulator's tests of pulls, detours and openings.
 
 A piece whose object cannot be *found* is not given up, though a damaged one is. Storage that is mounted wrongly says "not found" too, and a loss marker cannot be taken back.
 So that merge waits, and is named as overdue, until the object is put back or the stream is deleted. `a_piece_whose_object_cannot_be_found_waits_until_that_is_put_back`.
+
+A second independent check asked what a pull that takes long, because it is huge or its source cannot be read, does to the rest of its container. Every earlier test of a stuck pull had one stream.
+
+- The container kept the result of every later cut and seal, of any stream, in its snapshot and in each answer to the controller, since it could only be told "all up to this order". Anyone who may take cuts could have made
+  that answer too large to send. The orders are now named one by one. `a_container_keeps_no_results_of_later_cuts_for_as_long_as_a_pull_takes`.
+- One transaction with 1 GiB to pull stopped the commits of every stream in the container until it was merged, and a million pieces stopped their cuts and scales too. A full queue now holds back only the streams that have
+  an even share of it. `a_stream_that_has_reached_the_bound_on_unmerged_bytes_holds_up_no_other_streams_commits`.
+- Each call to a holder began with the oldest pieces, so one huge piece, or 512 that could not be read, held up every stream's pulls from there. The streams now take turns.
+  `more_unreadable_pieces_than_a_call_can_ask_for_hold_up_no_other_streams_pulls`.
+- When a reply was nearly full and the rest of a shadow had no events for the puller, the holder went through all of it, an event at a time and without yielding its thread.
+  A call now makes 16 reads of a piece at most. `a_holder_does_not_search_a_whole_shadow_at_one_go_for_keys_that_are_not_in_it`.

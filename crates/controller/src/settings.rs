@@ -83,6 +83,7 @@ pub struct Limits {
     /// Orders and their pieces in one container's queue. Past this, whatever would add to it must try again.
     pub queue_weight: usize,
     /// What has been committed to one container, and not merged. Past this, or `queue_weight`, commits to it wait.
+    /// Both hold back only the streams that have an even share of them.
     pub unmerged_bytes: u64,
     /// Orders and their pieces in one call. A larger order goes alone.
     pub batch_weight: usize,

@@ -8,9 +8,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Address, CallerId, ContainerId, Error, LOSS_MARKER, Result};
+use anabranch_model::{Address, CallerId, ContainerId, Error, LOSS_MARKER, Result, SegmentId, StreamId};
 use anabranch_platform::Backoff;
-use anabranch_wire::calls::events::{Append, Outcome, Pull, Pulled, Source};
+use anabranch_wire::calls::events::{Append, Outcome, PieceId, Pull, Pulled, ShadowRange, Source};
 use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -42,13 +42,20 @@ impl Host {
     }
 
     /// After a failure it goes through another host, since only the link between these two may be broken.
+    ///
+    /// The streams take turns to come first in a call, since one's pieces may be huge, or may not be readable at all.
     async fn pull_all_from(self: &Arc<Self>, holder: ContainerId, container: &Container) {
         let (mut relay, mut room_bytes, mut backoff) = (None, u64::MAX, Backoff::default());
+        let mut first = StreamId(0);
         while let holders = container.inspect(State::holders)
             && holders.contains(&holder)
         {
             let share_bytes = (self.settings.bulk_window_bytes / holders.len() as u64).max(LEAST_CALL_BYTES);
-            match self.pull_once(holder, relay.as_ref(), container, share_bytes.min(room_bytes)).await {
+            let pieces = container
+                .inspect(|state| Vec::from_iter(state.pulls_from(holder, first).take(PIECES_PER_CALL)));
+            first = pieces.first().map_or(first, |(piece, ..)| piece.stream.next());
+            match self.pull_once(holder, pieces, relay.as_ref(), container, share_bytes.min(room_bytes)).await
+            {
                 Ok(()) => backoff.reset(),
                 Err(error) => {
                     match error {
@@ -66,12 +73,11 @@ impl Host {
     async fn pull_once(
         self: &Arc<Self>,
         holder: ContainerId,
+        pieces: Vec<(PieceId, SegmentId, ShadowRange)>,
         relay: Option<&Address>,
         container: &Container,
         limit_bytes: u64,
     ) -> Result<()> {
-        let pieces =
-            container.inspect(|state| Vec::from_iter(state.pulls_from(holder).take(PIECES_PER_CALL)));
         let ranges = pieces.iter().map(|&(.., range)| range).collect();
         let request = Pull { no_relay: false, container: holder, ranges, limit_bytes: limit_bytes as u32 };
         let (answers, mut body) = match relay {

@@ -41,8 +41,10 @@ impl Leader {
     }
 
     pub(super) fn unblock_commits_if_room(&mut self, container: ContainerId) {
-        if self.state().queues.takes_merges(container, &self.around.settings.limits) {
-            self.unblock_commits(Obstacle::Container(container));
+        let (queues, limits) = (&self.state().queues, &self.around.settings.limits);
+        let has_room = |obstacle: &Obstacle| matches!(*obstacle, Obstacle::Container(it, stream) if it == container && queues.takes_merges(it, stream, limits));
+        for obstacle in Vec::from_iter(self.commits.blocked.keys().copied().filter(has_room)) {
+            self.unblock_commits(obstacle);
         }
     }
 
@@ -69,7 +71,7 @@ impl Leader {
             }
             Err(obstacle) => {
                 self.around.env.count(match obstacle {
-                    Obstacle::Container(_) => "commit_awaited_room",
+                    Obstacle::Container(..) => "commit_awaited_room",
                     Obstacle::Stream(_) => "commit_awaited_seals",
                 });
                 self.commits.blocked.entry(obstacle).or_default().insert(txn);

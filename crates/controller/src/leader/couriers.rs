@@ -3,7 +3,7 @@
 //! A container has few batches out at a time (`Sorties`), so batches grow with load and a dead host holds
 //! up only its own. Only what is durable in the controller's log is sent.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -36,17 +36,20 @@ pub struct Couriers {
 /// What may be sent once every entry before `lsn` is durable.
 struct Horizon {
     lsn: Lsn,
-    /// Each queue's last order, and the last up to which all are complete.
-    queues: Vec<(ContainerId, OrderNumber, OrderNumber)>,
+    /// Each queue's last order, and the complete orders whose results its container still had.
+    queues: Vec<(ContainerId, OrderNumber, Vec<OrderNumber>)>,
     assign: Option<Assign>,
 }
 
 #[derive(Default)]
 struct Courier {
     route: watch::Sender<Route>,
-    /// The last order that may be sent, and the last whose result the container need not keep.
+    /// The last order that may be sent.
     durable: OrderNumber,
-    logged: OrderNumber,
+    /// The orders whose results were in the latest answer, and those whose results the container need not keep. Each is
+    /// named, because an earlier order may wait for a pull for any length of time.
+    reported: BTreeSet<OrderNumber>,
+    logged: Vec<OrderNumber>,
     obeying: Sorties,
     /// The last order in the latest call, and whether that call was too full to take all that was durable.
     sent: OrderNumber,
@@ -81,15 +84,17 @@ impl Couriers {
                 .noted
                 .replace((lsn, placement.version))
                 .is_none_or(|(_, noted)| noted < placement.version);
-            let queues =
-                queues.iter().map(|(container, queue)| (container, queue.last(), queue.obeyed())).collect();
+            let queues = Vec::from_iter(queues.iter().map(|(container, queue)| {
+                let reported = self.couriers.get(&container).into_iter().flat_map(|it| &it.reported);
+                (container, queue.last(), reported.copied().filter(|&it| queue.is_complete(it)).collect())
+            }));
             self.horizons.push_back(Horizon { lsn, queues, assign: is_new.then(|| placement.assign()) });
         }
         let durable = self.horizons.partition_point(|horizon| horizon.lsn <= journal.durable());
         for Horizon { queues, assign, .. } in self.horizons.drain(..durable).collect::<Vec<_>>() {
-            for (container, last, obeyed) in queues {
+            for (container, last, logged) in queues {
                 let courier = self.couriers.entry(container).or_default();
-                (courier.durable, courier.logged) = (last, obeyed);
+                (courier.durable, courier.logged) = (last, logged);
             }
             assign.into_iter().for_each(|assign| self.reroute(assign));
         }
@@ -128,6 +133,7 @@ impl Couriers {
     ) -> (Option<Progress>, Instant) {
         let courier = self.couriers.entry(container).or_default();
         let progress = state.queues.admit_progress(container, answer, courier.durable, &state.streams);
+        courier.reported = answer.lengths.iter().map(|&(order, ..)| order).collect();
         courier.was_in_vain = progress.is_none() && state.queues.accepted(container) < courier.sent;
         (progress, courier.obeying.end(sortie))
     }
@@ -144,7 +150,7 @@ impl Couriers {
                 Some(_) => {
                     let (first, orders) = (queue.accepted().next(), queue.batch(courier.durable, weight));
                     let epoch = state.placement.seats[&container].epoch;
-                    let request = Obey { container, epoch, first, orders, logged: courier.logged };
+                    let request = Obey { container, epoch, first, orders, logged: courier.logged.clone() };
                     courier.obey(&self.around, &self.events, request, now);
                     self.pace.spend(1, now);
                 }

@@ -21,7 +21,11 @@ impl Leader {
         let (in_use, state) = (self.containers_in_use(), self.journal.state());
         let successors =
             self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &in_use)?;
-        state.queues.require_room(successors.iter().map(|site| site.1), &self.around.settings.limits)?;
+        state.queues.require_room(
+            Some(stream),
+            successors.iter().map(|site| site.1),
+            &self.around.settings.limits,
+        )?;
         Ok(Some(Record::PlanScale { stream, request_id, successors }))
     }
 

@@ -74,7 +74,11 @@ impl Leader {
         let ranges = self.state().streams.admit_create(request, &self.around.settings.limits)?;
         self.state().require_room_to_create(request, &self.bounds())?;
         let sites = self.hosts.spread.place(&ranges, &[], &self.containers_in_use())?;
-        self.state().queues.require_room(sites.iter().map(|site| site.1), &self.around.settings.limits)?;
+        self.state().queues.require_room(
+            None,
+            sites.iter().map(|site| site.1),
+            &self.around.settings.limits,
+        )?;
         Ok(Record::CreateStream(request.clone().into(), sites, self.bounds().client()))
     }
 

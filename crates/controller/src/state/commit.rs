@@ -24,8 +24,8 @@ pub(super) const PIECE_BYTES: u64 = 20;
 /// Why a transaction that has all its receipts cannot be decided yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Obstacle {
-    /// It has too much to merge.
-    Container(ContainerId),
+    /// It has too much of this stream to merge.
+    Container(ContainerId, StreamId),
     /// It is about to be sealed, or a position in it cannot be compared until it has been.
     Stream(StreamId),
 }
@@ -187,8 +187,9 @@ impl State {
         {
             return Some(Obstacle::Stream(named.stream.id()));
         }
-        let mut containers = targets.iter().map(|target| target.container);
-        containers.find(|&it| !self.queues.takes_merges(it, &bounds.limits)).map(Obstacle::Container)
+        let stream = named.stream.id();
+        let full = targets.iter().find(|it| !self.queues.takes_merges(it.container, stream, &bounds.limits));
+        full.map(|target| Obstacle::Container(target.container, stream))
     }
 
     pub(super) fn hand_in(&mut self, txn: TxnId, receipt: Receipt) {

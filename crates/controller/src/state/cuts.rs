@@ -91,7 +91,11 @@ impl State {
             if *cuts_under_way >= limits.cuts_under_way {
                 return Err(Error::Unavailable(format!("{cuts_under_way} cuts of {name} are under way")));
             }
-            self.queues.require_room(latest.segments.iter().map(|segment| segment.container), limits)?;
+            self.queues.require_room(
+                Some(stream),
+                latest.segments.iter().map(|segment| segment.container),
+                limits,
+            )?;
         }
         Ok(())
     }

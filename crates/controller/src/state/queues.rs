@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::slice;
 use std::sync::Arc;
 
-use anabranch_model::{ContainerId, Error, Offset, OrderNumber, Result, SegmentId, TxnId};
+use anabranch_model::{ContainerId, Error, Offset, OrderNumber, Result, SegmentId, StreamId, TxnId};
 use anabranch_wire::calls::orders::{Obeyed, OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
 
@@ -24,12 +24,19 @@ pub struct Queue {
     accepted: OrderNumber,
     /// Those that are not complete, each with the bytes that it merges.
     orders: BTreeMap<OrderNumber, (Order, u64)>,
-    weight: usize,
-    unmerged_bytes: u64,
+    total: Backlog,
+    /// Each stream's merges, and all other orders under `None`.
+    by_stream: BTreeMap<Option<StreamId>, Backlog>,
     /// How many transactions had ended when the latest sweep was queued.
     swept: u64,
     /// A sweep is queued. There is never a second, so they cannot pile up for a dead host.
     sweeping: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Backlog {
+    weight: u64,
+    bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +56,10 @@ impl Queue {
     /// Every order up to this one is complete.
     pub fn obeyed(&self) -> OrderNumber {
         self.orders.first_key_value().map_or(self.last, |(first, _)| OrderNumber(first.0 - 1))
+    }
+
+    pub fn is_complete(&self, order: OrderNumber) -> bool {
+        order <= self.accepted && !self.orders.contains_key(&order)
     }
 
     pub fn last(&self) -> OrderNumber {
@@ -77,10 +88,23 @@ impl Queue {
 
     fn push(&mut self, order: Order, bytes: u64) -> OrderNumber {
         self.last = self.last.next();
-        self.weight += weight(&order);
-        self.unmerged_bytes += bytes;
+        for backlog in [&mut self.total, self.by_stream.entry(merged_stream(&order)).or_default()] {
+            backlog.weight += weight(&order) as u64;
+            backlog.bytes += bytes;
+        }
         self.orders.insert(self.last, (order, bytes));
         self.last
+    }
+
+    /// A full queue holds back only those that have an even share of its limit. One stream's pulls can take any time,
+    /// and must not stop the other streams of the container.
+    fn is_full_for(&self, stream: Option<StreamId>, amount: fn(&Backlog) -> u64, limit: u64) -> bool {
+        let has_its_share = |own| amount(own) >= limit / self.by_stream.len() as u64;
+        amount(&self.total) >= limit && self.by_stream.get(&stream).is_some_and(has_its_share)
+    }
+
+    fn has_too_many_orders_for(&self, stream: Option<StreamId>, limits: &Limits) -> bool {
+        self.is_full_for(stream, |it| it.weight, limits.queue_weight as u64)
     }
 
     fn needs_sweep(&self, ended: u64) -> bool {
@@ -98,20 +122,24 @@ impl Queues {
     }
 
     /// A commit of any size is let in below the bound, so none waits for ever.
-    pub fn takes_merges(&self, container: ContainerId, limits: &Limits) -> bool {
-        let is_full =
-            |it: &Queue| it.weight >= limits.queue_weight || it.unmerged_bytes >= limits.unmerged_bytes;
+    pub fn takes_merges(&self, container: ContainerId, stream: StreamId, limits: &Limits) -> bool {
+        let is_full = |queue: &Queue| {
+            queue.has_too_many_orders_for(Some(stream), limits)
+                || queue.is_full_for(Some(stream), |it| it.bytes, limits.unmerged_bytes)
+        };
         !self.0.get(&container).is_some_and(is_full)
     }
 
+    /// For orders other than merges. `stream` is `None` if it is yet to be created.
     pub fn require_room(
         &self,
+        stream: Option<StreamId>,
         containers: impl IntoIterator<Item = ContainerId>,
         limits: &Limits,
     ) -> Result<()> {
-        let full =
-            |container: &_| self.0.get(container).is_some_and(|queue| queue.weight >= limits.queue_weight);
-        match containers.into_iter().find(full) {
+        let is_full =
+            |queue: &Queue| [None, stream].iter().any(|&it| queue.has_too_many_orders_for(it, limits));
+        match containers.into_iter().find(|container| self.0.get(container).is_some_and(is_full)) {
             Some(container) => Err(Error::Unavailable(format!("container {container} is far behind"))),
             None => Ok(()),
         }
@@ -176,8 +204,14 @@ impl Queues {
     pub(super) fn complete(&mut self, container: ContainerId, number: OrderNumber) -> Order {
         let queue = self.0.entry(container).or_default();
         let (order, bytes) = queue.orders.remove(&number).expect("only a queued order is completed");
-        queue.weight -= weight(&order);
-        queue.unmerged_bytes -= bytes;
+        let stream = merged_stream(&order);
+        for backlog in [&mut queue.total, queue.by_stream.entry(stream).or_default()] {
+            backlog.weight -= weight(&order) as u64;
+            backlog.bytes -= bytes;
+        }
+        if queue.by_stream[&stream].weight == 0 {
+            queue.by_stream.remove(&stream);
+        }
         queue.sweeping &= !matches!(order, Order::Sweep(_));
         order
     }
@@ -201,6 +235,10 @@ fn measured(order: &Order) -> &[SegmentId] {
         Order::Measure { segments } => segments,
         _ => &[],
     }
+}
+
+fn merged_stream(order: &Order) -> Option<StreamId> {
+    if let Order::Merge { stream, .. } = order { Some(*stream) } else { None }
 }
 
 fn weight(order: &Order) -> usize {

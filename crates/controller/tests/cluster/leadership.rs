@@ -193,19 +193,18 @@ fn crash_the_leader_at_any_moment(other_calls: usize, in_the_way: bool) -> [u64;
             if in_the_way {
                 cluster.allow_one_merge_at_a_time().await;
             }
-            let prepare = async |name, segments| {
-                let stream = client.create_stream(name, segments, Default::default()).await.unwrap();
+            let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
+            let prepare = async || {
                 let mut transaction = client.begin(60 * SECOND).await.unwrap();
                 for key in 0..KEYS {
                     transaction.write(&stream, [key], b"payment").await.unwrap();
                 }
                 transaction.flush().await.unwrap();
-                (stream, transaction)
+                transaction
             };
-            let (stream, mut transaction) = prepare("payments", 3).await;
-            let mut other = None;
+            let (mut transaction, mut other, mut other_commit) = (prepare().await, None, None);
             if in_the_way {
-                other = Some(prepare("audit", 7).await);
+                other = Some(prepare().await);
                 // Its vouchers must outlive it.
                 world.node(HOSTS[0]).crash();
                 start(world, HOSTS[0]);
@@ -228,20 +227,21 @@ fn crash_the_leader_at_any_moment(other_calls: usize, in_the_way: bool) -> [u64;
                     }
                 };
                 let slow_merging = async {
-                    let Some((audit, other)) = &mut other else { return };
+                    let Some(other) = &mut other else { return };
                     let pause = async {
                         world.node(HOSTS[0]).pause();
                         world.sleep(SECOND / 100).await;
                         world.node(HOSTS[0]).resume();
                     };
                     let (commit, ()) = join(other.commit(), pause).await;
-                    assert_eq!(contents(audit).await, [(commit.unwrap(), KEYS.into())].into());
+                    other_commit = Some(commit.unwrap());
                 };
                 join(join(transaction.commit(), crash), join(others, slow_merging)).await.0
             };
             let (map, (commit, ())) = join(stream.scale(ScalePlan::To(7)), commit_and_crash).await;
             assert_eq!(map.map(|map| (map.epoch.0, map.segments.len())), Ok((1, 7)));
-            assert_eq!(contents(&stream).await, [(commit.unwrap(), KEYS.into())].into());
+            let commits = other_commit.into_iter().chain([commit.unwrap()]);
+            assert_eq!(contents(&stream).await, commits.map(|commit| (commit, KEYS.into())).collect());
             inherited[usize::from(is_from_seals)] += match in_the_way {
                 true => world.count("commit_resumed"),
                 false => u64::from(was_unpulled && world.count("pieces_pulled") > 0),

@@ -33,7 +33,7 @@ impl Container {
         let (env, slice_ends) = (self.env.clone(), self.env.now() + self.settings.time_slice);
         self.merges_accepted.notify_one();
         self.durably(Urgency::Control, move |core| {
-            if core.state().keeps_results_up_to(obey.logged) {
+            if core.state().keeps_results_of(&obey.logged) {
                 core.propose(Record::Logged(obey.logged), Urgency::Control);
             }
             let mut events = Vec::new();

@@ -13,6 +13,9 @@ use bytes::Bytes;
 use super::core::Core;
 use super::{Container, Origin};
 
+/// A shadow of any size may have few events for the puller, and each read is no larger than the room left in the reply.
+const MOST_READS_PER_PIECE: usize = 16;
+
 impl Container {
     pub async fn serve_pull(self: &Arc<Self>, request: &Pull) -> Result<(Vec<Pulled>, Vec<Bytes>)> {
         drop(self.serving()?);
@@ -42,7 +45,10 @@ impl Container {
         body: &mut Vec<Bytes>,
     ) -> Result<(Offset, u64)> {
         let (mut through, mut bytes) = (from, 0);
-        while through < to && bytes < limit_bytes.max(1) {
+        for _ in 0..MOST_READS_PER_PIECE {
+            if through >= to || bytes >= limit_bytes.max(1) {
+                break;
+            }
             let events = match self
                 .read_events(Origin::Shadow(shadow), through..to, limit_bytes - bytes, true)
                 .await

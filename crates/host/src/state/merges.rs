@@ -4,7 +4,6 @@
 //! detour or from the shadow of a segment that has been replaced. All waiting pieces are pulled at once. Whatever the
 //! controller ordered later for the same segment waits behind them, and no other segment waits at all.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anabranch_ledger::BodyPlace;
@@ -55,9 +54,16 @@ impl State {
         std::iter::successors(first_from(ContainerId(0)), |holder| first_from(holder.next())).collect()
     }
 
-    /// What is left to pull from one container, and for which segments, oldest first.
-    pub fn pulls_from(&self, holder: ContainerId) -> impl Iterator<Item = (PieceId, SegmentId, ShadowRange)> {
-        let pulls = self.pulls.range(first_piece_of(holder)..first_piece_of(holder.next()));
+    /// What is left to pull from one container, and for which segments. It goes round the streams from `first` on, and
+    /// gives each one's pieces oldest first.
+    pub fn pulls_from(
+        &self,
+        holder: ContainerId,
+        first: StreamId,
+    ) -> impl Iterator<Item = (PieceId, SegmentId, ShadowRange)> {
+        let start = PieceId { stream: first, ..first_piece_of(holder) };
+        let pulls = self.pulls.range(start..first_piece_of(holder.next()));
+        let pulls = pulls.chain(self.pulls.range(first_piece_of(holder)..start));
         pulls.map(|(&piece, &Pull { segment, shadow, length, done, .. })| {
             (
                 piece,
@@ -92,9 +98,10 @@ impl State {
             self.runs.cut_to(shadow.run, length.0);
             return shadow.run;
         }
-        let run = self.runs.create(self.segments.get(&segment).expect(ORDERED).stream, segment);
+        let stream = self.segments.get(&segment).expect(ORDERED).stream;
+        let run = self.runs.create(stream, segment);
         let pull = Pull { segment, shadow, length, done: Offset(0), run };
-        self.pulls.insert(PieceId { holder, order: self.obeyed, index }, pull);
+        self.pulls.insert(PieceId { holder, stream, order: self.obeyed, index }, pull);
         run
     }
 
@@ -165,21 +172,16 @@ impl State {
 
     /// Drops the waiting steps of a stream that is being deleted, since their holders may have deleted it already.
     pub(super) fn cancel_steps(&mut self, stream: StreamId) {
-        let mut merges = BTreeSet::new();
         for &segment in self.segments_by_stream.get(&stream).into_iter().flatten() {
-            for ((_, order), step) in self.steps.extract_if(steps_of(segment), |_, _| true) {
+            for (_, step) in self.steps.extract_if(steps_of(segment), |_, _| true) {
                 if let Step::Merge { runs, .. } = step {
                     runs.into_iter().for_each(|run| self.runs.remove(run));
-                    merges.insert(order);
                 }
             }
         }
-        // A merge order is for one stream, so all its pulls go.
         for holder in self.holders() {
-            let first_of = |order| PieceId { holder, order, index: 0 };
-            for &order in &merges {
-                self.pulls.extract_if(first_of(order)..first_of(order.next()), |_, _| true).for_each(drop);
-            }
+            let first_of = |stream| PieceId { stream, ..first_piece_of(holder) };
+            self.pulls.extract_if(first_of(stream)..first_of(stream.next()), |_, _| true).for_each(drop);
         }
     }
 }
@@ -189,5 +191,5 @@ fn steps_of(segment: SegmentId) -> Range<(SegmentId, OrderNumber)> {
 }
 
 fn first_piece_of(holder: ContainerId) -> PieceId {
-    PieceId { holder, order: OrderNumber(0), index: 0 }
+    PieceId { holder, stream: StreamId(0), order: OrderNumber(0), index: 0 }
 }

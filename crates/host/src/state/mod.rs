@@ -127,7 +127,7 @@ pub(crate) enum Record {
     /// The next order.
     Order(Order),
     /// The controller has logged the results up to this order.
-    Logged(OrderNumber),
+    Logged(Vec<OrderNumber>),
     Tiered(Tiered),
     Expire(Expiry),
     /// Stops keeping apart the tokens that have no writers, and whose stamps were all earlier than this.
@@ -153,7 +153,7 @@ impl Machine for State {
             Record::Pulled { piece, through } => self.append_pulled(piece, through, body),
             Record::Bypassed { shadow, client, extent } => self.append_bypassed(shadow, client, extent),
             Record::Order(order) => self.obey(order),
-            Record::Logged(logged) => self.lengths.retain(|(order, ..)| *order > logged),
+            Record::Logged(logged) => self.lengths.retain(|(order, ..)| logged.binary_search(order).is_err()),
             Record::Tiered(tiered) => self.note_tiered(&tiered),
             Record::Expire(expiry) => self.marks.anonymous.expire(expiry),
             Record::CompactMarks { before } => self.marks.compact(before),

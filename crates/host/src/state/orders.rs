@@ -13,9 +13,9 @@ impl State {
         self.obeyed
     }
 
-    /// Whether any result up to `logged` is still kept.
-    pub fn keeps_results_up_to(&self, logged: OrderNumber) -> bool {
-        self.lengths.iter().any(|(order, ..)| *order <= logged)
+    /// Whether any result of these orders, which are sorted, is still kept.
+    pub fn keeps_results_of(&self, orders: &[OrderNumber]) -> bool {
+        self.lengths.iter().any(|(order, ..)| orders.binary_search(order).is_ok())
     }
 
     pub fn results(&self) -> Obeyed {

@@ -10,6 +10,7 @@ mod full_queues;
 mod halting;
 mod late_datagrams;
 mod little_room;
+mod long_pulls;
 mod lost_pieces;
 mod lull;
 mod moving_bytes;

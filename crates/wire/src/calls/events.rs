@@ -2,8 +2,8 @@
 
 use anabranch_model::{
     Address, CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, OrderNumber,
-    Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, Timestamp, TxnId, WriterGeneration,
-    WriterId, WriterName, WritersRevision,
+    Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, Timestamp, TxnId,
+    WriterGeneration, WriterId, WriterName, WritersRevision,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,7 @@ pub enum Source {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PieceId {
     pub holder: ContainerId,
+    pub stream: StreamId,
     pub order: OrderNumber,
     pub index: u32,
 }

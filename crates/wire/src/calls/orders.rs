@@ -127,8 +127,8 @@ pub struct Obey {
     pub epoch: OwnerEpoch,
     pub first: OrderNumber,
     pub orders: Vec<Order>,
-    /// The controller's log has the results up to this order, so the container may forget them.
-    pub logged: OrderNumber,
+    /// The controller's log has the results of these orders, which are sorted, so the container may forget them.
+    pub logged: Vec<OrderNumber>,
 }
 
 /// An order cannot be refused. A container *accepts* orders in sequence. A seal, merge, measurement or opening is

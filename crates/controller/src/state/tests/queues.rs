@@ -90,7 +90,7 @@ fn dead_container_holds_up_only_its_own_commits_and_its_queue_is_bounded() {
     assert_eq!(story.status(stuck[0]), TxnStatus::Committing);
 
     let held = story.closed(&[(dead, 10)]);
-    assert_eq!(story.obstacle(held.txn), Some(Obstacle::Container(dead.container)));
+    assert_eq!(story.obstacle(held.txn), Some(Obstacle::Container(dead.container, stream)));
     assert_eq!(story.state.admit_cut(&[stream], &story.bounds()).unwrap_err().kind(), ErrorKind::NotApplied);
     story.obey(dead.container);
     assert_eq!(story.commit(held, &[(dead, 10)], &[]), Ok(CommitNumber(4)));
@@ -150,7 +150,7 @@ fn order_that_waits_is_overtaken_and_is_not_sent_again() {
     assert_eq!([slow, quick].map(|it| story.state.transactions.is_merging(it.txn)), [true, false]);
     assert_eq!(story.queued(CONTAINERS[0]), []);
     let (_, queue) = story.state.queues.iter().next().unwrap();
-    assert_eq!(queue.obeyed(), OrderNumber(2), "the container must keep the results of later orders");
+    assert_eq!(queue.obeyed(), OrderNumber(2), "the container must be asked again");
 
     story.hear(CONTAINERS[0], &complete_through(OrderNumber(4)));
     assert!(!story.state.transactions.is_merging(slow.txn));
@@ -165,8 +165,25 @@ fn commit_of_any_size_is_let_in_below_the_bound_on_unmerged_bytes_and_none_above
     story.decided(&[(behind, 99)]);
     story.decided(&[(behind, 5000)]);
     let (held, free) = (story.closed(&[(behind, 1), (other, 1)]), story.closed(&[(other, 1)]));
-    assert_eq!(story.obstacle(held.txn), Some(Obstacle::Container(behind.container)));
+    assert_eq!(story.obstacle(held.txn), Some(Obstacle::Container(behind.container, stream)));
     assert_eq!(story.obstacle(free.txn), None);
     story.obey(behind.container);
     assert_eq!(story.obstacle(held.txn), None);
+}
+
+#[test]
+fn queue_that_one_stream_has_filled_takes_an_even_share_of_another_streams_orders() {
+    let mut story = Story::default();
+    story.limits.queue_weight = 8;
+    let (payments, audit) = (story.create("payments", 1), story.create("audit", 1));
+    let [hog, other] = [payments, audit].map(|it| [(story.segments(it)[0], 10)]);
+    (0..4).for_each(|_| _ = story.decided(&hog));
+    let may_cut =
+        |story: &Story| [payments, audit].map(|it| story.state.admit_cut(&[it], &story.bounds()).is_ok());
+    assert_eq!(may_cut(&story), [false, true]);
+
+    (0..2).for_each(|_| _ = story.decided(&other));
+    let held = story.closed(&other);
+    assert_eq!(story.obstacle(held.txn), Some(Obstacle::Container(CONTAINERS[0], audit)));
+    assert_eq!(may_cut(&story), [false, false]);
 }

@@ -21,7 +21,7 @@ impl Bench {
     /// What the holder's answer would bring for the transaction's piece.
     fn pulled(&self, txn: u64, events: &[u8]) -> Source {
         let (piece, _, range) =
-            self.state.pulls_from(HOLDER).find(|it| it.2.shadow.txn == TxnId(txn)).unwrap();
+            self.state.pulls_from(HOLDER, STREAM).find(|it| it.2.shadow.txn == TxnId(txn)).unwrap();
         Source::Pulled { piece, from: range.from, to: range.from + events.len() as u64 }
     }
 
