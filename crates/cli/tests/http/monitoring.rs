@@ -161,7 +161,8 @@ fn an_overdue_merge_is_shown_and_holds_up_later_commits_at_the_limit() {
         site.run(prepare).unwrap()
     });
     let other = site.cluster.addresses(Role::Host).swap_remove((owner + 1) % 3);
-    let client = site.run(Client::connect_with(&site.env, &[other.clone()], Default::default())).unwrap();
+    let client =
+        site.run(Client::connect_with(&site.env, std::slice::from_ref(&other), Default::default())).unwrap();
 
     site.host(owner).freeze().unwrap();
     site.run(client.commit(first)).unwrap();
