@@ -232,6 +232,8 @@ An independent check wrote the simulator's tests of pulls, detours and openings.
   until a new leader had no room for its takeover and the cluster was stopped for good. Administrators now get half of the reserve. `an_administrator_gets_through_when_only_the_log_servers_reserve_is_left`
   had tested that they get in, and not what they leave. That was not enough: their calls then piled up as one entry each, and the next placement carried 161 of them into the other half.
   So a log that is far behind now gets no more entries, and calls share its open batch. Only that seed guards this second rule.
+- **Not mended:** seed 30352 of `pipeline` at 122ffc1 stays throttled, and its stage does not catch up in time. After about 490 scales the four snapshots take 115 KB, on log servers of 512 KB that have 254 KB
+  for data. The controller's limit on its state never falls below 512 KB, so it refuses none of those scales. It was one of 4,000 seeds at that commit.
 
 A piece whose object cannot be *found* is not given up, though a damaged one is. Storage that is mounted wrongly says "not found" too, and a loss marker cannot be taken back.
 So that merge waits, and is named as overdue, until the object is put back or the stream is deleted. `a_piece_whose_object_cannot_be_found_waits_until_that_is_put_back`.
