@@ -26,6 +26,8 @@ pub(super) async fn collect(container: Arc<Container>) {
             tracing::warn!(container = %container.id, %error, "cannot collect objects yet");
             container.env.count("collection_failed");
         }
+        (0..container.inspect(|state| state.runs().take_scans()))
+            .for_each(|_| container.env.count("runs_scanned"));
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anabranch_ledger::BodyPlace;
 use anabranch_model::{CommitNumber, Lsn, Offset, SegmentId, StreamId};
@@ -102,6 +103,9 @@ pub(crate) struct Runs {
     runs: FxHashMap<RunId, Run>,
     next: RunId,
     logged_extents: u64,
+    /// How often all of them have been gone through, since this was last asked.
+    #[serde(skip)]
+    scans: AtomicU64,
 }
 
 impl Runs {
@@ -110,12 +114,21 @@ impl Runs {
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Run> {
-        self.runs.values()
+        self.scan().map(|(_, run)| run)
+    }
+
+    pub fn take_scans(&self) -> u64 {
+        self.scans.swap(0, Ordering::Relaxed)
+    }
+
+    fn scan(&self) -> impl Iterator<Item = (&RunId, &Run)> {
+        self.scans.fetch_add(1, Ordering::Relaxed);
+        self.runs.iter()
     }
 
     /// In no fixed order.
     pub fn of_stream(&self, stream: StreamId) -> impl Iterator<Item = (RunId, &Run)> {
-        self.runs.iter().filter(move |(_, run)| run.stream == stream).map(|(id, run)| (*id, run))
+        self.scan().filter(move |(_, run)| run.stream == stream).map(|(id, run)| (*id, run))
     }
 
     pub fn logged_extents(&self) -> u64 {

@@ -1,6 +1,6 @@
 //! One client gives a container many streams and many shadows. No work may cost the product of the two at one go.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_client::{Event, Stream, Timestamp};
 use anabranch_model::{CallerId, Offset, Participant, Result};
@@ -41,18 +41,17 @@ async fn crowded(world: &World, tuning: Tuning) -> (Rig, Vec<Stream>) {
     (rig, streams)
 }
 
-/// These rounds take a second or two in all. With a pass over the shadows for each stream they take many minutes.
 #[test]
-#[expect(clippy::disallowed_methods, reason = "simulated time does not show work")]
 fn a_round_of_collection_goes_through_the_container_once() {
+    const ROUNDS: u32 = 100;
     World::run(0, async |world| {
         let (mut tuning, interval) = (Tuning::default(), Duration::from_millis(10));
         tuning.host.collect_interval = interval;
-        let (_crowded, began) = (crowded(&world, tuning).await, Instant::now());
-        for _ in 0..2000 {
-            world.sleep(interval).await;
-            assert!(began.elapsed() < Duration::from_secs(60));
-        }
+        let (_crowded, before) = (crowded(&world, tuning).await, world.count("runs_scanned"));
+        world.sleep(interval * ROUNDS).await;
+        let scans = world.count("runs_scanned") - before;
+        // Tiering makes a few of its own. With one for each stream there would be a hundred thousand.
+        assert!((1..2 * u64::from(ROUNDS)).contains(&scans), "{scans}");
     });
 }
 
