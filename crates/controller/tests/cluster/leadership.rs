@@ -88,21 +88,26 @@ fn leader_that_cannot_know_it_is_deposed_answers_no_read() {
 
 #[test]
 fn outcome_never_goes_back_from_committed_under_a_leader_that_has_not_heard_of_the_merges() {
-    run(1, 2, async |cluster @ Cluster { world, client }| {
-        let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
-        let (commit, old) = (one_event(cluster, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
-        let number = cluster.peer(&old).call(&commit).await.unwrap();
-        old.lose_power();
-        let hosts = HOSTS.map(|name| world.node(name));
-        hosts.iter().for_each(Node::pause);
-        cluster.until(async || cluster.leader().await != old).await;
-        let leader = cluster.peer(&cluster.leader().await);
-        cluster.until(async || leader.call(&ListStreams).await.is_ok()).await;
-        let outcome = leader.call(&GetOutcome { txn: commit.txn });
-        world.sleep(SECOND / 4).await;
-        hosts.iter().for_each(Node::resume);
-        assert_eq!(outcome.await, Ok(TxnStatus::Committed(number)));
-    });
+    for is_open in [false, true] {
+        run(1, 2, async |cluster @ Cluster { world, client }| {
+            let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
+            if is_open {
+                stream.writer().write("key", "plain").await.unwrap().await.unwrap();
+            }
+            let (commit, old) = (one_event(cluster, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
+            let number = cluster.peer(&old).call(&commit).await.unwrap();
+            old.lose_power();
+            let hosts = HOSTS.map(|name| world.node(name));
+            hosts.iter().for_each(Node::pause);
+            cluster.until(async || cluster.leader().await != old).await;
+            let leader = cluster.peer(&cluster.leader().await);
+            cluster.until(async || leader.call(&ListStreams).await.is_ok()).await;
+            let outcome = leader.call(&GetOutcome { txn: commit.txn });
+            world.sleep(SECOND / 4).await;
+            hosts.iter().for_each(Node::resume);
+            assert_eq!(outcome.await, Ok(TxnStatus::Committed(number)));
+        });
+    }
 }
 
 #[test]

@@ -32,7 +32,7 @@ impl Tills {
         Self { stream, open, tills }
     }
 
-    /// Checks that the stream holds each commit whole and once, and nothing else. Gives the slowest one's time.
+    /// Checks that the stream holds each commit whole and once, and nothing else. Gives the longest that one took to be readable.
     pub async fn audit(self) -> Duration {
         self.open.send_replace(false);
         let commits: Vec<_> = futures::future::join_all(self.tills).await.concat();
@@ -57,7 +57,9 @@ async fn till(
         for key in 0..KEYS {
             transaction.write(&stream, [key], b"payment").await.unwrap();
         }
-        commits.push((transaction.commit().await.unwrap(), env.now() - began));
+        let commit = transaction.commit().await.unwrap();
+        assert_eq!(transaction.wait_until_readable().await, Ok(commit));
+        commits.push((commit, env.now() - began));
         env.sleep(SECOND / 10).await;
     }
     commits

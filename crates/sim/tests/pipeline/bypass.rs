@@ -145,7 +145,7 @@ fn wait_for_commit(victim: usize, strike_after: Duration, strike: fn(&World, &No
     })
 }
 
-/// A commit rests on the voucher alone. A repeat of the append is told the shadow's length too, with a voucher for it.
+/// A commit rests on the voucher alone. An append at the wrong offset stores nothing, but gets one for the shadow's length.
 #[test]
 fn events_in_an_object_are_neither_acknowledged_nor_vouched_for_until_the_log_has_their_record() {
     World::run(0, async |world| {
@@ -166,8 +166,9 @@ fn events_in_an_object_are_neither_acknowledged_nor_vouched_for_until_the_log_ha
             source,
             caller: Default::default(),
         }];
-        let repeat = Write { relayed: true, from_relay: false, leisure_ms: 0, appends: appends.clone() };
-        let ask_for_voucher = async || match host.call_with(&repeat, &body).await.unwrap().0.outcomes[0] {
+        let astray = Append { source: Source::Shadow { txn, participant, offset: Offset(1) }, ..appends[0] };
+        let question = Write { relayed: true, from_relay: false, leisure_ms: 0, appends: vec![astray] };
+        let ask_for_voucher = async || match host.call_with(&question, &body).await.unwrap().0.outcomes[0] {
             Outcome::Shadow { mark, .. } => Ok(mark),
             ref other => Err(format!("{other:?}")),
         };

@@ -70,25 +70,31 @@ fn retention_reaches_the_last_stream_though_the_first_ones_fill_the_queues() {
 
 #[test]
 fn a_leader_that_has_time_for_only_one_thing_in_each_turn_gets_everything_done() {
-    World::run(0, async |world| {
-        let mut tuning = Tuning::default();
-        tuning.controller.time_slice = Duration::ZERO;
-        let rig = Rig::start(&world, tuning, 2).await;
-        let commits = join_all((0..10).map(async |_| {
-            for _ in 0..5 {
-                rig.commit(&mut rig.begin_filled(AGES, 10).await).await.unwrap();
-            }
-        }));
-        let scales = async {
-            for count in [7, 3, 1].into_iter().cycle() {
-                rig.stream.scale(ScalePlan::To(count)).await.unwrap();
-            }
-        };
-        let (commits, scales) = (pin!(commits), pin!(scales));
-        rig.deployment.finish("the commits", select(commits, scales).map(Ok)).await;
-        assert!(world.count("turn_ran_out_of_time") > 100 && world.count("pieces_pulled") > 0);
-        assert_eq!(rig.audit().await, 500);
-    });
+    // Only an open stream's commits wait for its scales, and are taken up again.
+    for is_open in [false, true] {
+        World::run(0, async |world| {
+            let mut tuning = Tuning::default();
+            tuning.controller.time_slice = Duration::ZERO;
+            let rig = Rig::start(&world, tuning, 2).await;
+            let plain_keys = if is_open { 10 } else { 0 };
+            rig.write(plain_keys, 10).await.unwrap();
+            let commits = join_all((0..10).map(async |_| {
+                for _ in 0..5 {
+                    rig.commit(&mut rig.begin_filled(AGES, 10).await).await.unwrap();
+                }
+            }));
+            let scales = async {
+                for count in [7, 3, 1].into_iter().cycle() {
+                    rig.stream.scale(ScalePlan::To(count)).await.unwrap();
+                }
+            };
+            let (commits, scales) = (pin!(commits), pin!(scales));
+            rig.deployment.finish("the commits", select(commits, scales).map(Ok)).await;
+            assert!(world.count("turn_ran_out_of_time") > 100 && world.count("pieces_pulled") > 0);
+            assert_eq!(world.count("commit_awaited_seals") > 0, is_open);
+            assert_eq!(rig.audit().await as u32, 500 + plain_keys);
+        });
+    }
 }
 
 #[test]
