@@ -8,6 +8,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use anabranch_platform::{Env, Timing};
 use rustix::mm::{Advice, madvise};
 
 /// The allocator parcels out its arenas in chunks of 32 MiB, and must find an unused one for a block of this size.
@@ -16,6 +17,14 @@ const BLOCKS: usize = 3;
 /// Nothing can be mapped while a step is being touched.
 const STEP_BYTES: usize = 2 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+const REQUESTS_OF_A_LOAD: u64 = 500;
+
+/// Begins once a node has answered enough of these requests.
+pub(crate) fn keep_under_load(env: &Env, requests: &'static [Timing]) {
+    let env = env.clone();
+    let answered = move || requests.iter().flat_map(|&it| env.vitals().latencies(it).counts).sum::<u64>();
+    keep(move || answered() >= REQUESTS_OF_A_LOAD);
+}
 
 /// Begins once the process `has_load`, since many never do.
 pub fn keep(has_load: impl Fn() -> bool + Send + 'static) {

@@ -56,7 +56,10 @@ impl Host {
             first = pieces.first().map_or(first, |(piece, ..)| piece.stream.next());
             match self.pull_once(holder, pieces, relay.as_ref(), container, share_bytes.min(room_bytes)).await
             {
-                Ok(()) => backoff.reset(),
+                Ok(()) => {
+                    room_bytes = room_bytes.saturating_mul(2).max(1);
+                    backoff.reset();
+                }
                 Err(error) => {
                     match error {
                         Error::NoRoom { limit_bytes } => room_bytes = limit_bytes / 2,

@@ -62,6 +62,8 @@ pub fn run(settings: &Settings) -> Result<()> {
         ..defaults
     };
     settings.node.run(async |env| -> Result<Infallible> {
+        #[cfg(target_os = "linux")]
+        crate::headroom::keep_under_load(&env, &[anabranch_platform::Timing::Commit]);
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
         let registry = settings.registry.connect(&env);

@@ -14,9 +14,6 @@ use crate::{allocator, units};
 const MIN_MEMORY_BYTES: u64 = 100_000_000;
 /// A host with less has no room for what the allocator would hold to save CPU.
 const AMPLE_MEMORY_BYTES: u64 = 500_000_000;
-/// A host that has answered this many is in real use, and its cache will grow.
-#[cfg(target_os = "linux")]
-const WRITES_OF_A_LOAD: u64 = 500;
 
 #[derive(Args)]
 pub struct Settings {
@@ -79,15 +76,8 @@ pub fn run(settings: &Settings) -> Result<()> {
     settings.node.run(async |env| {
         #[cfg(target_os = "linux")]
         if memory_bytes >= 2 * AMPLE_MEMORY_BYTES {
-            let env = env.clone();
-            let writes = move || {
-                use anabranch_platform::Timing::{Acknowledgement, TransactionWrite};
-                [Acknowledgement, TransactionWrite]
-                    .into_iter()
-                    .flat_map(|it| env.vitals().latencies(it).counts)
-                    .sum::<u64>()
-            };
-            crate::headroom::keep(move || writes() >= WRITES_OF_A_LOAD);
+            use anabranch_platform::Timing::{Acknowledgement, TransactionWrite};
+            crate::headroom::keep_under_load(&env, &[Acknowledgement, TransactionWrite]);
         }
         let storage = settings.long_term.connect(&env)?;
         let listener = settings.node.listen(&env).await?;

@@ -91,6 +91,8 @@ struct Leader {
     /// When this turn began.
     now: Instant,
     slice_ends: Instant,
+    /// The last turn in which orders could leave.
+    dispatched: Instant,
     uptime: Uptime,
     /// The last turn that put the time in the log.
     clock_logged: Option<Instant>,
@@ -164,6 +166,7 @@ impl Leader {
         let mut leader = Self {
             around: around.clone(),
             now,
+            dispatched: now,
             slice_ends: now + around.settings.time_slice,
             uptime: state.clock.uptime,
             clock_logged: None,
@@ -242,11 +245,15 @@ impl Leader {
         let next_tick = self.do_chores();
         let next_flush = self.journal.flush(self.now);
         self.couriers.follow(&self.journal);
-        let next_dispatch = self.couriers.dispatch(self.journal.state(), self.now);
-        if self.journal.release(TURN_SIZE) || !self.backlog.is_empty() {
+        let is_behind = self.journal.release(TURN_SIZE) || !self.backlog.is_empty();
+        // Clients are waiting for the calls in hand, and seldom for merges. So a wave of commits is answered first.
+        if is_behind && self.now < self.dispatched + self.around.settings.tick {
             return self.now;
         }
-        next_flush.into_iter().chain(next_dispatch).fold(next_tick, Instant::min)
+        self.dispatched = self.now;
+        let next_dispatch = self.couriers.dispatch(self.journal.state(), self.now);
+        let next_turn = is_behind.then_some(self.now);
+        [next_turn, next_flush, next_dispatch].into_iter().flatten().fold(next_tick, Instant::min)
     }
 
     fn handle_events(&mut self, events: impl Iterator<Item = Event>) {

@@ -4,6 +4,7 @@
 //! belongs here and none in the merge. Receipts come from clients, and nothing in them is trusted.
 
 use std::collections::BTreeMap;
+use std::slice;
 
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::{
@@ -37,14 +38,11 @@ struct Named<'a> {
     length: Offset,
     keys: KeyRange,
     stream: &'a Stream,
+    /// The segments that have its keys now.
+    targets: &'a [Segment],
 }
 
-impl<'a> Named<'a> {
-    /// The segments that have its keys now.
-    fn targets(&self) -> &'a [Segment] {
-        self.stream.latest.overlapping(self.keys)
-    }
-
+impl Named<'_> {
     fn piece(&self, target: &Segment) -> Piece {
         Piece { segment: target.id, shadow: self.shadow, holder: self.holder, length: self.length }
     }
@@ -52,7 +50,7 @@ impl<'a> Named<'a> {
     /// Takes its bytes to be spread evenly over its keys.
     fn bytes_for(&self, target: &Segment) -> u64 {
         let shared = self.keys.intersection(target.range).map_or(0, KeyRange::width);
-        (u128::from(self.length.0) * u128::from(shared) / u128::from(self.keys.width())) as u64
+        (self.length.0 as f64 * shared as f64 / self.keys.width() as f64) as u64
     }
 }
 
@@ -139,12 +137,17 @@ impl State {
         let detours = receipt.detours.iter().map(|it| (it.origin, it.part, Some(it.holder), it.length));
         firsts.chain(detours).map(move |(origin, part, holder, length)| {
             let life = self.streams.segment(origin)?;
+            let stream = self.streams.get(life.stream).expect("a segment's stream exists");
             Some(Named {
                 shadow: ShadowId { txn, origin, participant: receipt.participant, part },
                 holder: holder.unwrap_or(life.segment.container),
                 length,
                 keys: life.segment.range,
-                stream: self.streams.get(life.stream).expect("a segment's stream exists"),
+                stream,
+                targets: match life.seal {
+                    None => slice::from_ref(&life.segment),
+                    Some(_) => stream.latest.overlapping(life.segment.range),
+                },
             })
         })
     }
@@ -156,7 +159,7 @@ impl State {
         assert!(transaction.is_complete(), "a transaction is decided only when every receipt is in");
         let named = transaction.receipts.values().flat_map(|receipt| self.named_in(txn, receipt));
         let Some(named) = named.collect::<Option<Vec<_>>>() else { return abort(AbortReason::StreamDeleted) };
-        let more_pieces: usize = named.iter().map(|it| it.targets().len() - 1).sum();
+        let more_pieces: usize = named.iter().map(|it| it.targets.len() - 1).sum();
         if transaction.pieces + more_pieces > bounds.limits.pieces {
             return abort(AbortReason::TooManyPieces);
         }
@@ -181,7 +184,7 @@ impl State {
     }
 
     fn obstacle_to(&self, named: &Named, bounds: &Bounds) -> Option<Obstacle> {
-        let targets = named.targets();
+        let targets = named.targets;
         // An open stream's seals wait for its pulls, and would wait for ever if more kept coming.
         if named.stream.is_open && named.stream.has_created_plan() && !named.piece(&targets[0]).is_in_place()
         {
@@ -206,7 +209,7 @@ impl State {
         let receipts = std::mem::take(&mut self.transactions.open_mut(txn).receipts);
         let mut merges = BTreeMap::<_, (Vec<_>, u64)>::new();
         for named in receipts.values().flat_map(|receipt| self.named_in(txn, receipt)).flatten() {
-            for target in named.targets() {
+            for target in named.targets {
                 let (pieces, bytes) = merges.entry((named.stream.id(), target.container)).or_default();
                 pieces.push(named.piece(target));
                 *bytes += named.bytes_for(target);
@@ -216,6 +219,7 @@ impl State {
         self.begin_merging(txn, commit);
         for ((stream, container), (mut pieces, bytes)) in merges {
             pieces.sort_unstable_by_key(|piece| (piece.segment, piece.shadow));
+            pieces.shrink_to_fit();
             self.expect_merge(stream, &pieces);
             self.queues.push_merge(container, Order::Merge { commit, stream, pieces }, bytes);
         }
