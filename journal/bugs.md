@@ -212,7 +212,8 @@ holds such a call by chance. With [late copies and administrators](audit.md#call
 deletion of a group, the late append of a forgotten writer, and writes that are acknowledged after a deletion. It also found these.
 
 - Late copies undid scales and undrains too, and a late creation brought a deleted stream back. Request ids mended those with the rest. `SettingsStay` guards them in the audit.
-- **Not mended:** a client can wait for ever beside a host that is ready to serve it. It happens once the client has marked every undrained host as failed, while one of the
-  addresses that it was given is a drained host's. It falls back on that host, which answers each write that it is not the owner, and it never tries the others again. Nothing is lost, and a
-  new client works. Seed 3 of 743b04d broke `Progress` so, after late copies had left two of three hosts drained. It needs no late call: drain two of three hosts, and freeze the
-  third during a write for longer than the client's patience. The audit's own drains end, which ends the wait, so no test guards this yet.
+- A client could wait for ever beside a host that was ready to serve it. Once it had marked every undrained host as failed, it fell back on a drained host's address, which answered each write that it was not the owner.
+  A failed host was asked again only for heavy traffic, or as a second opinion, and that is never sought from the supposed owner. Seed 3 of 743b04d broke `Progress` so, but it needs no late call. A client whose home was cut off hung in the same way if the only other host had failed.
+  A client whose home gives errors now asks the failed hosts in turn if it has no other, and leaves at once a home that the routes do not list.
+  `a_terminal_that_fell_back_on_a_drained_host_returns_to_the_one_that_had_failed` and `a_terminal_whose_home_is_cut_off_returns_to_the_only_other_host_though_it_had_failed`.
+  The tests of drains and of failures each left a sound host to turn to, and the simulator's drains and partitions all end, which ends the wait.

@@ -99,6 +99,9 @@ impl Hosts {
                     self.env.count("client_left_home");
                     state.peers.remove(host);
                 }
+                if let Some(failed) = state.routing.next_to_check(now, limit) {
+                    self.ask_for_routes(self.peer(&failed));
+                }
                 // Thousands of terminals get such errors in any takeover, and each would open a connection to ask.
                 if route.is_relayed()
                     && state.routing.has_just_begun_to_err(host, now, self.settings.patience / 2)

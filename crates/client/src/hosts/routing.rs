@@ -2,7 +2,8 @@
 //!
 //! Everything goes to the *home* host, which relays it, until a container's traffic is heavy enough to be worth a
 //! socket to its owner. A host that has failed gets no more requests until it has answered again, so nothing waits
-//! for the same frozen host twice. Hosts that join become the homes of their share of clients.
+//! for the same frozen host twice. So it must be asked: an owner is when a request would go to it, and any other when
+//! the home gives errors and no host is left to turn to. Hosts that join become the homes of their share of clients.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -109,6 +110,15 @@ impl Routing {
         }
     }
 
+    /// If every host but the home has failed, the one that is due to be asked whether it answers again.
+    pub fn next_to_check(&mut self, now: Instant, check_every: Duration) -> Option<Address> {
+        let others = self.hosts.iter().filter(|host| Some(*host) != self.home.as_ref());
+        let host = others.min_by_key(|host| self.failed.get(host))?;
+        let checked = self.failed.get_mut(host).filter(|checked| now >= **checked + check_every)?;
+        *checked = now;
+        Some(host.clone())
+    }
+
     /// Counts a call, and tells whether the container's traffic has ever been heavy.
     pub fn is_heavy_with(&mut self, container: ContainerId, bytes: usize, now: Instant) -> bool {
         let traffic = self.traffic.entry(container).or_insert(Traffic { since: now, bytes: 0 });
@@ -160,14 +170,14 @@ impl Routing {
 
     /// A home that answers, but for `limit` with one error after another, may be cut off from what the others can
     /// reach. If the next is no better, the trouble is probably everyone's, so each gets as long as all before it.
-    /// Tells whether it has been given up.
+    /// One that the routes leave out, such as a drained seed, gets no time. Tells whether it has been given up.
     pub fn note_error_at(&mut self, host: &Address, now: Instant, limit: Duration, dice: u64) -> bool {
         if self.home.as_ref() != Some(host) {
             return false;
         }
         let run = self.home_errors.filter(|run| now < run.latest + limit);
         let (first, since) = run.map_or((now, now), |run| (run.first, run.at_this_home_since));
-        let is_due = now >= since + limit.max(since - first);
+        let is_due = !self.hosts.contains(host) || now >= since + limit.max(since - first);
         let other =
             is_due.then(|| self.choose(|other| other != host && self.is_sound(other), dice)).flatten();
         let at_this_home_since = if other.is_some() { now } else { since };

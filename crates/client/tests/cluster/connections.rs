@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use anabranch_client::{Client, Error, ErrorKind, Settings, Stream, StreamSettings};
+use anabranch_client::{Client, Error, ErrorKind, NodeRole, Settings, Stream, StreamSettings};
 use anabranch_world::World;
 use futures::future::join_all;
 
@@ -116,6 +116,46 @@ fn a_home_that_cannot_reach_an_owner_is_left() {
         }
         require_exactly(&read(&stream).await, 0..80);
         assert!(cluster.world.count("client_left_home") > 0);
+    });
+}
+
+/// Only the last host can serve, and a terminal is cut off from it for so long that it counts as failed.
+async fn require_return_to_last_host(cluster: &Cluster, stream: Stream, outage: Duration) {
+    let (terminal, last) = (cluster.world.node("terminal"), cluster.hosts.last().unwrap());
+    cluster.world.cut(&terminal, last);
+    let mut writer = stream.writer();
+    let ack = writer.write(key(0), payload(0)).await.unwrap();
+    cluster.world.sleep(outage).await;
+    cluster.world.mend(&terminal, last);
+    let saved = cluster.world.env().timeout(SECOND * 5, ack).await;
+    saved.expect("the terminal never tried the host again").unwrap();
+}
+
+#[test]
+fn a_terminal_that_fell_back_on_a_drained_host_returns_to_the_one_that_had_failed() {
+    for (patience, outage) in [(SECOND / 10, SECOND), (SECOND / 10, SECOND * 60), (SECOND, SECOND * 60)] {
+        run(3, async |cluster| {
+            let admin = cluster.client("admin").await;
+            admin.create_stream("events", 3, StreamSettings::default()).await.unwrap();
+            for host in ["host-0", "host-1"] {
+                admin.drain_node(NodeRole::Host, host, |_| {}).await.unwrap();
+            }
+            let (env, settings) =
+                (cluster.world.node("terminal").env(), Settings { patience, ..Settings::default() });
+            let stream = cluster.client_on(&env, settings).await.stream("events").await.unwrap();
+            require_return_to_last_host(&cluster, stream, outage).await;
+        });
+    }
+}
+
+#[test]
+fn a_terminal_whose_home_is_cut_off_returns_to_the_only_other_host_though_it_had_failed() {
+    run_on(2, 3, async |cluster| {
+        cluster.stream("events", 2).await;
+        let stream = cluster.client("terminal").await.stream("events").await.unwrap();
+        write(&stream, 0..10).await;
+        cluster.isolate(&cluster.hosts[0]);
+        require_return_to_last_host(&cluster, stream, SECOND * 60).await;
     });
 }
 
