@@ -205,6 +205,14 @@ It also found an older bug:
   without that, it takes a container that comes back to a host before the host has dropped its old one. Commands now name the owner epoch, and an earlier owner takes none. Found in 1 of 4,000 seeds;
   `an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one`. In `pipeline`, a command reaches only the host that it was sent to.
 
+Seed 10409 of 26abb31 stalled with no room on any log server. That looked like the stated limit on the reserve, and was a bug:
+
+- An administrator's calls, even listings, could use up the whole reserve, and the cluster then stayed stopped after every fault had ended. In that seed the log was full, and two lost servers kept the containers from
+  being taken over until 73 s. From 39 s the controller let 54 administrators' calls into the reserve, with all that waited before them. Listing what pinned each journal file showed the last two
+  of a server's 15 files holding nothing but 187 tiny entries of the controller's. At 73 s the servers had 432 bytes or less, and refused even the containers' entries of 17 bytes, so nothing could be tiered and truncated.
+  The stated limit needs very many takeovers, or snapshots of a quarter of the budget, and here they took 33 KB of 512 KB. Administrators now get half of the reserve, and with only that change the seed passes.
+  `an_administrator_who_keeps_listing_on_a_full_log_leaves_room_to_recover`. The test of the reserve had asked whether an administrator gets in, and not what is left afterwards.
+
 ## Found by delivering calls again in the audit
 
 The audit had missed late calls for two reasons. None of its clients changed a setting, deleted a group or forgot a writer, and a frozen host rarely

@@ -26,6 +26,7 @@ pub(crate) struct Window {
     appended_bytes: u64,
     /// The latest entry of each urgency above the lowest.
     last_control: Option<Lsn>,
+    last_administration: Option<Lsn>,
     last_relief: Option<Lsn>,
     /// Oldest first. Never empty.
     ledgers: Vec<OpenLedger>,
@@ -116,6 +117,7 @@ impl Window {
             acknowledged: ledger.first,
             appended_bytes: 0,
             last_control: None,
+            last_administration: None,
             last_relief: None,
             ledgers: vec![OpenLedger::new(ledger, rooms)],
             max_lag_bytes,
@@ -183,6 +185,7 @@ impl Window {
         match urgency {
             Urgency::Data => {}
             Urgency::Control => self.last_control = Some(self.next),
+            Urgency::Administration => self.last_administration = Some(self.next),
             Urgency::Relief => self.last_relief = Some(self.next),
         }
         let offset_bytes = self.appended_bytes;
@@ -199,6 +202,7 @@ impl Window {
         let urgency = match Some(lsn.max(self.acknowledged)) {
             _ if lsn < self.acknowledged && self.can_go_on_without_those_that_lack(lsn) => kept.urgency,
             this if this <= self.last_relief => Urgency::Relief,
+            this if this <= self.last_administration => Urgency::Administration.max(kept.urgency),
             this if this <= self.last_control => Urgency::Control.max(kept.urgency),
             _ => kept.urgency,
         };

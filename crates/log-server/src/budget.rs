@@ -19,6 +19,7 @@ const SMALL_RESERVE_SHARE: u64 = 4;
 const LARGEST_RESERVE_SHARE: u64 = 2;
 /// Entries that only order things may use one part in this many of the reserve.
 const CONTROL_SHARE: u64 = 4;
+const ADMINISTRATION_SHARE: u64 = 2;
 /// A file is nearly empty when less than one part in this many is still needed.
 const NEARLY_EMPTY_SHARE: u64 = 8;
 /// A log may keep this many times its snapshot's size in nearly empty files before it is asked not to.
@@ -114,6 +115,7 @@ impl Budget {
         let withheld_bytes = match urgency {
             Urgency::Data => with_snapshots,
             Urgency::Control => with_snapshots - reserve_bytes / CONTROL_SHARE,
+            Urgency::Administration => with_snapshots - reserve_bytes / ADMINISTRATION_SHARE,
             Urgency::Relief => 0,
         };
         (files.checked_sub(usage.files)? as u64 * file_bytes + usage.free_bytes).checked_sub(withheld_bytes)

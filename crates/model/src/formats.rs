@@ -6,7 +6,7 @@
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("the protocol", 5, 0x10a1831b01c2e12a);
+pub const PROTOCOL: Format = Format::new("the protocol", 6, 0xc90a3ad073774439);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
 pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 3, 0x73dbfdc25e5fa60f);

@@ -18,6 +18,7 @@ mod runner;
 pub use auditor::Auditor;
 pub use chance::Chance;
 pub use cluster::{Cluster, Shape};
+pub use credential::Credential;
 pub use faults::Storm;
 pub use process::Process;
 pub use runner::{Run, Scenario, Summary};

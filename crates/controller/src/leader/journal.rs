@@ -115,7 +115,7 @@ impl Journal {
         self.held.push_back((self.replicated.barrier().next(), Box::new(answer)));
     }
 
-    /// Should the log stall short of the answers that are now held, they may have the servers' reserve.
+    /// Should the log stall short of the answers that are now held, they may have more of the servers' reserve.
     pub fn allow_reserve(&mut self) {
         self.administrator_awaits = self.held.back().map(|(lsn, _)| *lsn).max(Some(self.vital));
     }
@@ -124,7 +124,7 @@ impl Journal {
     pub fn use_reserve_if_allowed(&mut self) -> bool {
         let is_allowed = self.administrator_awaits.take().is_some_and(|lsn| lsn > self.durable());
         if is_allowed {
-            self.replicated.barrier_at(Urgency::Relief);
+            self.replicated.barrier_at(Urgency::Administration);
             self.urgent = true;
         }
         is_allowed

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anabranch_client::ReadOptions;
 use anabranch_platform::Task;
+use anabranch_sim::Credential;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
 use anabranch_wire::calls::control::{Attempt, Begin};
@@ -254,6 +255,22 @@ fn a_new_leader_gives_hosts_their_containers_though_its_first_record_finds_no_ro
         leader.crash();
         load.flood_controllers().await;
         hosts.iter().for_each(|host| host.start());
+        load.require_recovery().await;
+    });
+}
+
+#[test]
+fn an_administrator_who_keeps_listing_on_a_full_log_leaves_room_to_recover() {
+    World::run(0, async |world| {
+        world.set_shield(Credential::node());
+        let load = Load::start(&world, Tuning::default()).await;
+        load.stop_storage().await;
+        let (env, Rig { client, stream, .. }) = (world.env(), &*load.rig);
+        while env.timeout(10 * SECOND, stream.tail()).await.is_some() {}
+        while env.timeout(10 * SECOND, client.transactions()).await.is_some() {}
+        assert!(world.count("administrator_used_reserve") > 0);
+
+        load.rig.deployment.hosts()[0].crash();
         load.require_recovery().await;
     });
 }
