@@ -77,6 +77,16 @@ impl Load {
         self.require_speed("a standstill", |speed| speed == 0).await;
     }
 
+    /// Until then the throttle lets a trickle through, which may take longer than ten seconds over one round.
+    async fn require_full_log(&self) {
+        let is_full = async || {
+            let servers = self.rig.client.status().await.unwrap().log_servers;
+            let mut rooms = servers.iter().map(|server| server.room.unwrap());
+            rooms.any(|it| it.free_bytes < it.total_bytes / 64).then_some(()).ok_or(format!("{servers:?}"))
+        };
+        self.rig.deployment.require("a full log", is_full).await;
+    }
+
     async fn backlog_bytes(&self) -> u64 {
         self.rig.containers().await.iter().map(|it| it.backlog_bytes).sum()
     }
@@ -174,6 +184,7 @@ fn writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarte
         assert!((SLOW_BYTES_PER_S * 8 / 10..SLOW_BYTES_PER_S * 12 / 10).contains(&speed), "{speed}");
 
         load.stop_storage().await;
+        load.require_full_log().await;
         let backlog_bytes = load.backlog_bytes().await;
         assert!(backlog_bytes > BUDGET_BYTES / 2, "writers stopped at {backlog_bytes} bytes");
         let began = world.elapsed();
