@@ -205,6 +205,14 @@ It also found an older bug:
   without that, it takes a container that comes back to a host before the host has dropped its old one. Commands now name the owner epoch, and an earlier owner takes none. Found in 1 of 4,000 seeds;
   `an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one`. In `pipeline`, a command reaches only the host that it was sent to.
 
+Seed 10409 of 26abb31 stalled with no room on any log server. That looked like the stated limit on the reserve, and was a bug:
+
+- An administrator's calls, even listings, could use up the whole reserve, and the cluster then stayed stopped after every fault had ended. In that seed the log was full, and two lost servers kept the containers from
+  being taken over until 73 s. From 39 s the controller let 54 administrators' calls into the reserve, with all that waited before them. Listing what pinned each journal file showed the last two
+  of a server's 15 files holding nothing but 187 tiny entries of the controller's. At 73 s the servers had 432 bytes or less, and refused even the containers' entries of 17 bytes, so nothing could be tiered and truncated.
+  The stated limit needs very many takeovers, or snapshots of a quarter of the budget, and here they took 33 KB of 512 KB. Administrators now get half of the reserve, and with only that change the seed passes.
+  `an_administrator_who_keeps_listing_on_a_full_log_leaves_room_to_recover`. The test of the reserve had asked whether an administrator gets in, and not what is left afterwards.
+
 ## Found by delivering calls again in the audit
 
 The audit had missed late calls for two reasons. None of its clients changed a setting, deleted a group or forgot a writer, and a frozen host rarely
@@ -248,3 +256,8 @@ A second independent check asked what a pull that takes long, because it is huge
   `more_unreadable_pieces_than_a_call_can_ask_for_hold_up_no_other_streams_pulls`.
 - When a reply was nearly full and the rest of a shadow had no events for the puller, the holder went through all of it, an event at a time and without yielding its thread.
   A call now makes 16 reads of a piece at most. `a_holder_does_not_search_a_whole_shadow_at_one_go_for_keys_that_are_not_in_it`.
+- A client could wait for ever beside a host that was ready to serve it. Once it had marked every undrained host as failed, it fell back on a drained host's address, which answered each write that it was not the owner.
+  A failed host was asked again only for heavy traffic, or as a second opinion, and that is never sought from the supposed owner. Seed 3 of 743b04d broke `Progress` so, but it needs no late call. A client whose home was cut off hung in the same way if the only other host had failed.
+  A client whose home gives errors now asks the failed hosts in turn if it has no other, and leaves at once a home that the routes do not list.
+  `a_terminal_that_fell_back_on_a_drained_host_returns_to_the_one_that_had_failed` and `a_terminal_whose_home_is_cut_off_returns_to_the_only_other_host_though_it_had_failed`.
+  The tests of drains and of failures each left a sound host to turn to, and the simulator's drains and partitions all end, which ends the wait.
