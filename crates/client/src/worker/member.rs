@@ -21,8 +21,9 @@ pub struct Member {
 
 impl Member {
     pub async fn join(hosts: &Arc<Hosts>, request: impl Fn(RequestId) -> JoinGroup) -> Result<(Self, Share)> {
-        let membership = hosts.change_until(hosts.settings.write_deadline, request).await?;
-        let share = share_now(hosts, &membership).await.map_err(Error::in_doubt)?;
+        let membership =
+            hosts.change_until(hosts.settings.write_deadline, request).await.map_err(cut_short)?;
+        let share = share_now(hosts, &membership).await.map_err(|error| cut_short(error.in_doubt()))?;
         let (sender, shares) = watch::channel(Ok(share.clone()));
         let polling = hosts.env.spawn(poll(hosts.clone(), membership.clone(), share.version, sender));
         let last_attempt = Attempt(hosts.attempt().0 / 2);
@@ -59,6 +60,14 @@ impl Member {
     pub async fn leave(self) -> Result<()> {
         self.hosts.insist(&LeaveGroup { member: self.membership }).await
     }
+}
+
+/// A member that is gone had joined, and may thereby have made its group or replaced another. So that is no refusal.
+fn cut_short(error: Error) -> Error {
+    let Error::Replaced { group, member } = error else { return error };
+    Error::Interrupted(format!(
+        "{member} joined group {group}, but timed out or was replaced before it heard"
+    ))
 }
 
 async fn share_now(hosts: &Arc<Hosts>, member: &Membership) -> Result<Share> {

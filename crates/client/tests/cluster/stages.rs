@@ -2,10 +2,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anabranch_client::{
-    AbortReason, CommitMode, Error, ReadOptions, Result, ScalePlan, Step, StoredEvent, Stream, Tick, Worker,
-    WorkerOptions,
+    AbortReason, CommitMode, Error, ErrorKind, ReadOptions, Result, ScalePlan, Step, StoredEvent, Stream,
+    Tick, Worker, WorkerOptions,
 };
 use anabranch_platform::Task;
+use anabranch_world::Conditions;
 use futures::future::join_all;
 
 use crate::cluster::{Cluster, run, run_with};
@@ -163,6 +164,18 @@ fn a_replaced_workers_commit_is_refused_and_it_is_told_to_stop() {
         let reason = AbortReason::MemberReplaced;
         assert_eq!(abandoned.commit().await, Err(Error::Aborted { txn: abandoned.id(), reason }));
         outcome(&cluster, &output, 100).await;
+    });
+}
+
+#[test]
+fn a_join_that_made_its_group_is_not_called_refused_though_the_member_timed_out_before_it_heard() {
+    run(1, async |cluster| {
+        let input = cluster.stream("in", 1).await;
+        cluster.world.set_conditions(Conditions { latency: 100 * MILLISECOND, ..Conditions::default() });
+        let options = WorkerOptions { member_timeout: MILLISECOND, ..WorkerOptions::default() };
+        let error = input.worker("brief", options).await.err().unwrap();
+        cluster.client("observer").await.group("brief").await.unwrap();
+        assert_eq!(error.kind(), ErrorKind::Unknown, "{error}");
     });
 }
 

@@ -19,7 +19,8 @@ impl Actor {
     pub(super) async fn use_and_delete_group(&mut self) -> Result<()> {
         let result = self.take_turn_in_group().await;
         assert!(
-            !matches!(result, Err(Error::Replaced { .. })),
+            !matches!(result, Err(Error::Replaced { .. }))
+                && !matches!(&result, Err(Error::Interrupted(why)) if why.contains("was replaced")),
             "a ghost replaced the member of {}",
             self.name
         );
