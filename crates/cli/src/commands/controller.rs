@@ -31,7 +31,8 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     max_state: Option<u64>,
 
-    /// How much may be committed to one container and not yet merged, before further commits to it wait. By default, 1GiB
+    /// How much may be committed to one container and not yet merged, before commits to the streams that have most of
+    /// it wait. By default, 1GiB
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     max_unmerged: Option<u64>,
 
