@@ -116,6 +116,7 @@ operator only scaled, so nothing there was configured, or deleted and made again
 - A host that was killed during an upload to a folder left a half-written file there for ever, since the library that writes it neither lists nor deletes such files. Found by reading, in an independent check; `what_a_killed_host_left_half_written_in_a_directory_is_listed_and_deleted_but_never_read`. Every fault test used the file store, which removes its drafts.
 - Builds with different wire formats shook hands, and then failed with a decoder's message. Found by an independent check; `formats_have_not_changed_without_their_versions`, and `commands_and_nodes_that_call_an_older_build_stop_and_say_so`. Every test runs one build against itself, and the test of the handshake made up a version, so it showed that versions are compared and not that they are ever raised. See [formats](formats.md).
 - Each new owner of a full log let in an append that had waited for its takeover, because the throttle had no limit until the container's first step. Nothing was lost. Found by `writers_slow_to_the_pace_of_storage_and_a_full_cluster_is_taken_over_restarted_and_drained`, when another change shifted its schedule. It runs one seed, and failed on 8 of 12; `a_new_owner_of_a_full_log_throttles_the_appends_that_waited_for_its_takeover` waits for the case itself.
+- The same test still failed at seeds 12 and 20 of 291fa78, and later at 3 others of 24, and there the test was wrong. It took ten seconds without a whole round of writes for a full log. The throttle stops only when less than 96 KB is free, and those seeds had 109 to 119 KB, so it rightly let more in. The test now waits until the log is that full, and its assertions are unchanged. It then passed 700 seeds of 700.
 
 ## Untrue answers
 
