@@ -28,6 +28,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [unsealed-shadows](unsealed-shadows.md): why a transaction may go on writing beside a sealed segment.
 - [carrying-or-duplicate-epochs](carrying-or-duplicate-epochs.md): two ways to commit across a scale, both built and measured.
 - [carrying-ahead](carrying-ahead.md): keeping commits and terminals from waiting for a scale or a burst.
+- [pull-after-decision](pull-after-decision.md): why a commit waits for no host, which replaced the two designs above.
 - [detours](detours.md): when a client gives up waiting for a host, and how it tells a slow host from a slow cluster.
 - [commit-model](commit-model.md): what models of commits, detours, scales and cuts found.
 - [sharing-keys](sharing-keys.md): sharing a stream's keys among a group's members.

@@ -179,7 +179,7 @@ The last column is five runs, on commits from d3bcb8d to 9e4b31a. None was repea
 | administrative calls | 1,800 | 4,914 | 6,633 | 6,242 | 4,720 |
 | longest wait until every actor had progressed | 9.3 s | 21.1 s | 25.5 s | 17.7 s | 21.9 s |
 
-Seed 2 took 89 s, against 91 s before. Seed 3 of 743b04d also showed [a client that waits for ever](bugs.md#found-by-delivering-calls-again-in-the-audit), which is not mended.
+Seed 2 took 89 s, against 91 s before. Seed 3 of 743b04d also showed [a client that waits for ever](bugs.md#found-by-delivering-calls-again-in-the-audit), which has since been fixed.
 
 **A check that assumed too much.** Seed 2 of 743b04d once saw a revoked token write, 72 ms after its revocation, while connections were being reset. The check had taken a denial for the word of the host that the client
 was pointed at. But a client that has connected goes on to any host, so one that had not yet heard of the revocation could be counted as having turned the token away. The record does not say who denied, so

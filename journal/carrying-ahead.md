@@ -1,5 +1,7 @@
 # Carrying before the seals
 
+*Since replaced: events are now [pulled after the decision](pull-after-decision.md), and nothing is copied before it.*
+
 ## The problem
 
 A commit that crossed a scale waited for its shadows to be copied. In `stage-transaction`, where one transaction holds up to

@@ -1,5 +1,7 @@
 # Carrying, or duplicate epochs
 
+*Since replaced: events are now [pulled after the decision](pull-after-decision.md), and nothing is copied before it.*
+
 A transaction writes beside segments that a scale then replaces. Its events must come after everything in those segments'
 successors so far, yet they lie in the wrong containers and are divided by the wrong keys. Either the events move, or the stream does.
 

@@ -1,5 +1,7 @@
 # What a wide commit costs
 
+*Verifying has since been removed, and vouchers are required: see [pull-after-decision](pull-after-decision.md).*
+
 On [eighty machines](eighty-machines.md) commits fell far behind. This is what workers and commits sent there, and what was done about it.
 
 ## Counting first
