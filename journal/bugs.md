@@ -221,10 +221,7 @@ holds such a call by chance. With [late copies and administrators](audit.md#call
 deletion of a group, the late append of a forgotten writer, and writes that are acknowledged after a deletion. It also found these.
 
 - Late copies undid scales and undrains too, and a late creation brought a deleted stream back. Request ids mended those with the rest. `SettingsStay` guards them in the audit.
-- **Not mended:** a client can wait for ever beside a host that is ready to serve it. It happens once the client has marked every undrained host as failed, while one of the
-  addresses that it was given is a drained host's. It falls back on that host, which answers each write that it is not the owner, and it never tries the others again. Nothing is lost, and a
-  new client works. Seed 3 of 743b04d broke `Progress` so, after late copies had left two of three hosts drained. It needs no late call: drain two of three hosts, and freeze the
-  third during a write for longer than the client's patience. The audit's own drains end, which ends the wait, so no test guards this yet.
+- A client could wait for ever at a drained host. Seed 3 of 743b04d broke `Progress` so, after late copies had left two of three hosts drained. Its cause and its fix are further down.
 - A worker's join was called refused though it had made its group. The answer was held up until the member had timed out, and the repeat was told that it had been replaced. Such a join is now of the unknown kind. `a_join_that_made_its_group_is_not_called_refused_though_the_member_timed_out_before_it_heard`. It takes a delay longer than the member's timeout, at the first join of a group.
 
 ## Found by attacking the commit that waits for no host
