@@ -47,10 +47,14 @@ fn a_round_of_collection_goes_through_the_container_once() {
     World::run(0, async |world| {
         let (mut tuning, interval) = (Tuning::default(), Duration::from_millis(10));
         tuning.host.collect_interval = interval;
-        let (_crowded, before) = (crowded(&world, tuning).await, world.count("runs_scanned"));
+        let rig = Rig::start(&world, Tuning { hosts: 1, ..tuning }, 1).await;
+        for number in 0..20 {
+            rig.client.create_stream(&format!("s{number}"), 1, Default::default()).await.unwrap();
+        }
+        let (_open, before) = (rig.begin_filled(AGES, 100).await, world.count("runs_scanned"));
         world.sleep(interval * ROUNDS).await;
         let scans = world.count("runs_scanned") - before;
-        // Tiering makes a few of its own. With one for each stream there would be a hundred thousand.
+        // Tiering may make a few of its own. With one for each stream there would be two thousand.
         assert!((1..2 * u64::from(ROUNDS)).contains(&scans), "{scans}");
     });
 }
