@@ -1,11 +1,11 @@
 //! A commit is decided on the hosts' vouchers alone, so a receipt must not be able to say anything that they did not.
 
 use anabranch_client::ScalePlan;
-use anabranch_model::{AbortReason, Error, KeyRange, Offset, Participant, Segment, ShadowPart};
+use anabranch_model::{AbortReason, Error, KeyRange, Offset, Participant, Segment, ShadowId, ShadowPart};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::control::{Attempt, HandIn, JoinTxn};
 use anabranch_wire::calls::events::{Append, Outcome, Source, Write};
-use anabranch_wire::voucher::Voucher;
+use anabranch_wire::voucher::{Voucher, VoucherKey};
 use anabranch_world::World;
 
 use crate::raw::{Part, RawTransaction, call, commit_with, peer_at, receipt_for};
@@ -100,6 +100,24 @@ fn a_voucher_is_good_only_for_its_own_shadow_and_length_whatever_is_added_to_it(
             commit_is_refused(&rig, lie).await;
         }
         assert_eq!(rig.audit().await, 0);
+    });
+}
+
+#[test]
+fn a_client_cannot_vouch_with_a_key_that_it_makes_as_the_controller_does() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning { hosts: 1, ..Tuning::default() }, 1).await;
+        let segment = rig.segments().await[0];
+        for key in [VoucherKey::default(), VoucherKey::draw(&world.env())] {
+            let mut transaction = RawTransaction::begin(&rig).await;
+            transaction.write(Part::first(segment), KEYS).await;
+            let (txn, (receipt, _)) = (transaction.txn, transaction.receipt());
+            let shadow =
+                ShadowId { txn, origin: segment.id, participant: receipt.participant, part: ShadowPart(0) };
+            let forged = key.vouch(shadow, segment.container, segment.range, receipt.shadows[0].1);
+            let answer = commit_with(&rig, txn, receipt, forged).await;
+            assert_eq!(answer, Err(Error::Aborted { txn, reason: AbortReason::FalseReceipt }));
+        }
     });
 }
 
