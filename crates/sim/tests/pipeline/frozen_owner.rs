@@ -140,8 +140,11 @@ fn an_old_owner_that_reaches_only_long_term_storage_deletes_nothing() {
     World::run(0, |world| freeze_the_owner(world, &["controller", "log", "registry"]));
 }
 
-async fn freeze_and_cut_off_an_owner(world: &World) -> (Rig, Segment, Node) {
+async fn freeze_and_cut_off_an_owner(world: &World, is_open: bool) -> (Rig, Segment, Node) {
     let rig = Rig::start(world, Tuning::default(), 1).await;
+    if is_open {
+        rig.deployment.finish("the first write", rig.write(1, 0)).await;
+    }
     let segment = rig.stream.map().await.unwrap().segments[0];
     let hosts = rig.client.status().await.unwrap().hosts;
     let owns = |host: &&HostStatus| host.containers.iter().any(|it| it.container == segment.container);
@@ -158,7 +161,8 @@ fn peer_of(world: &World, host: &Node) -> Peer {
 #[test]
 fn an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one() {
     World::run(1, |world| async move {
-        let (rig, Segment { id: segment, container, .. }, former) = freeze_and_cut_off_an_owner(&world).await;
+        let (rig, Segment { id: segment, container, .. }, former) =
+            freeze_and_cut_off_an_owner(&world, false).await;
         let txn = rig.begin_filled(AGES, 1).await.id();
         let epoch = rig
             .containers()
@@ -184,21 +188,29 @@ fn an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one(
     });
 }
 
+async fn append_as_a_writer_that_the_old_owner_never_heard_of(world: World, is_open: bool) {
+    let (rig, segment, former) = freeze_and_cut_off_an_owner(&world, is_open).await;
+    let generation = rig.deployment.finish("opening", rig.stream.named_writer("till")).await.generation();
+
+    let host = peer_of(&world, &former);
+    let answer = append_at(&rig, &host, segment, WriterId::Named(WriterName::of("till"), generation));
+    world.sleep(SECOND).await;
+    former.resume();
+    world.sleep(SECOND / 10).await;
+    world.heal();
+    let outcomes = answer.await.unwrap().outcomes;
+    assert!(matches!(&outcomes[..], [Outcome::Failed(error)] if !error.is_refusal()), "{outcomes:?}");
+}
+
+/// The append waits for the stream to open, so it is never judged.
 #[test]
 fn an_owner_that_has_been_replaced_does_not_call_a_writer_forgotten_that_it_never_heard_of() {
-    World::run(1, |world| async move {
-        let (rig, segment, former) = freeze_and_cut_off_an_owner(&world).await;
-        let generation = rig.deployment.finish("opening", rig.stream.named_writer("till")).await.generation();
+    World::run(1, |world| append_as_a_writer_that_the_old_owner_never_heard_of(world, false));
+}
 
-        let host = peer_of(&world, &former);
-        let answer = append_at(&rig, &host, segment, WriterId::Named(WriterName::of("till"), generation));
-        world.sleep(SECOND).await;
-        former.resume();
-        world.sleep(SECOND / 10).await;
-        world.heal();
-        let outcomes = answer.await.unwrap().outcomes;
-        assert!(matches!(&outcomes[..], [Outcome::Failed(error)] if !error.is_refusal()), "{outcomes:?}");
-    });
+#[test]
+fn an_owner_that_has_been_replaced_does_not_call_a_new_writer_of_an_open_stream_forgotten() {
+    World::run(1, |world| append_as_a_writer_that_the_old_owner_never_heard_of(world, true));
 }
 
 #[test]
