@@ -93,10 +93,11 @@ impl Leader {
         let Some(callers) = self.commits.callers.remove(&txn) else { return };
         let outcome = self.state().transactions.outcome(txn).expect("it has an outcome");
         let env = self.around.env.clone();
-        if self.state().transactions.is_merging(txn) {
-            env.count("commit_answered_before_its_merges");
-        }
+        let is_merging = self.state().transactions.is_merging(txn);
         let tell = move || {
+            if is_merging {
+                env.count("commit_answered_before_its_merges");
+            }
             for (responder, asked) in callers {
                 responder.finish(outcome.clone());
                 env.vitals().time(Timing::Commit, env.now() - asked);
