@@ -1,12 +1,15 @@
+use std::cell::Cell;
 use std::time::Duration;
 
+use anabranch_client::{Client, Stream, Transaction};
 use anabranch_model::LogId;
 use anabranch_wire::calls::control::{GetOutcome, ListStreams, ScalePlan, TxnStatus};
 use anabranch_world::{Conditions, Node};
-use futures::future::join;
+use futures::FutureExt;
+use futures::future::{join, join4};
 
 use crate::cluster::*;
-use crate::tills::{KEYS, ONE_EVENT_BYTES, Tills, contents, one_event};
+use crate::tills::{KEYS, ONE_EVENT_BYTES, Tills, contents, contents_after, one_event};
 
 #[test]
 fn run_without_faults_has_no_takeover_even_on_a_slow_network() {
@@ -180,18 +183,28 @@ fn leader_is_replaced_if_it_alone_lacks_log_servers_but_not_if_all_do() {
 
 #[test]
 fn commit_and_scale_survive_the_leaders_crash_at_any_moment() {
+    require_commits_to_be_inherited(false);
+}
+
+#[test]
+fn commit_and_scale_of_an_open_stream_survive_the_leaders_crash_at_any_moment() {
+    require_commits_to_be_inherited(true);
+}
+
+fn require_commits_to_be_inherited(is_open: bool) {
     // A receipt is logged ahead of its decision only if the decision must wait, and another call needs the log meanwhile.
-    crash_the_leader_at_any_moment(0, false);
-    let [_, while_pulled] = crash_the_leader_at_any_moment(20, false);
-    let undecided = crash_the_leader_at_any_moment(20, true);
+    crash_the_leader_at_any_moment(0, false, is_open);
+    let [_, while_pulled] = crash_the_leader_at_any_moment(20, false, is_open);
+    let undecided = crash_the_leader_at_any_moment(20, true, is_open);
     let inherited = [while_pulled, undecided[0], undecided[1]];
     println!("{inherited:?} commits were inherited");
     assert!(inherited.iter().all(|&count| count > 0), "{inherited:?}");
 }
 
 /// Gives how many commits the next leader inherited, when moments count from the plan and when from the seals. Those
-/// are the undecided ones if another commit is `in_the_way`, and otherwise those that had yet to be pulled.
-fn crash_the_leader_at_any_moment(other_calls: usize, in_the_way: bool) -> [u64; 2] {
+/// are the undecided ones if another commit is `in_the_way`, and otherwise those that had yet to be pulled or,
+/// if the stream `is_open`, those that were being merged and had yet to be answered.
+fn crash_the_leader_at_any_moment(other_calls: usize, in_the_way: bool, is_open: bool) -> [u64; 2] {
     let mut inherited = [0, 0];
     for (moment, is_from_seals) in (0..80).flat_map(|moment| [(moment, false), (moment, true)]) {
         run(moment, 2, async |cluster @ Cluster { world, client }| {
@@ -199,14 +212,10 @@ fn crash_the_leader_at_any_moment(other_calls: usize, in_the_way: bool) -> [u64;
                 cluster.allow_one_merge_at_a_time().await;
             }
             let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
-            let prepare = async || {
-                let mut transaction = client.begin(60 * SECOND).await.unwrap();
-                for key in 0..KEYS {
-                    transaction.write(&stream, [key], b"payment").await.unwrap();
-                }
-                transaction.flush().await.unwrap();
-                transaction
-            };
+            if is_open {
+                stream.writer().write([0], "plain").await.unwrap().await.unwrap();
+            }
+            let prepare = async || write_every_key(client, &stream).await;
             let (mut transaction, mut other, mut other_commit) = (prepare().await, None, None);
             if in_the_way {
                 other = Some(prepare().await);
@@ -216,10 +225,12 @@ fn crash_the_leader_at_any_moment(other_calls: usize, in_the_way: bool) -> [u64;
                 world.sleep(10 * SECOND).await;
             }
             let (leader, mut was_unpulled) = (cluster.leader().await, false);
+            let (is_answered, mut was_unanswered) = (Cell::new(false), false);
             let crash = async {
                 world.sleep(Duration::from_micros(250 * moment)).await;
                 was_unpulled =
                     world.count("commit_answered_before_its_merges") > world.count("pieces_pulled");
+                was_unanswered = world.count("pieces_pulled") > 0 && !is_answered.get();
                 leader.crash();
             };
             let commit_and_crash = async {
@@ -241,19 +252,75 @@ fn crash_the_leader_at_any_moment(other_calls: usize, in_the_way: bool) -> [u64;
                     let (commit, ()) = join(other.commit(), pause).await;
                     other_commit = Some(commit.unwrap());
                 };
-                join(join(transaction.commit(), crash), join(others, slow_merging)).await.0
+                let commit = transaction.commit().inspect(|_| is_answered.set(true));
+                join(join(commit, crash), join(others, slow_merging)).await.0
             };
             let (map, (commit, ())) = join(stream.scale(ScalePlan::To(7)), commit_and_crash).await;
             assert_eq!(map.map(|map| (map.epoch.0, map.segments.len())), Ok((1, 7)));
             let commits = other_commit.into_iter().chain([commit.unwrap()]);
-            assert_eq!(contents(&stream).await, commits.map(|commit| (commit, KEYS.into())).collect());
+            let contents = contents_after(&stream, is_open.into()).await;
+            assert_eq!(contents, commits.map(|commit| (commit, KEYS.into())).collect());
+            assert!(!is_open || world.count("commit_answered_before_its_merges") == 0);
             inherited[usize::from(is_from_seals)] += match in_the_way {
                 true => world.count("commit_resumed"),
+                false if is_open => was_unanswered.into(),
                 false => u64::from(was_unpulled && world.count("pieces_pulled") > 0),
             };
         });
     }
     inherited
+}
+
+async fn write_every_key(client: &Client, stream: &Stream) -> Transaction {
+    let mut transaction = client.begin(60 * SECOND).await.unwrap();
+    for key in 0..KEYS {
+        transaction.write(stream, [key], b"payment").await.unwrap();
+    }
+    transaction.flush().await.unwrap();
+    transaction
+}
+
+#[test]
+fn scale_that_waits_for_pulls_and_the_commit_that_it_holds_survive_the_leaders_crash_at_any_moment() {
+    let mut crashes_before_the_seals = 0;
+    for moment in 0..80 {
+        run(moment, 2, async |cluster @ Cluster { world, client }| {
+            let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
+            stream.writer().write([0], "plain").await.unwrap().await.unwrap();
+            let mut first = write_every_key(client, &stream).await;
+            let mut second = write_every_key(client, &stream).await;
+            // Both now need pulls, which cannot finish while the hosts are cut off from each other.
+            stream.scale(ScalePlan::To(5)).await.unwrap();
+            HOSTS.iter().for_each(|host| cluster.cut(&world.node(host), &HOSTS));
+            let leader = cluster.leader().await;
+            let scale = async {
+                world.sleep(SECOND / 10).await;
+                stream.scale(ScalePlan::To(7)).await
+            };
+            let held = async {
+                world.sleep(SECOND / 5).await;
+                second.commit().await
+            };
+            let crash = async {
+                cluster.until(async || world.count("commit_awaited_seals") > 0).await;
+                assert_eq!(world.count("scale_sealing"), 1);
+                let pulled = world.count("pieces_pulled");
+                world.heal();
+                while moment > 0 && world.count("pieces_pulled") == pulled {
+                    world.sleep(Duration::from_micros(50)).await;
+                }
+                world.sleep(Duration::from_micros(250 * moment)).await;
+                crashes_before_the_seals += u64::from(world.count("scale_sealing") == 1);
+                leader.crash();
+            };
+            let (first, map, second, ()) = join4(first.commit(), scale, held, crash).await;
+            assert_eq!(map.map(|map| (map.epoch.0, map.segments.len())), Ok((2, 7)));
+            let commits = [first, second].map(|commit| (commit.unwrap(), KEYS.into()));
+            assert_eq!(contents_after(&stream, 1).await, commits.into());
+        });
+    }
+    println!("{crashes_before_the_seals} crashes came before the seals");
+    assert!((1..80).contains(&crashes_before_the_seals), "{crashes_before_the_seals}");
 }
 
 #[test]

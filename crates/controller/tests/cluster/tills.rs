@@ -67,14 +67,20 @@ async fn till(
 
 /// How many events each commit has. Each key's must be in the order of the commits.
 pub async fn contents(stream: &Stream) -> BTreeMap<CommitNumber, usize> {
+    contents_after(stream, 0).await
+}
+
+/// The same for a stream that also has so many plain events, each the first of its key.
+pub async fn contents_after(stream: &Stream, plain_events: usize) -> BTreeMap<CommitNumber, usize> {
     let until = Some(stream.tail().await.unwrap());
     let mut reader = stream.reader(ReadOptions { until, ..ReadOptions::default() }).await.unwrap();
     let (mut contents, mut latest) = (BTreeMap::new(), BTreeMap::new());
     while let Some(event) = reader.next_event().await.unwrap() {
-        assert!(latest.insert(event.key().to_vec(), event.commit.unwrap()) < event.commit);
-        *contents.entry(event.commit.unwrap()).or_default() += 1;
+        assert!(latest.insert(event.key().to_vec(), event.commit) < Some(event.commit));
+        *contents.entry(event.commit).or_default() += 1;
     }
-    contents
+    assert_eq!(contents.remove(&None).unwrap_or(0), plain_events);
+    contents.into_iter().map(|(commit, events)| (commit.unwrap(), events)).collect()
 }
 
 /// Writes one event in a transaction, and gives a request to commit it whose receipt claims `length`.
