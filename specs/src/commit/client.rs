@@ -118,7 +118,8 @@ impl Commits {
         let (author, segment) = (self.txns.len() as Author + state.writes, self.epochs.segment(epoch, key));
         state.after[author as usize] = self.answered(state);
         state.writes += 1;
-        state.containers[state.home(segment)].propose().write(segment, Event { author, index: 0, key })
+        let container = state.containers[state.home(segment)].propose();
+        self.store(container, segment, Event { author, index: 0, key })
     }
 
     pub(super) fn ask_to_commit(&self, state: &mut State, txn: TxnId) -> Option<()> {

@@ -51,6 +51,17 @@ pub(super) enum Work {
     Open,
 }
 
+/// What a segment does with a plain write.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum WriteAnswer {
+    Stored,
+    /// The writer goes on to the segment's successors.
+    Sealed,
+    Deleted,
+    /// There is no answer until the segment is opened.
+    Held,
+}
+
 impl Container {
     pub fn segment(&self, segment: SegmentId) -> impl Iterator<Item = Event> {
         self.events.iter().filter(move |(id, _)| *id == segment).map(|(_, event)| *event)
@@ -69,12 +80,6 @@ impl Container {
         require(shadow.part > 0 || self.created.contains(shadow.origin) && !self.deleted)?;
         require(!self.swept.contains(shadow.txn as u8))?;
         *self.shadows.entry(shadow).or_default() += 1;
-        Some(())
-    }
-
-    pub fn write(&mut self, segment: SegmentId, event: Event) -> Option<()> {
-        require(self.open.contains(segment) && self.sealed[segment as usize].is_none() && !self.deleted)?;
-        self.push(segment, event);
         Some(())
     }
 
@@ -132,6 +137,22 @@ impl Commits {
                 container.open.insert(segment);
             }
         }
+    }
+
+    pub(super) fn write_answer(&self, container: &Container, segment: SegmentId) -> WriteAnswer {
+        match (container.open.contains(segment), container.sealed[segment as usize]) {
+            _ if container.deleted => WriteAnswer::Deleted,
+            (true, None) => WriteAnswer::Stored,
+            (true, Some(_)) => WriteAnswer::Sealed,
+            (false, Some(_)) if self.has(Rule::SealedBeforeClosed) => WriteAnswer::Sealed,
+            (false, _) => WriteAnswer::Held,
+        }
+    }
+
+    pub(super) fn store(&self, container: &mut Container, segment: SegmentId, event: Event) -> Option<()> {
+        require(self.write_answer(container, segment) == WriteAnswer::Stored)?;
+        container.push(segment, event);
+        Some(())
     }
 
     pub(super) fn accept(&self, state: &mut State, id: ContainerId, number: u8) {

@@ -2,10 +2,10 @@
 
 use stateright::{Model, Property};
 
-use super::container::Work;
+use super::container::{Work, WriteAnswer};
 use super::controller::{Cut, Status};
 use super::stream::{KEYS, Key, SegmentId};
-use super::{Action, Author, CUT, Commits, Event, Opens, Rule, State, TxnId};
+use super::{Action, Author, CUT, Commits, Event, Opens, State, TxnId};
 
 pub const ONLY_COMMITTED: &str =
     "a transaction's event appears only if its receipt names it and it is committed";
@@ -196,8 +196,8 @@ fn finished(model: &Commits, state: &State) -> bool {
         _ => model.says_committed(state, txn) && model.says_readable(state, txn),
     };
     let answers_writes = |segment| {
-        state.containers[state.home(segment)].durable().open.contains(segment)
-            || state.sealed(segment).is_some() && model.has(Rule::SealedBeforeClosed)
+        let answer = model.write_answer(state.containers[state.home(segment)].durable(), segment);
+        matches!(answer, WriteAnswer::Stored | WriteAnswer::Sealed)
     };
     let stream_has_settled = || {
         model.published(state, model.epochs.last())
