@@ -8,6 +8,7 @@ const DETOUR: Commits = Commits { txns: &[&[0, 0]], detours: 1, ..SMALL };
 const FAILOVERS: Commits = Commits { slow_logs: true, failovers: 2, ..SPLIT };
 const TWO_TXNS: Commits = Commits { txns: &[&[0, 1], &[0, 1]], cut: true, ..SMALL };
 const OPEN: Commits = Commits { opens: Opens::BeforeTheStart, writes: 1, ..SPLIT };
+const TWO_WRITES: Commits = Commits { writes: 2, txns: &[&[0]], ..OPEN };
 const OPENING: Commits = Commits { opens: Opens::AtAnyTime, writes: 1, ..SPLIT };
 const DELETION: Commits = Commits { deletion: true, start: Start::Written, ..SPLIT };
 /// Commits that need pulls, in an open stream that scales.
@@ -94,6 +95,16 @@ fn a_write_follows_a_commit_across_two_scales_of_some_segments() {
 }
 
 #[test]
+fn two_writes_race_a_commit_and_a_split() {
+    TWO_WRITES.holds(&[WRITE_AFTER_COMMIT]);
+}
+
+#[test]
+fn two_writes_race_a_commit_and_two_scales() {
+    Commits { epochs: Epochs::MOVE_TWICE, ..TWO_WRITES }.holds(&[WRITE_AFTER_COMMIT]);
+}
+
+#[test]
 fn a_stream_is_opened_at_every_step_of_a_commit_and_two_scales() {
     Commits { epochs: Epochs::MOVE_TWICE, txns: &[&[0]], detours: 1, start: Start::Written, ..OPENING }
         .holds(&[WRITE_AFTER_EARLY_ANSWER, WRITE_AFTER_COMMIT, OPEN_WAITS, OPENED_WHILE_PLANNED, SEAL_WAITS]);
@@ -147,6 +158,12 @@ fn timeouts_sweeps_and_false_receipts_race_a_commit_a_detour_and_a_split() {
         SWEPT_AFTER_COMMIT,
         SWEPT_AFTER_ABORT,
     ]);
+}
+
+#[test]
+fn timeouts_sweeps_and_false_receipts_race_a_commit_a_split_and_a_failover() {
+    Commits { aborts: true, sweeps: true, false_receipts: true, slow_logs: true, failovers: 1, ..SPLIT }
+        .holds(&[SWEPT_AFTER_COMMIT, SWEPT_AFTER_ABORT]);
 }
 
 #[test]
@@ -346,13 +363,12 @@ fn a_commit_that_is_merged_behind_an_unsealed_predecessor_cannot_be_read() {
 
 #[test]
 fn an_epoch_published_before_its_seals_reorders_writes() {
-    without(Rule::PublishAfterSeals, Commits { writes: 2, txns: &[&[0]], ..OPEN }).breaks(KEY_ORDER);
+    without(Rule::PublishAfterSeals, TWO_WRITES).breaks(KEY_ORDER);
 }
 
 #[test]
 fn an_epoch_published_before_an_earlier_one_reorders_writes() {
-    without(Rule::PublishInOrder, Commits { epochs: Epochs::MOVE_TWICE, writes: 2, txns: &[&[0]], ..OPEN })
-        .breaks(KEY_ORDER);
+    without(Rule::PublishInOrder, Commits { epochs: Epochs::MOVE_TWICE, ..TWO_WRITES }).breaks(KEY_ORDER);
 }
 
 #[test]
