@@ -43,7 +43,8 @@ async fn crowded(world: &World, tuning: Tuning) -> (Rig, Vec<Stream>) {
 
 #[test]
 fn a_round_of_collection_goes_through_the_container_once() {
-    const ROUNDS: u32 = 100;
+    // Enough for two of the rounds that list the objects.
+    const ROUNDS: u32 = 250;
     World::run(0, async |world| {
         let (mut tuning, interval) = (Tuning::default(), Duration::from_millis(10));
         tuning.host.collect_interval = interval;
@@ -54,8 +55,8 @@ fn a_round_of_collection_goes_through_the_container_once() {
         let (_open, before) = (rig.begin_filled(AGES, 100).await, world.count("runs_scanned"));
         world.sleep(interval * ROUNDS).await;
         let scans = world.count("runs_scanned") - before;
-        // Tiering may make a few of its own. With one for each stream there would be two thousand.
-        assert!((1..2 * u64::from(ROUNDS)).contains(&scans), "{scans}");
+        // Tiering may make a few of its own. With one for each stream there would be five thousand.
+        assert!((u64::from(ROUNDS / 2)..u64::from(ROUNDS + 20)).contains(&scans), "{scans}");
     });
 }
 
