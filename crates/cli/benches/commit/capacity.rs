@@ -13,8 +13,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::rig::{Rig, SEGMENTS, percentiles};
 
 const P99_LIMIT: Duration = Duration::from_millis(25);
-/// A rate at which merges fall further behind the answers than this could not be kept up.
-const MERGED_WITHIN: Duration = Duration::from_millis(500);
+/// A rate could not be kept up if the merges end later than the answers by this part of the trial.
+const MOST_MERGE_LAG: f64 = 0.02;
 /// A trial is shortened if it would need more than the most transactions.
 const LONGEST_TRIAL_S: u32 = 5;
 const SHORTEST_TRIAL_S: u32 = 2;
@@ -34,7 +34,10 @@ pub const WIDE: Shape = Shape { segments: SEGMENTS, most_transactions: 8000 };
 
 /// Doubles the rate until it is missed, and then bisects. Gives the highest that was held, or 0.
 pub fn search(hosts: usize, shape: Shape, first_per_s: u32) -> Result<u32> {
-    println!("commits to {} segments, timed from when they were due, all read back", shape.segments);
+    println!(
+        "commits to {} segments, flushed beforehand, timed from when they were due, all read back",
+        shape.segments
+    );
     let ceiling = shape.most_transactions / SHORTEST_TRIAL_S;
     let (mut held, mut missed, mut per_s) = (0, None, first_per_s);
     loop {
@@ -78,7 +81,8 @@ fn holds(rig: &Rig, shape: Shape, per_s: u32) -> Result<bool> {
 
     let [p50, p99, longest] = percentiles(commits.iter().map(|(.., took)| *took));
     let [_, late, _] = percentiles(commits.iter().map(|(_, late, _)| *late));
-    let holds = p99 <= P99_LIMIT && merged_after <= MERGED_WITHIN;
+    let trial = Duration::from_secs(commits.len() as u64) / per_s;
+    let holds = p99 <= P99_LIMIT && merged_after <= trial.mul_f64(MOST_MERGE_LAG);
     println!(
         "  {per_s:>6} a second {:7} p50 {p50:.1?}, p99 {p99:.1?}, longest {longest:.1?}; sent {late:.1?} late at p99; \
          merged {merged_after:.1?} after the last answer",

@@ -1,11 +1,13 @@
 //! Commits to every segment at 18,000 a minute. Each transaction begins when it is due, and commits once it is flushed.
+//!
+//! The stream is never scaled, and has no writers outside transactions, as is usual for a stage's output.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_client::CommitNumber;
 use anabranch_platform::Env;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 
 use crate::rig::{Rig, SEGMENTS, Till, percentiles};
@@ -42,6 +44,7 @@ pub fn measure(hosts: usize) -> Result<Duration> {
     summarise("begin, write and flush", |it| it.flushed_after);
     let p99 = summarise("commit, to the answer", |it| it.answered_after);
     summarise("commit, to the last merge", |it| it.merged_after);
+    summarise("begin to the answer", |it| it.flushed_after + it.answered_after);
     Ok(p99)
 }
 
@@ -60,6 +63,6 @@ async fn transact(env: Env, till: Arc<Till>, index: u32, due: Instant) -> Result
     let asked = env.now();
     let number = transaction.commit().await?;
     let answered_after = env.now() - asked;
-    till.wait_until_readable(transaction.id()).await?;
+    ensure!(till.wait_until_readable(transaction.id()).await? == number, "a commit has two numbers");
     Ok(Committed { number, flushed_after: asked - due, answered_after, merged_after: env.now() - asked })
 }

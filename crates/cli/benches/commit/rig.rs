@@ -106,8 +106,8 @@ impl Till {
         Ok(transaction)
     }
 
-    pub async fn wait_until_readable(&self, txn: TxnId) -> Result<()> {
-        Ok(self.client.wait_until_readable(txn).await.map(drop)?)
+    pub async fn wait_until_readable(&self, txn: TxnId) -> Result<CommitNumber> {
+        Ok(self.client.wait_until_readable(txn).await?)
     }
 
     /// Waits for the merges of every commit that has been answered.
