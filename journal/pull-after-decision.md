@@ -62,3 +62,4 @@ In the simulator, whose clock does not count computing:
 - A stream's first append outside a transaction needs the controller. Commits to such a stream wait for their merges there, as before.
 - Readers of a segment wait while its pull does. If a scale is under way in a closed stream, readers of all the scaled keys wait for that pull too.
 - A commit that has been answered may not be readable yet. Tests that read straight after committing had to ask to wait, and so must programs that do.
+- A detour of a transaction that stays open keeps the holder's later objects of detours from being deleted until it ends. That was found by reading, and has not been measured.

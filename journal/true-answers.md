@@ -34,6 +34,10 @@ The answer to an append was only the mark, so a writer could not tell its own ev
 | The container remembers which life stored what | Always. | A history without bound, when lives take turns. |
 | Opening a name fences its earlier lives | Always. | A repeated HTTP request, sent to another host, would stop the first. |
 
+That left HTTP wrong in one case, which the audit found at seed 7005. A host that keeps a writer open between requests is a second life that writes "at once" with every other host's.
+When it lost an answer, it counted as stored an event that an earlier request had stored elsewhere. Fetching the marks for each request would cost a call to every container.
+Instead the writer counts what it had to presume, and such a request is answered as unknown. `a_repeat_is_not_counted_as_stored_because_its_own_answer_was_lost` guards it.
+
 Counts alone would not protect a script that no one reads, so `anabranch write` refuses a used name before it writes anything, unless it has `--resume`.
 The libraries and HTTP only count, since a replay is their normal use.
 

@@ -3,7 +3,9 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use anabranch_client::{MAX_PAYLOAD_BYTES, ReadOptions};
+use anabranch_model::KeyHash;
 use anabranch_processes::Role;
+use anabranch_wire::calls::control::HostStatus;
 use serde_json::Value;
 
 use crate::openapi::Api;
@@ -71,6 +73,28 @@ fn an_append_says_how_many_events_it_stored_and_how_many_it_skipped() {
         assert_eq!(answer, serde_json::json!({ "stored": stored, "skipped": skipped }), "{request}");
     }
     assert_each_once_in_key_order(&data(&hosts[0].succeeds("GET /s/events", "")), 1..8);
+}
+
+#[test]
+fn a_repeat_is_not_counted_as_stored_because_its_own_answer_was_lost() {
+    let mut site = site();
+    let stream = site.create_stream("s", Default::default()).unwrap();
+    let container = site.run(stream.map()).unwrap().segment_for(KeyHash::of(b"key")).container;
+    let owns = |host: &HostStatus| host.containers.iter().any(|it| it.container == container);
+    let owner = site.run(site.client.status()).unwrap().hosts.iter().position(owns).unwrap();
+    let [first, second] = [1, 2].map(|step| Api::at(&site, (owner + step) % 3));
+    let till = first.open_writer("till");
+    let request = |number: u32| format!("POST /s/events?key=key&{till}&sequence={number}");
+    first.succeeds(&request(1), "1");
+    second.succeeds(&request(2), "2");
+
+    // The first host's writer has not heard of the second event, and loses the answer to its own copy of it.
+    site.host(owner).freeze().unwrap();
+    crate::wait_until("a 200", || {
+        let reply = first.call(&request(2), "2");
+        assert!(reply.status != 200 || reply.json()["skipped"] == 1, "{reply:?}");
+        reply.status == 200
+    });
 }
 
 #[test]

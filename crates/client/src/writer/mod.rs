@@ -185,6 +185,12 @@ impl NamedWriter {
         WriteCounts { stored: stored.load(Relaxed), skipped: skipped.load(Relaxed) }
     }
 
+    /// How many of those were counted on the assumption that no one else has used the name since this writer was
+    /// opened, because the answer that would have said who stored them was lost or overtaken.
+    pub fn presumed(&self) -> u64 {
+        self.0.failure.presumed.load(Relaxed)
+    }
+
     /// Which life of the name this is. It changes only when the name is forgotten and then opened again.
     pub fn generation(&self) -> WriterGeneration {
         let WriterId::Named(_, generation) = self.0.id else { unreachable!("it was opened with a name") };

@@ -27,6 +27,8 @@ pub struct Fates {
     pub stored: AtomicU64,
     /// How many another life of the writer had stored.
     pub skipped: AtomicU64,
+    /// How many were found stored without an answer that says by which life.
+    pub presumed: AtomicU64,
 }
 
 impl Fates {
@@ -129,6 +131,12 @@ impl Queue {
         self.failure.stored.fetch_add((events - skipped) as u64, Relaxed);
         if skipped > 0 {
             self.failure.skipped.fetch_add(skipped as u64, Relaxed);
+        }
+    }
+
+    pub fn note_presumed(&self, events: usize) {
+        if events > 0 {
+            self.failure.presumed.fetch_add(events as u64, Relaxed);
         }
     }
 

@@ -160,7 +160,10 @@ impl Appender for Writers {
         let Some(queue) = self.queues.get_mut(&append.writer) else { return };
         let Some(lane) = queue.lane(ticket.append.segment) else { return };
         let (segment, saved_before, mut skipped) = (lane.segment, self.saved.len(), 0);
+        let stored_now = matches!(outcome, Outcome::Mark(Mark { stored: true, .. }));
         let verdict = judge(lane, &append, ticket.pass, outcome, &mut self.saved, &mut skipped);
+        let is_presumed = |it: &&Pending| it.may_be_stored() && !(stored_now && it.sequence >= append.first);
+        queue.note_presumed(self.saved[saved_before..].iter().filter(is_presumed).count());
         queue.note_saved(self.saved.len() - saved_before, skipped);
         self.carry_out(now, append.writer, segment, verdict);
     }
