@@ -24,7 +24,11 @@ async fn write(writer: &mut NamedWriter, events: Range<u64>) -> Result<()> {
 }
 
 async fn import(stream: &Stream, events: Range<u64>) {
-    write(&mut stream.named_writer("import").await.unwrap(), events).await.unwrap();
+    import_as("import", stream, events).await;
+}
+
+async fn import_as(name: &str, stream: &Stream, events: Range<u64>) {
+    write(&mut stream.named_writer(name).await.unwrap(), events).await.unwrap();
 }
 
 async fn require_nothing_held(cluster: &Cluster, stream: &Stream) {
@@ -83,14 +87,19 @@ fn whatever_a_paused_host_passes_on_late_each_use_of_a_name_is_stored_once() {
     }
 }
 
+/// The name decides which host has its primary container, and the client's calls may all go through one.
 #[test]
 fn a_writer_is_forgotten_everywhere_or_nowhere_if_its_client_and_a_host_crash_meanwhile() {
+    ["import", "export", "backfill", "replay"].into_iter().for_each(crash_while_forgetting);
+}
+
+fn crash_while_forgetting(name: &'static str) {
     at_every_step(async |cluster, host, steps| {
         let (admin, node) = (cluster.stream("events", 3).await, cluster.world.node("till"));
-        import(&admin, 0..EVENTS).await;
+        import_as(name, &admin, 0..EVENTS).await;
         let stream = cluster.client("till").await.stream("events").await.unwrap();
         let paused = host.pause_after(steps);
-        let mut forget = node.env().spawn(async move { stream.forget_writer("import").await.unwrap() });
+        let mut forget = node.env().spawn(async move { stream.forget_writer(name).await.unwrap() });
         tokio::select! {
             biased;
             () = paused => {}
@@ -101,10 +110,10 @@ fn a_writer_is_forgotten_everywhere_or_nowhere_if_its_client_and_a_host_crash_me
         host.crash();
         cluster.world.sleep(3 * SECOND).await;
 
-        import(&admin, 0..EVENTS).await;
+        import_as(name, &admin, 0..EVENTS).await;
         let stored = read(&admin).await.len() as u64;
         assert!([EVENTS, 2 * EVENTS].contains(&stored), "{stored}");
-        admin.forget_writer("import").await.unwrap();
+        admin.forget_writer(name).await.unwrap();
         require_nothing_held(cluster, &admin).await;
         true
     });
