@@ -170,6 +170,7 @@ An independent check found the first four. The decisions are in [stuck-without-a
 - A Rust stage that blocked its runtime's only thread, behind a backlog, sent no heartbeats until its next commit. Found while fixing the first; the same test guards it. No test's stage had blocked.
 - An HTTP body that found no room was cut off, so its sender could see a reset in place of a 503. Found by the new test of quotas. The earlier test accepted a closed connection as an answer.
 - A commit whose carry was refused would have been aborted as having a false receipt, whatever the cause. An event that is too large now has a reason of its own; `a_commit_is_aborted_with_the_reason_if_the_log_has_become_too_small_to_carry_one`.
+- In a secure cluster, a node's call with no body got no heartbeats, because only the bodies of a node's calls are counted, and heartbeats went by that count. So any such call that took longer than the patience failed, and a pull from slow storage was repeated for ever, with cuts and commits behind it. Found by `redelivery` at seeds 2006664, 4005195, 5003883, 8006874 and 10005483; `a_slow_answer_to_a_call_without_a_body_is_waited_for_by_a_node_as_by_a_client`. The tests of silence ran only without security, and most calls that fail so succeed when they are repeated.
 
 ## Found by a hostile review of administrative calls
 

@@ -64,6 +64,8 @@ struct Streak {
 #[derive(Default)]
 struct Debts {
     unanswered_bytes: usize,
+    /// A node's call may count for no bytes, and is owed heartbeats all the same.
+    calls: usize,
     calls_not_at_leisure: usize,
     streams: FxHashMap<CallId, Credit>,
 }
@@ -102,6 +104,7 @@ impl Session {
         self.seat.iter().for_each(|seat| seat.begin_call(cost.at_worst_bytes));
         let mut debts = self.debts.lock();
         debts.unanswered_bytes += cost.bytes;
+        debts.calls += 1;
         debts.calls_not_at_leisure += usize::from(!cost.is_at_leisure);
         let credit = (credit_bytes > 0).then(|| Arc::new(watch::Sender::new(Some(credit_bytes.into()))))?;
         debts.streams.insert(id, credit.clone());
@@ -112,6 +115,7 @@ impl Session {
         self.seat.iter().for_each(|seat| seat.end_call(cost.at_worst_bytes));
         let mut debts = self.debts.lock();
         debts.unanswered_bytes -= cost.bytes;
+        debts.calls -= 1;
         debts.calls_not_at_leisure -= usize::from(!cost.is_at_leisure);
         debts.streams.remove(&id);
         self.answered.notify_one();
@@ -186,7 +190,7 @@ impl Session {
     }
 
     fn may_be_awaited(&self) -> bool {
-        self.debts.lock().unanswered_bytes > 0 || self.is_receiving.load(Relaxed)
+        self.debts.lock().calls > 0 || self.is_receiving.load(Relaxed)
     }
 
     /// Fills silences while the caller may be waiting. An idle connection has no timer.
@@ -197,7 +201,7 @@ impl Session {
                 // All that was heard has been answered.
                 self.heard.notified().now_or_never();
             }
-            if self.debts.lock().unanswered_bytes == 0 {
+            if self.debts.lock().calls == 0 {
                 self.heard.notified().await;
             }
             env.sleep(interval).await;

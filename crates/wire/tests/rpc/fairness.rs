@@ -190,3 +190,17 @@ fn calls_that_only_wait_do_not_block_a_nodes_connection() {
         assert_eq!((answer, fixture.asked.len()), (Some(Ok("there?".into())), waiting.len()));
     });
 }
+
+#[test]
+fn a_slow_answer_to_a_call_without_a_body_is_waited_for_by_a_node_as_by_a_client() {
+    for who in [NODE, HONEST] {
+        Fixture::run(1, async |fixture| {
+            let peer = fixture.peer(who);
+            let reply = peer.call(&Ask(1));
+            let call = fixture.asked.recv().await.unwrap();
+            fixture.world.sleep(10 * PATIENCE).await;
+            call.responder.reply(&1);
+            assert_eq!(reply.await, Ok(1));
+        });
+    }
+}
