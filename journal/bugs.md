@@ -223,6 +223,8 @@ deletion of a group, the late append of a forgotten writer, and writes that are 
 
 - Late copies undid scales and undrains too, and a late creation brought a deleted stream back. Request ids mended those with the rest. `SettingsStay` guards them in the audit.
 - A client could wait for ever at a drained host. Seed 3 of 743b04d broke `Progress` so, after late copies had left two of three hosts drained. Its cause and its fix are further down.
+- `status` showed a host as draining for a moment after its undrain had been answered, at seeds 7046 and 7061. The flag came from the controller's watch of the registry, which lags, most of all when etcd fails.
+  It is now read from the registry. Only the audit's `SettingsStay` guards this, and those seeds have not been run again.
 - A worker's join was called refused though it had made its group. The answer was held up until the member had timed out, and the repeat was told that it had been replaced. Such a join is now of the unknown kind. `a_join_that_made_its_group_is_not_called_refused_though_the_member_timed_out_before_it_heard`. It takes a delay longer than the member's timeout, at the first join of a group.
 
 ## Found by attacking the commit that waits for no host

@@ -2,7 +2,7 @@
 
 use anabranch_model::{ContainerId, Error, LogId, Result};
 use anabranch_platform::Timing;
-use anabranch_registry::records::{LogRecord, LogServerRecord};
+use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord};
 use anabranch_wire::calls::control::{GetStatus, LogServerStatus, LogStatus, Status};
 use anabranch_wire::calls::log_server::Survey;
 use anabranch_wire::rpc::Inbound;
@@ -13,13 +13,18 @@ use super::{Leader, Surroundings};
 
 impl Leader {
     pub(super) fn get_status(&mut self, call: Inbound<GetStatus>) {
-        let (around, hosts) = (self.around.clone(), self.hosts.roster.statuses());
+        let (around, mut hosts) = (self.around.clone(), self.hosts.roster.statuses());
         let open_transactions = self.state().transactions.unfinished() as u64;
         let merge_delay =
             self.state().merge_delays(self.uptime).map(|(_, delay)| delay).max().unwrap_or_default();
         let status = async move {
             let mut log_servers: Vec<_> = survey_log_servers(&around).await?.collect().await;
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+            // The roster hears of a drain or its end only after that has been answered.
+            for (_, stored) in around.registry.list::<HostRecord>().await?.entries {
+                let HostRecord { name, draining, .. } = stored.value;
+                hosts.iter_mut().filter(|host| host.name == name).for_each(|host| host.draining = draining);
+            }
             Ok(Status {
                 logs: list_logs(&around).await?,
                 commits: around.env.vitals().latencies(Timing::Commit),
