@@ -263,3 +263,16 @@ A second independent check asked what a pull that takes long, because it is huge
   A client whose home gives errors now asks the failed hosts in turn if it has no other, and leaves at once a home that the routes do not list.
   `a_terminal_that_fell_back_on_a_drained_host_returns_to_the_one_that_had_failed` and `a_terminal_whose_home_is_cut_off_returns_to_the_only_other_host_though_it_had_failed`.
   The tests of drains and of failures each left a sound host to turn to, and the simulator's drains and partitions all end, which ends the wait.
+
+## Still open
+
+These failed while the commit protocol that pulls was being checked. None of them showed a lost, repeated or reordered event. `anabranch-sim SCENARIO --seed N` repeats a simulated run, on the commit that is named.
+
+| where | what happened |
+| --- | --- |
+| the audit, seed 7051 with TLS, at 7fdca16 | After full disks and a crash of every process, writes stayed throttled for 120 s. It is not diagnosed, and the run was stopped before its record was judged. |
+| `redelivery` 10000214, at de37c48 | The logs stay full for good. Snapshots take 165 KB of a 512 KB budget, which the guarantees exclude. Asking for nearly empty files too only put that off by 4 s. |
+| `redelivery` 6000513 at d75d49f, and `pipeline` 5000872 at de37c48 | They are too slow for the scenario's limit. Given longer, both end with every promise kept. |
+| `redelivery` 5003107 | A named writer is refused at a limit of eight, which the scenario does not expect. |
+
+The audit has never made a client take a detour, so detours on real processes have been checked only by the benchmark.

@@ -35,7 +35,18 @@ It was [modelled](commit-model.md) first, which found five faults in the design.
 
 ## Numbers
 
-NUMBERS
+Each row is three seeds on one 32-core machine. Times are in milliseconds, and misses are bold. [docs/performance.md](../docs/performance.md#commits-that-wait-for-no-host) has the other figures of these runs.
+
+| workload | commit p99 | its limit | longest wait for a commit |
+| --- | --- | --- | --- |
+| `scale-under-load`, which had a p99 of **265** | 105, 104, 87 | 150 | 143, 112, 108 |
+| `fast-failover` | 85, 51, 49 | 100 | 226, 87, 79 |
+| `slow-host`, without its controller fault | 66, **113**, 66 | 100 | 93, 437, 83 |
+
+The score of `pipeline.toml` did not change: 0.99 times that of 743b04d, in alternating runs.
+
+Two results are not yet understood. One is the run of `slow-host` that missed. The other is `commit-crash-scale`, whose acknowledgement p99 was **33 ms** against a limit of 20, where it had been 15.
+Some of its slow seconds come about ten seconds after a scale, when commits are being pulled through the log. That is only a guess at the cause, since the old and new code have not run in turn there.
 
 In the simulator, whose clock does not count computing:
 
@@ -54,6 +65,7 @@ In the simulator, whose clock does not count computing:
   finds a commit's targets once, and answers a wave before it sends the wave's merges.
 - **That a marker of loss could be any event of a certain shape.** A client could write a sound event like it, and stop a stream's merges for good. Only the exact marker counts.
 - **That asking a container about its waiting orders could go through its log,** like every other order. Forty such questions a second used up the reserve of a log that was full.
+- **That a slow call is never taken for a dead server.** In a secure cluster a call between nodes got no heartbeats unless it had a body. A pull has none, so a slow one was retried for ever. Five simulated clusters in 79,000 showed it.
 - **That the result would be less code.** It is not. Without tests, the servers and the protocol grew by about 380 lines net, of which about a third is an index for deletions, rotating the voucher key, and metrics.
   The 375 lines of carrying went, but a container now has a queue for each segment, and the controller tracks completions out of order. The client grew by 600 lines, for detours and repeated requests, which had no counterpart.
 
