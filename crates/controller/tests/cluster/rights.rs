@@ -74,7 +74,8 @@ fn naming_another_clients_attempt_or_round_does_not_lead_into_its_transaction() 
 
         let member = Some(ann.join(stream, "scoring", "scorer-0").await.unwrap());
         let round = |attempt| Begin { attempt, timeout: MINUTE, member: member.clone(), round: Some(7) };
-        let planted = keeper.call(&round(keeper.attempt())).await.unwrap().txn;
+        // A member's attempts must rise, whoever makes them, so both callers number theirs from one counter.
+        let planted = keeper.call(&round(ann.attempt())).await.unwrap().txn;
         let own = ann.call(&round(ann.attempt())).await.unwrap().txn;
         assert_ne!(own, planted);
         assert_eq!(ann.call(&round(ann.attempt())).await.unwrap().txn, own);
