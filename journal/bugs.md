@@ -276,3 +276,5 @@ These failed while the commit protocol that pulls was being checked. None of the
 | `redelivery` 5003107 | A named writer is refused at a limit of eight, which the scenario does not expect. |
 
 The audit has never made a client take a detour, so detours on real processes have been checked only by the benchmark.
+
+Once, in a test, `anabranch up` failed to start with "this node does not serve call 5.60". A guess is that after a restart another kind of node had taken the port of the controller that last led.

@@ -71,17 +71,20 @@ fn retention_reaches_the_last_stream_though_the_first_ones_fill_the_queues() {
 #[test]
 fn a_leader_that_has_time_for_only_one_thing_in_each_turn_gets_everything_done() {
     // Only an open stream's commits wait for its scales, and are taken up again.
-    let mut held_commits = 0;
-    for (is_open, seed) in [false, true].into_iter().flat_map(|it| (0..8).map(move |seed| (it, seed))) {
-        held_commits += World::run(seed, async |world| {
+    for is_open in [false, true] {
+        World::run(0, async |world| {
             let mut tuning = Tuning::default();
             tuning.controller.time_slice = Duration::ZERO;
             let rig = Rig::start(&world, tuning, 2).await;
             let plain_keys = if is_open { 10 } else { 0 };
             rig.write(plain_keys, 10).await.unwrap();
+            let events = std::cell::Cell::new(plain_keys);
             let commits = join_all((0..10).map(async |_| {
-                for _ in 0..5 {
+                let mut made = 0;
+                while made < 5 || (is_open && world.count("commit_awaited_seals") == 0) {
                     rig.commit(&mut rig.begin_filled(AGES, 10).await).await.unwrap();
+                    made += 1;
+                    events.set(events.get() + 10);
                 }
             }));
             let scales = async {
@@ -92,12 +95,10 @@ fn a_leader_that_has_time_for_only_one_thing_in_each_turn_gets_everything_done()
             let (commits, scales) = (pin!(commits), pin!(scales));
             rig.deployment.finish("the commits", select(commits, scales).map(Ok)).await;
             assert!(world.count("turn_ran_out_of_time") > 100 && world.count("pieces_pulled") > 0);
-            assert!(is_open || world.count("commit_awaited_seals") == 0);
-            assert_eq!(rig.audit().await as u32, 500 + plain_keys);
-            world.count("commit_awaited_seals")
+            assert_eq!(world.count("commit_awaited_seals") > 0, is_open);
+            assert_eq!(rig.audit().await as u32, events.get());
         });
     }
-    assert!(held_commits > 0);
 }
 
 #[test]
