@@ -75,6 +75,15 @@ impl Pending {
     }
 }
 
+/// Counts among the events that one answer acknowledges.
+#[derive(Clone, Copy, Default)]
+pub struct Attribution {
+    /// Stored by another life of the writer.
+    pub skipped: usize,
+    /// The answer that would have said who stored them was lost or overtaken.
+    pub presumed: usize,
+}
+
 pub struct Lane {
     pub segment: Segment,
     /// In sequence order. An event leaves only when its fate in this segment is final.
@@ -156,21 +165,20 @@ impl Lane {
         self.events.front().is_some_and(|front| front.sequence == append.first)
     }
 
-    /// How many of the events that `mark` covers were stored by another life of this writer. The mark is the answer
-    /// to `append`, which has been noted.
+    /// Which life of a named writer stored the events that `mark` covers. The mark is the answer to `append`, which
+    /// has been noted.
     ///
     /// An event with a copy whose answer was lost counts as this life's. So does one with a copy still unanswered,
     /// unless this answer shows another life at work: it covers the append, though no copy of that was stored.
-    pub fn skipped_by(&self, append: &Sequenced, mark: Mark) -> usize {
+    pub fn attribute(&self, append: &Sequenced, mark: Mark) -> Attribution {
         let covered = || self.events.iter().take_while(|pending| pending.sequence <= mark.sequence);
-        let is_foreign = |pending: &Pending| {
-            let stored_now = mark.stored && pending.sequence >= append.first;
-            !stored_now && !pending.may_be_stored()
-        };
-        match covered().any(|pending| pending.sequence == append.first && is_foreign(pending)) {
+        let stored_before = || covered().filter(|pending| !(mark.stored && pending.sequence >= append.first));
+        let foreign = || stored_before().filter(|pending| !pending.may_be_stored());
+        let skipped = match foreign().any(|pending| pending.sequence == append.first) {
             true => covered().filter(|pending| !pending.in_doubt).count(),
-            false => covered().filter(|pending| is_foreign(pending)).count(),
-        }
+            false => foreign().count(),
+        };
+        Attribution { skipped, presumed: stored_before().filter(|pending| pending.may_be_stored()).count() }
     }
 
     pub fn take_through(&mut self, mark: Sequence, saved: &mut Vec<Pending>) {

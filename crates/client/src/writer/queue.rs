@@ -12,7 +12,7 @@ use std::time::Instant;
 use anabranch_model::{Error, Segment, SegmentId, Sequence};
 use tokio::sync::oneshot;
 
-use super::lane::{Lane, Pending};
+use super::lane::{Attribution, Lane, Pending};
 use crate::append::{Layout, Pass};
 
 pub type Failure = Arc<Fates>;
@@ -77,7 +77,7 @@ impl Queue {
     pub fn place(&mut self, pending: Pending, terrain: &mut Terrain) -> Option<Segment> {
         let hash = pending.event.key_hash();
         if terrain.layout.has_stored(pending.sequence, hash) {
-            self.note_saved(1, 1);
+            self.note_saved(1, Attribution { skipped: 1, presumed: 0 });
             pending.acknowledge();
             return None;
         }
@@ -126,17 +126,14 @@ impl Queue {
         *self.acknowledged.insert(oldest.unwrap_or_default())
     }
 
-    /// Counts events that are about to be acknowledged, of which some were `skipped`.
-    pub fn note_saved(&self, events: usize, skipped: usize) {
+    /// Counts events that are about to be acknowledged.
+    pub fn note_saved(&self, events: usize, Attribution { skipped, presumed }: Attribution) {
         self.failure.stored.fetch_add((events - skipped) as u64, Relaxed);
         if skipped > 0 {
             self.failure.skipped.fetch_add(skipped as u64, Relaxed);
         }
-    }
-
-    pub fn note_presumed(&self, events: usize) {
-        if events > 0 {
-            self.failure.presumed.fetch_add(events as u64, Relaxed);
+        if presumed > 0 {
+            self.failure.presumed.fetch_add(presumed as u64, Relaxed);
         }
     }
 

@@ -10,7 +10,7 @@ use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Outcome, Sequenced, 
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use super::lane::{Lane, Pending};
+use super::lane::{Attribution, Lane, Pending};
 use super::queue::{Failure, Queue, Terrain};
 use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, StoreClock, Ticket, smaller_append_bytes};
 
@@ -159,12 +159,10 @@ impl Appender for Writers {
         self.gates.answered(ticket, matches!(outcome, Outcome::Mark(_)), now);
         let Some(queue) = self.queues.get_mut(&append.writer) else { return };
         let Some(lane) = queue.lane(ticket.append.segment) else { return };
-        let (segment, saved_before, mut skipped) = (lane.segment, self.saved.len(), 0);
-        let stored_now = matches!(outcome, Outcome::Mark(Mark { stored: true, .. }));
-        let verdict = judge(lane, &append, ticket.pass, outcome, &mut self.saved, &mut skipped);
-        let is_presumed = |it: &&Pending| it.may_be_stored() && !(stored_now && it.sequence >= append.first);
-        queue.note_presumed(self.saved[saved_before..].iter().filter(is_presumed).count());
-        queue.note_saved(self.saved.len() - saved_before, skipped);
+        let (segment, saved_before, mut attribution) =
+            (lane.segment, self.saved.len(), Attribution::default());
+        let verdict = judge(lane, &append, ticket.pass, outcome, &mut self.saved, &mut attribution);
+        queue.note_saved(self.saved.len() - saved_before, attribution);
         self.carry_out(now, append.writer, segment, verdict);
     }
 
@@ -211,14 +209,14 @@ impl Appender for Writers {
     }
 }
 
-/// Moves what the outcome proves stored to `saved`, counts how much of that was `skipped`, and decides about the rest.
+/// Moves what the outcome proves stored to `saved`, says which life of a named writer stored it, and decides about the rest.
 fn judge(
     lane: &mut Lane,
     append: &Sequenced,
     pass: Option<Pass>,
     outcome: Outcome,
     saved: &mut Vec<Pending>,
-    skipped: &mut usize,
+    attribution: &mut Attribution,
 ) -> Verdict {
     let unknown = matches!(&outcome, Outcome::Failed(error) if error.kind() == ErrorKind::Unknown);
     let in_doubt = lane.answered(append, unknown);
@@ -229,7 +227,7 @@ fn judge(
     match outcome {
         Outcome::Mark(mark @ Mark { sequence, sealed, .. }) => {
             if matches!(append.writer, WriterId::Named(..)) {
-                *skipped = lane.skipped_by(append, mark);
+                *attribution = lane.attribute(append, mark);
             }
             lane.take_through(sequence, saved);
             // A higher mark may have expired. The store rules that out only for this append's own stamps, so the
