@@ -47,7 +47,8 @@ enum Step<R> {
 impl Leader {
     pub(super) fn change_node(&mut self, Inbound { request, responder, .. }: Inbound<ChangeNode>) {
         let (around, events, roster) = (self.around.clone(), self.events.clone(), &self.hosts.roster);
-        let up = Vec::from_iter(roster.statuses().into_iter().filter(|it| it.up).map(|it| it.name));
+        let up =
+            Vec::from_iter(roster.observations().into_iter().filter_map(|(name, it)| it.up.then_some(name)));
         let host_pending = roster.pending_drain(&request.name, &self.state().placement);
         let change = async move {
             // Two drains at once could each count on the other's node.

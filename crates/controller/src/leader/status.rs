@@ -1,43 +1,55 @@
 //! The state of the cluster, for people. It does not wait for the log, since it is most wanted when that is stuck.
 
-use anabranch_model::{ContainerId, Error, LogId, Result};
+use std::collections::BTreeMap;
+
+use anabranch_model::{ContainerId, Error, LogId, NodeName, Result};
 use anabranch_platform::Timing;
 use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord};
-use anabranch_wire::calls::control::{GetStatus, LogServerStatus, LogStatus, Status};
+use anabranch_wire::calls::control::{GetStatus, HostStatus, LogServerStatus, LogStatus, Status};
 use anabranch_wire::calls::log_server::Survey;
 use anabranch_wire::rpc::Inbound;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 
 use super::{Leader, Surroundings};
+use crate::policy::Observation;
 
 impl Leader {
     pub(super) fn get_status(&mut self, call: Inbound<GetStatus>) {
-        let (around, mut hosts) = (self.around.clone(), self.hosts.roster.statuses());
+        let (around, observations) = (self.around.clone(), self.hosts.roster.observations());
         let open_transactions = self.state().transactions.unfinished() as u64;
         let merge_delay =
             self.state().merge_delays(self.uptime).map(|(_, delay)| delay).max().unwrap_or_default();
         let status = async move {
             let mut log_servers: Vec<_> = survey_log_servers(&around).await?.collect().await;
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-            // The roster hears of a drain or its end only after that has been answered.
-            for (_, stored) in around.registry.list::<HostRecord>().await?.entries {
-                let HostRecord { name, draining, .. } = stored.value;
-                hosts.iter_mut().filter(|host| host.name == name).for_each(|host| host.draining = draining);
-            }
             Ok(Status {
                 logs: list_logs(&around).await?,
                 commits: around.env.vitals().latencies(Timing::Commit),
                 merges: around.env.vitals().latencies(Timing::Merge),
                 merge_delay,
+                hosts: list_hosts(&around, observations).await?,
                 leader: around.name,
-                hosts,
                 log_servers,
                 open_transactions,
             })
         };
         self.around.env.spawn(status.map(|status| call.responder.finish(status))).detach();
     }
+}
+
+/// Every host in the registry. The roster's copies of the records will not do, since it hears of a drain, an undrain or
+/// a removal only after that has been answered.
+async fn list_hosts(
+    around: &Surroundings,
+    mut observations: BTreeMap<NodeName, Observation>,
+) -> Result<Vec<HostStatus>> {
+    let hosts = around.registry.list::<HostRecord>().await?.entries.into_iter().map(|(_, stored)| {
+        let HostRecord { name, machine, address, draining, .. } = stored.value;
+        let Observation { up, containers, acknowledgements } = observations.remove(&name).unwrap_or_default();
+        HostStatus { name, machine, address, up, draining, containers, acknowledgements }
+    });
+    Ok(hosts.collect())
 }
 
 /// Every log server in the registry, as each answers or fails to.

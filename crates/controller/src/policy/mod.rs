@@ -15,6 +15,6 @@ pub use autoscale::{Autoscaler, Sample};
 pub use fair_queue::FairQueue;
 pub use meter::Meter;
 pub use pace::Pace;
-pub use roster::Roster;
+pub use roster::{Observation, Roster};
 pub use spread::Spread;
 pub use timers::Timers;

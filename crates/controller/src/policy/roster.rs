@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Latencies, Machine, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::control::{HostStatus, Pending};
+use anabranch_wire::calls::control::Pending;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 
 use super::Spread;
@@ -32,6 +32,14 @@ pub struct Roster {
     began: Instant,
     contacts: BTreeMap<NodeName, Contact>,
     unserved: BTreeMap<ContainerId, Takeover>,
+}
+
+/// What is known of a host beyond its record in the registry.
+#[derive(Default)]
+pub struct Observation {
+    pub up: bool,
+    pub containers: Vec<ContainerReport>,
+    pub acknowledgements: Latencies,
 }
 
 struct Contact {
@@ -189,17 +197,13 @@ impl Roster {
         placement.hosts.keys().all(|host| self.has_settled(host, now))
     }
 
-    pub fn statuses(&self) -> Vec<HostStatus> {
-        let status = |Contact { record, containers, acknowledgements, .. }: &Contact| HostStatus {
-            name: record.name.clone(),
-            machine: record.machine.clone(),
-            address: record.address.clone(),
-            up: self.is_in_touch(&record.name),
-            draining: record.draining,
+    pub fn observations(&self) -> BTreeMap<NodeName, Observation> {
+        let observe = |name, Contact { containers, acknowledgements, .. }: &Contact| Observation {
+            up: self.is_in_touch(name),
             containers: containers.clone(),
             acknowledgements: acknowledgements.clone(),
         };
-        self.contacts.values().map(status).collect()
+        self.contacts.iter().map(|(name, contact)| (name.clone(), observe(name, contact))).collect()
     }
 
     /// What must happen before a draining host is stopped.

@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 
-use anabranch_world::Node;
+use anabranch_wire::calls::control::NodeRole;
+use anabranch_world::{Conditions, Node};
 
 use crate::cluster::*;
 use crate::tills::Tills;
@@ -176,5 +177,29 @@ fn joining_host_is_given_segments_and_a_long_dead_one_loses_them() {
         world.node(HOSTS[0]).crash();
         assert!(cluster.until(async || spread().await == [4; 3]).await > 60 * SECOND);
         tills.audit().await;
+    });
+}
+
+#[test]
+fn status_shows_an_undrain_or_a_removal_as_soon_as_it_is_answered() {
+    run(1, 1, async |Cluster { world, client }| {
+        let is_draining = async || {
+            let hosts = client.status().await.unwrap().hosts;
+            hosts.into_iter().find(|it| it.name.as_str() == HOSTS[2]).map(|it| it.draining)
+        };
+        // The leader's watch of the registry now often loses the race with a client's next call.
+        world.set_conditions(Conditions {
+            spike_chance: 0.1,
+            longest_spike: SECOND / 10,
+            ..Default::default()
+        });
+        for round in 0..40 {
+            client.drain_node(NodeRole::Host, HOSTS[2], |_| {}).await.unwrap();
+            assert_eq!(is_draining().await, Some(true), "in round {round}");
+            client.undrain_node(NodeRole::Host, HOSTS[2]).await.unwrap();
+            assert_eq!(is_draining().await, Some(false), "in round {round}");
+        }
+        client.remove_node(NodeRole::Host, HOSTS[2], |_| {}).await.unwrap();
+        assert_eq!(is_draining().await, None);
     });
 }

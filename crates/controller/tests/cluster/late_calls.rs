@@ -304,7 +304,7 @@ fn a_late_begin_does_not_enlist_a_silent_participant_in_a_round() {
 }
 
 async fn is_draining(cluster: &Cluster, host: &str) -> Option<bool> {
-    // The leader follows the registry.
+    // Whatever a late copy set off has had time to happen.
     cluster.world.sleep(SECOND).await;
     let hosts = cluster.client.status().await.unwrap().hosts;
     hosts.into_iter().find(|it| it.name.as_str() == host).map(|it| it.draining)
