@@ -24,6 +24,7 @@ mod clock;
 mod disk;
 mod executor;
 mod file;
+mod impairment;
 mod mailbox;
 mod network;
 mod node;
@@ -33,6 +34,7 @@ mod wiretap;
 mod world;
 
 pub use disk::{DiskCopy, SimulatedDisk};
+pub use impairment::Impairment;
 pub use network::Conditions;
 pub use node::Node;
 pub use wiretap::{Direction, Verdict, Wiretap};

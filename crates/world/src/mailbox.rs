@@ -86,10 +86,14 @@ impl State {
         if network.cuts.contains(&(from, node)) || mail.datagrams.len() >= CAPACITY {
             return;
         }
+        let impairment = network.impairments.get(&(from, node));
+        let Some(extra) = impairment.map_or(Some(0), |it| it.datagram_delay(datagram.len(), rng)) else {
+            return;
+        };
         let copies = if rng.f64() < network.mishap_chance { rng.u64(0..=1) * 2 } else { 1 };
         for copy in 0..copies {
             let straggling = copy * (rng.u64(..=LONGEST_STRAGGLE) >> rng.u32(..12));
-            let arrives = clock.now + conditions.delay(rng) + straggling;
+            let arrives = clock.now + conditions.delay(rng) + extra + straggling;
             mail.sent += 1;
             mail.datagrams.insert((arrives, mail.sent), (endpoint(from, from_port), datagram.to_vec()));
             mail.watcher.iter().for_each(|watcher| _ = clock.wake_at(arrives, watcher.clone()));

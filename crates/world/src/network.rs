@@ -6,6 +6,7 @@
 //! | a cut            | nothing, until it is mended; a sender blocks once the buffer is full          |
 //! | a crash or reset | part of what was in flight, then an error                                     |
 //! | power loss       | part of what was in flight, then nothing, until it sends to the rebooted peer |
+//! | an impairment    | what [`Impairment`] says                                                      |
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, IoSlice};
@@ -18,6 +19,7 @@ use tokio::io::ReadBuf;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::{Clock, Micros, Timer, micros};
+use crate::impairment::{Impairment, NEVER};
 use crate::mailbox::{Mail, Tap};
 use crate::state::{NodeId, State};
 use crate::wiretap::{Direction, MakeWiretap, SharedWiretap, Verdict};
@@ -127,7 +129,7 @@ impl End {
             clock.cancel(timer);
         }
         let next = self.packets.front().map(|packet| packet.arrives).or(self.finish.map(|(at, _)| at));
-        if let (Some(due), Some(reader)) = (next, &self.reader) {
+        if let (Some(due), Some(reader)) = (next.filter(|&due| due != NEVER), &self.reader) {
             self.reader_timer = Some(clock.wake_at(due, reader.clone()));
         }
     }
@@ -144,7 +146,8 @@ impl End {
 
     fn lose_some_in_flight(&mut self, clock: &mut Clock, rng: &mut Rng) {
         let arrived = self.packets.iter().take_while(|packet| packet.arrives <= clock.now).count();
-        self.packets.truncate(rng.usize(arrived..=self.packets.len()));
+        let can_arrive = self.packets.iter().take_while(|packet| packet.arrives != NEVER).count();
+        self.packets.truncate(rng.usize(arrived..=can_arrive));
         self.unread_bytes = self.packets.iter().map(|packet| packet.bytes.len() - packet.read_bytes).sum();
         self.schedule_reader(clock);
     }
@@ -174,6 +177,7 @@ pub(crate) struct Network {
     pub conditions: Conditions,
     pub mishap_chance: f64,
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    pub impairments: BTreeMap<(NodeId, NodeId), Impairment>,
     pub ports: BTreeMap<(NodeId, u16), Port>,
     pub mail: BTreeMap<(NodeId, u16), Mail>,
     pub tap: Option<Tap>,
@@ -236,7 +240,7 @@ impl State {
         waker: &Waker,
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Self { network: Network { ends, conditions, .. }, clock, rng, .. } = self;
+        let Self { network: Network { ends, conditions, impairments, .. }, clock, rng, .. } = self;
         let offered_bytes: usize = parts.iter().map(|part| part.len()).sum();
         let [Some(end), other] = ends.get_disjoint_mut([&id, &id.other()]) else { return reset() };
         let Some(other) = other.filter(|other| other.finish.is_none()) else {
@@ -267,7 +271,9 @@ impl State {
             return Poll::Ready(Ok(sent_bytes));
         }
         let hash = xxh3_64(&bytes);
-        other.packets.push_back(Packet { arrives: clock.now + conditions.delay(rng), bytes, read_bytes: 0 });
+        let extra = impairments.get(&(end.node, end.peer)).map_or(0, |it| it.write_delay(sent_bytes, rng));
+        let arrives = (clock.now + conditions.delay(rng)).saturating_add(extra);
+        other.packets.push_back(Packet { arrives, bytes, read_bytes: 0 });
         other.unread_bytes += sent_bytes;
         if other.packets.len() == 1 {
             other.schedule_reader(clock);
@@ -341,12 +347,16 @@ impl State {
     }
 
     pub(crate) fn mend(&mut self, mended: impl Fn(NodeId, NodeId) -> bool) {
-        let Network { ends, cuts, .. } = &mut self.network;
+        let Network { ends, cuts, impairments, .. } = &mut self.network;
         for end in ends.values_mut().filter(|end| mended(end.peer, end.node)) {
+            for packet in end.packets.iter_mut().filter(|packet| packet.arrives == NEVER) {
+                packet.arrives = self.clock.now;
+            }
             if let Some(reader) = end.reader.take() {
                 reader.wake();
             }
         }
         cuts.retain(|&(from, to)| !mended(from, to));
+        impairments.retain(|&(from, to), _| !mended(from, to));
     }
 }

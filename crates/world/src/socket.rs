@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::futures::OwnedNotified;
 
 use crate::World;
+use crate::clock::micros;
 use crate::network::{EndId, Port};
 use crate::state::{NodeId, Process};
 
@@ -45,7 +46,10 @@ pub(crate) async fn connect(world: &World, process: Process, address: &Address) 
     for attempt in 0..CONNECT_ATTEMPTS {
         let round_trip = {
             let state = &mut *world.state();
-            2 * state.network.conditions.delay(&mut state.rng)
+            let links = state.find(host).into_iter().flat_map(|to| [(from, to), (to, from)]);
+            let impairments = links.filter_map(|link| state.network.impairments.get(&link));
+            impairments.map(|it| micros(it.delay)).sum::<u64>()
+                + 2 * state.network.conditions.delay(&mut state.rng)
         };
         world.sleep(Duration::from_micros(round_trip)).await;
         {

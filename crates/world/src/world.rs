@@ -18,7 +18,7 @@ use tracing_subscriber::fmt::time::FormatTime;
 
 use crate::clock::{Sleep, micros};
 use crate::state::{NodeId, NodeState, State};
-use crate::{Conditions, Node};
+use crate::{Conditions, Impairment, Node};
 
 #[derive(Clone)]
 pub struct World {
@@ -77,6 +77,13 @@ impl World {
             NodeId(state.nodes.len() - 1)
         });
         Node { world: self.clone(), id, name: state.nodes[id.0].name.clone() }
+    }
+
+    /// Every node that has been named so far.
+    pub fn nodes(&self) -> Vec<Node> {
+        let node =
+            |(id, it): (_, &NodeState)| Node { world: self.clone(), id: NodeId(id), name: it.name.clone() };
+        self.state().nodes.iter().enumerate().map(node).collect()
     }
 
     /// The scenario's own machine.
@@ -142,13 +149,19 @@ impl World {
         self.cut_one_way(b, a);
     }
 
-    /// Ends the cuts between two nodes, both ways. What was stalled goes on.
+    /// Impairs all that `from` sends to `to`, until it is mended.
+    pub fn impair(&self, from: &Node, to: &Node, impairment: Impairment) {
+        tracing::info!(?impairment, "impaired from {from} to {to}");
+        self.state().network.impairments.insert((from.id, to.id), impairment);
+    }
+
+    /// Ends the cuts and impairments between two nodes, both ways. What was stalled goes on.
     pub fn mend(&self, a: &Node, b: &Node) {
         tracing::info!("mended between {a} and {b}");
         self.state().mend(|from, to| (from, to) == (a.id, b.id) || (from, to) == (b.id, a.id));
     }
 
-    /// Ends every cut.
+    /// Ends every cut and impairment.
     pub fn heal(&self) {
         tracing::info!("healed");
         self.state().mend(|_, _| true);

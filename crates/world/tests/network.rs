@@ -3,8 +3,8 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use anabranch_platform::Socket;
-use anabranch_world::{Conditions, Direction, Node, Verdict, Wiretap, World};
+use anabranch_platform::{MailboxFor, Socket};
+use anabranch_world::{Conditions, Direction, Impairment, Node, Verdict, Wiretap, World};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -132,5 +132,55 @@ fn a_tap_that_resets_loses_those_bytes_and_none_before_them() {
             );
             assert_eq!(received, expected);
         }
+    });
+}
+
+#[test]
+fn a_write_that_is_too_large_for_its_link_stalls_all_behind_it_until_the_link_is_mended() {
+    World::run(0, |world| async move {
+        world.set_conditions(Conditions { partial_chance: 0.0, ..Conditions::default() });
+        let (a, mut at_a, b, mut at_b) = connected(&world).await;
+        world.impair(&a, &b, Impairment { largest_packet_bytes: Some(1), ..Impairment::default() });
+        for write in [&[1][..], &[2, 2], &[3]] {
+            at_a.writer.write_all(write).await.unwrap();
+        }
+        assert_eq!(at_b.reader.read_u8().await.unwrap(), 1);
+        assert!(world.env().timeout(MINUTE, at_b.reader.read_u8()).await.is_none());
+        let (_, mut second, _, mut at_second) = connected(&world).await;
+        second.writer.write_u8(4).await.unwrap();
+        assert_eq!(at_second.reader.read_u8().await.unwrap(), 4);
+
+        world.mend(&a, &b);
+        let mut rest = [0; 3];
+        at_b.reader.read_exact(&mut rest).await.unwrap();
+        assert_eq!(rest, [2, 2, 3]);
+    });
+}
+
+#[test]
+fn an_impaired_link_delays_writes_and_loses_none() {
+    World::run(0, |world| async move {
+        let (a, mut at_a, b, mut at_b) = connected(&world).await;
+        world.impair(&a, &b, Impairment { delay: MINUTE, loss_chance: 1.0, ..Impairment::default() });
+        at_a.writer.write_u8(1).await.unwrap();
+        assert_eq!(at_b.reader.read_u8().await.unwrap(), 1);
+        assert!(world.elapsed() > MINUTE + Duration::from_millis(200));
+    });
+}
+
+#[test]
+fn an_impaired_link_delays_small_datagrams_and_loses_large_ones() {
+    World::run(0, |world| async move {
+        let (a, b) = (world.node("a"), world.node("b"));
+        let open = |node: &Node| node.env().open_mailbox(MailboxFor::Serving(&node.address(80))).unwrap();
+        let (at_a, at_b, to) = (open(&a), open(&b), a.env().resolve(&b.address(80)).await.unwrap());
+        world.impair(&a, &b, Impairment { delay: MINUTE, largest_packet_bytes: Some(1), loss_chance: 0.0 });
+        at_a.send(to, &[1, 1]);
+        at_a.send(to, &[2]);
+        let take = || at_b.take(&mut [0; 2]).map(|(bytes, _)| bytes);
+        world.sleep(MINUTE).await;
+        assert_eq!(take(), None);
+        world.sleep(MINUTE).await;
+        assert_eq!([take(), take()], [Some(1), None]);
     });
 }
