@@ -8,6 +8,7 @@ mod distance;
 mod frozen_owner;
 mod full_queues;
 mod halting;
+mod health;
 mod late_datagrams;
 mod little_room;
 mod long_pulls;

@@ -1,0 +1,107 @@
+//! Troubles that no move can cure. No log may get a new owner, while they last or as they end.
+
+use std::time::Duration;
+
+use anabranch_storage::file_store::Conditions;
+use anabranch_world::{Impairment, Node};
+use futures::future::join_all;
+
+use super::trial::{MACHINES, Trial, at_seeds, at_seeds_with, ms, production};
+use crate::rig::SECOND;
+
+const LASTS: Duration = Duration::from_secs(15);
+
+async fn require_no_takeover(trial: &Trial, trouble: impl AsyncFn(&Trial)) {
+    let before = trial.takeovers().await;
+    trouble(trial).await;
+    trial.mend().await;
+    trial.world.sleep(5 * SECOND).await;
+    let takeovers = trial.takeovers().await - before;
+    trial.require(takeovers == 0, || format!("{takeovers} takeovers"));
+}
+
+fn nothing_moves(seeds: u64, trouble: impl AsyncFn(&Trial)) {
+    at_seeds(seeds, async |trial| require_no_takeover(trial, &trouble).await);
+}
+
+/// This also shows that the limits of the other tests can be met.
+#[test]
+fn nothing_moves_and_latency_is_normal_without_faults() {
+    nothing_moves(4, async |trial| {
+        trial.world.sleep(2 * LASTS).await;
+        trial.require_normal(&trial.since(Duration::ZERO));
+    });
+}
+
+#[test]
+fn nothing_moves_when_all_hosts_lag() {
+    nothing_moves(3, async |trial| {
+        let delay = ms([100, 30, 10][trial.world.seed() as usize % 3]);
+        let late = Impairment { delay, ..Impairment::default() };
+        trial.all("host").iter().for_each(|host| trial.impair_sending(host, late));
+        trial.world.sleep(LASTS).await;
+    });
+}
+
+#[test]
+fn nothing_moves_when_all_hosts_stutter_together() {
+    nothing_moves(3, async |trial| {
+        let (stop, period) = [(150, 250), (60, 100), (400, 1000)][trial.world.seed() as usize % 3];
+        trial.stutter(&trial.all("host"), ms(stop), ms(period), LASTS).await;
+    });
+}
+
+#[test]
+fn nothing_moves_when_all_hosts_stutter_out_of_step() {
+    nothing_moves(3, async |trial| {
+        let (stop, period) = [(150, 250), (60, 100), (30, 60)][trial.world.seed() as usize % 3];
+        let stutter = async |host: Node| {
+            trial.world.sleep(ms(trial.world.rng().u64(..period))).await;
+            trial.stutter(&[host], ms(stop), ms(period), LASTS).await;
+        };
+        join_all(trial.all("host").into_iter().map(stutter)).await;
+    });
+}
+
+/// The logs are small enough to fill, so that writers are throttled too.
+#[test]
+fn nothing_moves_when_long_term_storage_is_slow_or_down_for_all() {
+    let mut tuning = production();
+    (tuning.shape.budget_bytes, tuning.shape.file_bytes, tuning.host.tier_after) =
+        (2 << 20, 32 << 10, SECOND);
+    let trouble = async |trial: &Trial| {
+        let well = Conditions::default();
+        let seed = trial.world.seed() % 4;
+        match seed {
+            0 => trial.rig.deployment.set_storage(Conditions { outage: true, ..well }).await,
+            1 => trial.rig.deployment.set_storage(Conditions { write_bytes_per_s: Some(5000), ..well }).await,
+            2 => trial.rig.deployment.set_storage(Conditions { latency: 3 * SECOND, ..well }).await,
+            _ => trial.all("files").iter().for_each(Node::pause),
+        }
+        trial.world.sleep(2 * LASTS).await;
+        let is_throttled = trial.rig.containers().await.iter().any(|it| it.throttled);
+        trial.require(is_throttled || seed == 2, || "no container was throttled".into());
+    };
+    at_seeds_with(tuning, 4, async |trial| require_no_takeover(trial, &trouble).await);
+}
+
+#[test]
+fn nothing_moves_when_all_log_servers_pause_together() {
+    nothing_moves(4, async |trial| {
+        let stop = ms([300, 700, 1500, 3000][trial.world.seed() as usize % 4]);
+        trial.stutter(&trial.all("log"), stop, stop + SECOND, stop + SECOND).await;
+    });
+}
+
+#[test]
+fn nothing_moves_after_one_hiccup_of_200_ms() {
+    nothing_moves(MACHINES as u64, async |trial| {
+        let (host, log_server) = (trial.host(trial.victim()).node.clone(), trial.log_server(trial.victim()));
+        let nodes = match trial.world.seed() % 3 {
+            0 => vec![host],
+            1 => vec![host, log_server],
+            _ => vec![trial.rig.leader().await.node.clone()],
+        };
+        trial.stutter(&nodes, ms(200), SECOND, SECOND).await;
+    });
+}

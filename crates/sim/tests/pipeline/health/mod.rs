@@ -1,0 +1,9 @@
+//! Load leaves a node that is dead, slow, flapping or partly cut off, and stays where it is otherwise.
+//!
+//! Every test runs the same load at several seeds, judges by what the clients saw, and ends by checking every promise.
+//! `SEED=3` runs one seed alone, for `WORLD_LOG`.
+
+mod false_alarms;
+mod load;
+mod trial;
+mod waits;
