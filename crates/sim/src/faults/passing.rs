@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_world::{Conditions, Node};
+use anabranch_world::{Conditions, Impairment, Node};
 use futures::future::join_all;
 
 use super::Strike;
@@ -42,6 +42,19 @@ pub async fn pause(mut strike: Strike) {
     process.node.resume();
 }
 
+/// One process stops for part of every period, as on a machine that is starved of CPU.
+pub async fn stutter(mut strike: Strike) {
+    let (node, world) = (strike.process().node.clone(), strike.cluster.world.clone());
+    let period = Duration::from_millis(strike.rng.up_to(2000, 6));
+    let stop = period.mul_f64(strike.rng.pick(&[0.2, 0.6, 0.9]));
+    for _ in 0..=strike.span.as_millis() / period.as_millis() {
+        node.pause();
+        world.sleep(stop).await;
+        node.resume();
+        world.sleep(period - stop).await;
+    }
+}
+
 /// One process sleeps through a restart of all the others, and wakes among servers that have forgotten it.
 pub async fn sleeping_through_a_restart(mut strike: Strike) {
     let (sleeper, mut others) = (strike.process(), strike.cluster.processes());
@@ -73,6 +86,34 @@ pub async fn isolation(mut strike: Strike) {
     let victim = strike.process().node.clone();
     let (mute, deaf) = strike.rng.pick(&[(true, false), (false, true), (true, true)]);
     cut(strike, |from, to| (mute && *from == victim) || (deaf && *to == victim)).await;
+}
+
+/// As [`isolation`], but only from the nodes of one role: a leader from the hosts, say, or a host from storage.
+pub async fn isolation_from_a_role(mut strike: Strike) {
+    let role_of = |node: &Node| node.name().split('-').next().map(str::to_owned);
+    let (victim, role) =
+        (strike.process().node.clone(), role_of(&strike.rng.pick(&strike.cluster.processes()).node));
+    let (mute, deaf) = strike.rng.pick(&[(true, false), (false, true), (true, true)]);
+    let is_between = |a: &Node, b: &Node| *a == victim && role_of(b) == role;
+    cut(strike, |from, to| (mute && is_between(from, to)) || (deaf && is_between(to, from))).await;
+}
+
+/// One node's packets are late, or some are lost, or all the large ones are.
+pub async fn impairment(mut strike: Strike) {
+    let (victim, world, sound) =
+        (strike.process().node.clone(), strike.cluster.world.clone(), Impairment::default());
+    let impairment = match strike.rng.u8(..3) {
+        0 => Impairment { delay: strike.rng.span(Duration::from_secs(1)), ..sound },
+        1 => Impairment { loss_chance: strike.rng.pick(&[0.05, 0.3]), ..sound },
+        _ => Impairment { largest_packet_bytes: Some(strike.rng.pick(&[100, 1400])), ..sound },
+    };
+    let (others, is_both_ways) = (strike.cluster.processes(), strike.rng.bool());
+    for other in &others {
+        world.impair(&victim, &other.node, impairment);
+        is_both_ways.then(|| world.impair(&other.node, &victim, impairment));
+    }
+    strike.last().await;
+    others.iter().for_each(|other| world.mend(&victim, &other.node));
 }
 
 /// Random links fail, each in one direction, so that no two nodes see the same cluster.
