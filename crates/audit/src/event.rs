@@ -104,6 +104,20 @@ impl EventId {
         (payload == id.payload()).then_some((id, Key(key)))
     }
 
+    /// Whether the payload of some event lies anywhere in `bytes`. One that is too short might be there by chance.
+    pub fn is_any_in(bytes: &[u8]) -> bool {
+        let numbers = bytes
+            .windows(8)
+            .map(|window| u64::from_le_bytes(window.try_into().expect("it has 8 bytes")))
+            .enumerate();
+        let ids =
+            numbers.map(|(at, bits)| (at, Self { author: Author((bits >> 32) as u32), number: bits as u32 }));
+        ids.filter(|(_, id)| id.author.0 < 1 << 16 && id.number < 1 << 24).any(|(at, id)| {
+            let payload = id.payload();
+            payload.len() >= 16 && bytes[at..].starts_with(&payload)
+        })
+    }
+
     fn bits(self) -> u64 {
         u64::from(self.author.0) << 32 | u64::from(self.number)
     }

@@ -153,6 +153,8 @@ pub struct Datagrams {
     pub to_clients: usize,
     /// Those that the audit sent again.
     pub copies: usize,
+    /// Those in which an event of the load could be read.
+    pub readable: usize,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

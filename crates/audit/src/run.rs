@@ -126,18 +126,15 @@ impl Run {
         let tap = start_tap(&cluster, seed);
         let load = Load::start(cluster.access(self.python.clone())?, &evidence, seed)?;
         let is_secure = schedule.shape.is_secure;
-        let mut storm = Storm {
-            seed,
-            cluster: &mut cluster,
-            load: &load,
-            chore: None,
-            tap: tap.as_ref().filter(|_| !is_secure),
-        };
+        let mut storm = Storm { seed, cluster: &mut cluster, load: &load, chore: None, tap: tap.as_ref() };
         let counts = storm.run(&schedule)?;
         // A copy may rightly be stored at any time, so none may come once the stages are catching up.
         if let Some(seen) = tap.map(Tap::stop).transpose()? {
             load.recorder().add(Fact::Tapped { is_secure, seen });
-            if !is_secure && seen.copies == 0 {
+            if !is_secure && seen.readable == 0 {
+                println!("seed {seed}: NOT TESTED: the tap could read no event, even without encryption.");
+            }
+            if seen.copies == 0 {
                 println!("seed {seed}: NOT TESTED: no datagram was sent again.");
             }
         }

@@ -47,7 +47,8 @@ impl Client {
         self.follow(|| self.hosts.query(&request), progress).await.map_err(Error::without_effect)
     }
 
-    /// Replaces the key that hosts vouch for transactions' writes with. Every undecided transaction is aborted.
+    /// Replaces the key that hosts vouch for transactions' writes with, and the master keys of datagrams. Every
+    /// undecided transaction is aborted.
     pub async fn rotate_key(&self) -> Result<()> {
         self.hosts.change(|request_id| RotateKey { request_id }).await
     }

@@ -10,8 +10,8 @@ pub struct Settings {
     pub credentials: Option<Credentials>,
     /// How long a host that owes an answer may be silent before another is tried.
     pub patience: Duration,
-    /// Whether small writes may go straight to their owners over UDP, where that is found to work. They never do in a
-    /// secure cluster.
+    /// Whether small writes may go straight to their owners over UDP, where that is found to work. In a secure cluster
+    /// they are encrypted.
     pub datagrams: bool,
     /// How long a writer's event may wait for others to travel with. It waits only in a client that sends several in that time.
     pub linger: Duration,

@@ -41,6 +41,8 @@ pub struct Settings {
     pub sample_interval: Duration,
     /// How long a client that waits for a stream's next epoch is held before it is told to ask again.
     pub map_wait: Duration,
+    /// How often a secure cluster draws a new master key for datagrams, and how long a client's ticket lasts.
+    pub master_key_interval: Duration,
     /// Past this rate, orders wait to be sent in larger batches.
     pub host_calls_per_s: u32,
     /// Past this rate, records wait to be logged in larger batches.
@@ -135,6 +137,7 @@ impl Default for Settings {
             retention_patience: Duration::from_secs(30),
             sample_interval: Duration::from_secs(1),
             map_wait: Duration::from_secs(2),
+            master_key_interval: Duration::from_secs(3600),
             host_calls_per_s: 2000,
             log_writes_per_s: 500,
             limits: Limits::default(),

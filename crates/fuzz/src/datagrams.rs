@@ -34,7 +34,7 @@ pub fn datagrams(mut dice: Dice) {
             deployment.finish("a stream", client.create_stream("events", 4, Default::default())).await;
         let segments = stream.map().await.expect("nothing has failed").segments.clone();
         let host = env.resolve(&deployment.host_addresses()[0]).await.expect("it exists");
-        let mailbox = env.open_mailbox(MailboxFor::Calling(host)).expect("there is no shield");
+        let mailbox = env.open_mailbox(MailboxFor::Calling(host)).expect("some port is free");
         let mut sender = Sender { mailbox, host, answerable: BTreeMap::new() };
         let mut answer = sender.probe(&world, 0).await;
         let cluster = answer.cluster;
@@ -91,7 +91,7 @@ fn append(
     Append { container, segment, bytes: bytes as u32, source, caller: Default::default() }
 }
 
-fn bend_behind_the_checksum(datagram: Vec<u8>, dice: &mut Dice) -> Vec<u8> {
+pub fn bend_behind_the_checksum(datagram: Vec<u8>, dice: &mut Dice) -> Vec<u8> {
     let mut rest = datagram.get(size_of::<Checksum>()..).unwrap_or_default().to_vec();
     match dice.below(12) {
         8 => rest = dice.bend_bytes(&rest),

@@ -8,6 +8,7 @@ mod caller;
 mod clients;
 mod datagrams;
 mod dice;
+mod encrypted_datagrams;
 mod frames;
 mod journal;
 mod objects;
@@ -23,6 +24,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("batches", journal::batches),
     ("client-calls", clients::calls),
     ("datagrams", datagrams::datagrams),
+    ("encrypted-datagrams", encrypted_datagrams::encrypted_datagrams),
     ("file-store-calls", servers::file_store_calls),
     ("frames", frames::frames),
     ("journal", journal::files),

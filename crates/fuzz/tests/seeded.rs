@@ -24,6 +24,11 @@ fn no_datagram_harms_a_host() {
 }
 
 #[test]
+fn no_encrypted_datagram_harms_a_host_and_none_that_is_changed_or_replayed_is_acted_on() {
+    attack("encrypted-datagrams", 20);
+}
+
+#[test]
 fn no_call_harms_a_log_server() {
     attack("log-server-calls", 100);
 }

@@ -1,14 +1,15 @@
 //! Takes the small writes that clients send straight here as datagrams, and answers each with another.
 //!
-//! Anything doubtful is dropped without a word, since its sender will try a connection.
+//! Anything doubtful is dropped without a word, since its sender will try a connection. In a secure cluster each packet
+//! first passes through [`crate::tickets`], and each answer passes through it last.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, ClusterId, OwnerEpoch};
+use anabranch_model::{Address, ClientId, ClusterId, OwnerEpoch, Result};
 use anabranch_platform::{Env, Mailbox, MailboxFor};
-use anabranch_wire::calls::events::Append;
+use anabranch_wire::calls::events::{Append, Outcome, Written};
 use anabranch_wire::datagram::{
     Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, is_rejection, suits,
 };
@@ -18,7 +19,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 use crate::host::Host;
-use crate::write::{Relaying, record_latency, with_their_events};
+use crate::state::Holdings;
+use crate::tickets::Bearer;
+use crate::write::{Relaying, record_latency, require_whole, with_their_events};
 
 /// So many are taken before other work gets a turn.
 const DATAGRAMS_PER_TURN: usize = 1024;
@@ -29,20 +32,47 @@ pub(crate) struct Datagrams {
     mailbox: Box<dyn Mailbox>,
     cluster: ClusterId,
     seen: Mutex<Seen>,
-    unanswered: Mutex<FxHashSet<DatagramId>>,
+    unanswered: Mutex<Unanswered>,
+}
+
+#[derive(Default)]
+struct Unanswered {
+    ids: FxHashSet<DatagramId>,
+    by_client: Holdings,
+}
+
+struct Sender {
+    address: SocketAddr,
+    /// `None` without security.
+    bearer: Option<Bearer>,
+}
+
+impl Sender {
+    fn client(&self) -> ClientId {
+        self.bearer.as_ref().map(Bearer::client).unwrap_or_default()
+    }
+
+    /// What this host calls one of the sender's datagrams.
+    fn own_id(&self, id: DatagramId) -> DatagramId {
+        self.bearer.as_ref().map_or(id, |bearer| bearer.own_id(id))
+    }
 }
 
 impl Datagrams {
-    /// `None` in a secure cluster, and if the port cannot be had. Clients then use connections alone.
+    /// `None` if the port cannot be had. Clients then use connections alone.
     pub fn open(env: &Env, address: &Address, cluster: ClusterId) -> Option<Arc<Self>> {
-        let mailbox = (!env.is_shielded()).then(|| env.open_mailbox(MailboxFor::Serving(address)))?;
+        let mailbox = env.open_mailbox(MailboxFor::Serving(address));
         let mailbox = mailbox.inspect_err(|error| tracing::warn!(%address, %error, "cannot take datagrams"));
         let seen = Seen::new(env.now()).into();
         Some(Arc::new(Self { mailbox: mailbox.ok()?, cluster, seen, unanswered: Mutex::default() }))
     }
 
-    fn send(&self, to: SocketAddr, datagram: &Datagram) {
-        datagram.encode(&[]).inspect(|bytes| self.mailbox.send(to, bytes));
+    fn send(&self, to: &Sender, datagram: &Datagram) {
+        let Some(bytes) = datagram.encode(&[]) else { return };
+        match &to.bearer {
+            Some(bearer) => bearer.encrypt(&bytes, |packet| self.mailbox.send(to.address, packet)),
+            None => self.mailbox.send(to.address, &bytes),
+        }
     }
 }
 
@@ -73,13 +103,21 @@ impl Host {
         let Some(datagrams) = &self.datagrams else { return false };
         let mut room = [0; MAX_DATAGRAM_BYTES];
         for _ in 0..DATAGRAMS_PER_TURN {
-            let Some((bytes, from)) = datagrams.mailbox.take(&mut room) else { return false };
-            self.take_datagram(datagrams, from, &room[..bytes]);
+            let Some((bytes, address)) = datagrams.mailbox.take(&mut room) else { return false };
+            let packet = &mut room[..bytes];
+            let (bearer, bytes) = match &self.tickets {
+                Some(tickets) => match tickets.decrypt(packet) {
+                    Some((bearer, bytes)) => (Some(bearer), bytes),
+                    None => continue,
+                },
+                None => (None, &*packet),
+            };
+            self.take_datagram(datagrams, Sender { address, bearer }, bytes);
         }
         true
     }
 
-    fn take_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, from: SocketAddr, bytes: &[u8]) {
+    fn take_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, from: Sender, bytes: &[u8]) {
         match Datagram::decode(bytes) {
             Ok((Datagram::Probe(id), events)) => self.write_datagram(datagrams, from, id, Vec::new(), events),
             Ok((Datagram::Write { id, cluster, appends }, events))
@@ -87,9 +125,9 @@ impl Host {
             {
                 self.write_datagram(datagrams, from, id, appends, events)
             }
-            Ok((Datagram::Enquiry(id), _)) if datagrams.unanswered.lock().contains(&id) => {
+            Ok((Datagram::Enquiry(id), _)) if datagrams.unanswered.lock().ids.contains(&from.own_id(id)) => {
                 self.env.count("datagram_held");
-                datagrams.send(from, &Datagram::Held(id));
+                datagrams.send(&from, &Datagram::Held(id));
             }
             _ => {}
         }
@@ -99,37 +137,76 @@ impl Host {
     fn write_datagram(
         self: &Arc<Self>,
         datagrams: &Arc<Datagrams>,
-        from: SocketAddr,
+        from: Sender,
         id: DatagramId,
         appends: Vec<Append>,
         events: &[u8],
     ) {
-        if datagrams.unanswered.lock().len() as u64 * HELD_BYTES > self.settings.queue_bytes() {
+        let (own_id, client) = (from.own_id(id), from.client());
+        if !self.has_room_for(&datagrams.unanswered.lock().by_client, &from) {
             return self.env.count("datagram_turned_away");
         }
         let arrived = self.env.now();
-        let novelty = datagrams.seen.lock().note(id, arrived);
+        let novelty = datagrams.seen.lock().note(own_id, arrived);
         let may_reject = match novelty {
             Novelty::First => true,
             Novelty::Unknown => appends.iter().all(|append| self.is_first_owner(append)),
             Novelty::Repeat => return self.env.count("datagram_repeated"),
         };
-        let Ok(appends) = with_their_events(appends, Bytes::copy_from_slice(events)) else { return };
-        datagrams.unanswered.lock().insert(id);
+        if require_whole(&appends, events).is_err() {
+            return;
+        }
+        datagrams.unanswered.lock().add(own_id, client);
+        let (events, rights) = (Bytes::copy_from_slice(events), from.bearer.as_ref().map(Bearer::rights));
         let (env, datagrams, routes_version) = (self.env.clone(), datagrams.clone(), self.routes_version());
-        self.write(appends, Relaying::Forbidden, Duration::ZERO, move |written| {
-            datagrams.unanswered.lock().remove(&id);
+        let deliver = move |written: Written| {
+            datagrams.unanswered.lock().remove(own_id, client);
             record_latency(&env, &written, arrived);
             if may_reject || !written.outcomes.iter().any(is_rejection) {
                 let answer = Answer { id, cluster: datagrams.cluster, routes_version, written };
-                datagrams.send(from, &Datagram::Answer(answer));
+                datagrams.send(&from, &Datagram::Answer(answer));
             }
-        });
+        };
+        let count = appends.len();
+        let write = move |host: &Arc<Self>, screened: Result<Vec<Append>>| match screened
+            .and_then(|appends| with_their_events(appends, events))
+        {
+            Ok(appends) => host.write(appends, Relaying::Forbidden, Duration::ZERO, deliver),
+            Err(error) => {
+                let (outcomes, stamp) = (vec![Outcome::Failed(error); count], host.env.wall_clock());
+                deliver(Written { outcomes, stamp, later_stamps: Vec::new() });
+            }
+        };
+        match rights {
+            Some(rights) => self.screen_datagram(rights, appends, write),
+            None => write(self, Ok(appends)),
+        }
+    }
+
+    /// In a secure cluster one client cannot take all the room, and so keep the others' datagrams out.
+    fn has_room_for(&self, unanswered: &Holdings, from: &Sender) -> bool {
+        let most = self.settings.queue_bytes() / HELD_BYTES + 1;
+        match from.bearer {
+            Some(_) => !unanswered.has_its_share(from.client(), most),
+            None => unanswered.total() < most,
+        }
     }
 
     /// If so, no earlier process can have stored a copy.
     fn is_first_owner(&self, append: &Append) -> bool {
         self.container(append.container).is_ok_and(|container| container.epoch == OwnerEpoch(1))
+    }
+}
+
+impl Unanswered {
+    fn add(&mut self, id: DatagramId, client: ClientId) {
+        self.ids.insert(id);
+        self.by_client.change(client, 0, 1);
+    }
+
+    fn remove(&mut self, id: DatagramId, client: ClientId) {
+        self.ids.remove(&id);
+        self.by_client.change(client, 1, 0);
     }
 }
 

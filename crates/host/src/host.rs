@@ -13,6 +13,7 @@ use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::{ChangeWriter, EventsCall, GetMarks};
 use anabranch_wire::calls::orders::{Obey, OrdersCall};
+use anabranch_wire::encryption::Recipient;
 use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server, ServerLimits};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -28,6 +29,7 @@ use crate::relay::Relay;
 use crate::rounds::Rounds;
 use crate::state::State;
 use crate::tenancy::Tenancies;
+use crate::tickets::Tickets;
 
 pub(crate) struct Host {
     pub env: Env,
@@ -39,6 +41,8 @@ pub(crate) struct Host {
     pub tenancies: Mutex<Tenancies>,
     pub relay: Relay,
     pub datagrams: Option<Arc<Datagrams>>,
+    /// Only a secure host has them.
+    pub tickets: Option<Tickets>,
     forwarder: Arc<Forwarder>,
 }
 
@@ -57,13 +61,17 @@ pub async fn run(
     // A host should not join only to stop, but it is needed most when storage is down.
     env.timeout(settings.patience / 4, &mut badge_found).await.transpose()?;
     let Node { name, machine, address } = node.clone();
-    let (boot, containers) = (BootId(env.random()), settings.containers);
+    let (boot, containers) = (BootId(env.secret()), settings.containers);
     let record = HostRecord { name, machine, address, boot, containers, draining: false };
     registry.register(&node.name, record.clone()).await?;
 
     let peers = PeerSettings { cluster: Some(cluster), patience: settings.patience };
     let settings = Arc::new(settings);
     let quotas = env.is_shielded().then(|| QuotaStore::follow(env, registry.clone()));
+    let (quota_table, forwarder) = (quotas.as_ref().map(QuotaStore::watch), Arc::<Forwarder>::default());
+    let access = quotas.map(|quotas| Access::new(env, &registry, forwarder.clone(), quotas));
+    let recipient = Recipient::new(&record.address, boot);
+    let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
     let host = Arc::new(Host {
         env: env.clone(),
         name: record.name,
@@ -77,14 +85,15 @@ pub async fn run(
             rounds: Arc::new(Rounds::new(env, settings.gather)),
             voucher_key: Default::default(),
             report_due: Arc::default(),
-            quotas: quotas.as_ref().map(QuotaStore::watch),
+            quotas: quota_table,
         },
         logs: LogClient::new(env, &registry, cluster, node, settings.log.clone()),
         settings,
         tenancies: Mutex::default(),
         relay: Relay::new(env, peers),
         datagrams: Datagrams::open(env, &listener.address(), cluster),
-        forwarder: Arc::default(),
+        tickets,
+        forwarder,
     });
     let examined = Arc::downgrade(&host);
     env.vitals()
@@ -100,7 +109,7 @@ pub async fn run(
             let host = for_control.clone();
             for_control.env.spawn(async move { host.forwarder.forward(&host.env, call).await }).detach();
         });
-    let server = Access::guard(server, env, &registry, host.forwarder.clone(), quotas);
+    let server = Access::guard(server, access);
     let rounds = host.surroundings.rounds.clone();
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     let _postman = env.spawn(host.clone().serve_datagrams());
@@ -148,6 +157,11 @@ impl Host {
                 })
             }
             EventsCall::GetRoutes(Inbound { responder, .. }) => responder.finish(self.routes()),
+            EventsCall::GetTicket(Inbound { request, responder, .. }) => match &self.tickets {
+                Some(tickets) => responder.finish(tickets.issue(request.token)),
+                None => responder
+                    .fail(&Error::Invalid("the cluster has no security, so it has no tickets".into())),
+            },
             EventsCall::Pull(pull) => self.env.spawn(self.clone().answer_pull(pull)).detach(),
         }
     }

@@ -22,6 +22,7 @@ mod settings;
 mod state;
 mod subscription;
 mod tenancy;
+mod tickets;
 mod write;
 
 pub use host::run;

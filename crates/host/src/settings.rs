@@ -94,6 +94,11 @@ impl Settings {
         self.memory_bytes / 32
     }
 
+    /// For the tickets of one master key. Each has a replay window here, which takes about 100 bytes.
+    pub(crate) fn max_tickets(&self) -> u64 {
+        (self.memory_bytes / 2048).max(4096)
+    }
+
     /// For one container's appends that wait to bypass the log.
     pub(crate) fn bypass_bytes(&self) -> u64 {
         self.memory_bytes / 24

@@ -102,14 +102,21 @@ impl Host {
     }
 
     pub fn routes(&self) -> Result<Routes> {
-        let Assign { version, hosts, .. } = &self.tenancies.lock().assigned;
+        let Assign { version, hosts, master_keys, .. } = &self.tenancies.lock().assigned;
         if hosts.is_empty() {
             return Err(Error::Unavailable("the host has not heard from a controller yet".into()));
         }
+        let boots = hosts.iter().map(|host| host.boot.unwrap_or_default()).filter(|_| self.tickets.is_some());
         let hosts = hosts
             .iter()
             .map(|host| (host.address.clone(), host.containers.iter().map(|(id, _)| *id).collect()));
-        Ok(Routes { version: *version, hosts: hosts.collect(), stamp: self.env.wall_clock() })
+        Ok(Routes {
+            version: *version,
+            hosts: hosts.collect(),
+            stamp: self.env.wall_clock(),
+            boots: boots.collect(),
+            oldest_master_key: master_keys.oldest(),
+        })
     }
 
     pub fn assign(self: &Arc<Self>, assign: Assign) {
@@ -118,6 +125,7 @@ impl Host {
             return;
         }
         self.surroundings.voucher_key.send_replace(assign.voucher_key);
+        self.tickets.iter().for_each(|tickets| tickets.set_keys(&assign.master_keys));
         let (own, others): (Vec<_>, Vec<_>) = assign.hosts.iter().partition(|host| host.host == self.name);
         let own: BTreeMap<_, _> = own.iter().flat_map(|host| host.containers.iter().copied()).collect();
         tenancies.own.retain(|id, tenancy| own.get(id) == Some(&tenancy.epoch));

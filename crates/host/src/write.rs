@@ -178,11 +178,16 @@ pub(crate) fn with_their_events(
     appends: Vec<Append>,
     mut body: Bytes,
 ) -> Result<impl ExactSizeIterator<Item = (Append, Bytes)>> {
+    require_whole(&appends, &body)?;
+    Ok(appends.into_iter().map(move |append| (append, body.split_to(append.bytes as usize))))
+}
+
+pub(crate) fn require_whole(appends: &[Append], body: &[u8]) -> Result<()> {
     appends
         .iter()
         .try_for_each(|append| Error::require_size("an append", append.bytes as usize, MAX_EVENT_BYTES))?;
     if appends.iter().map(|append| append.bytes as usize).sum::<usize>() != body.len() {
         return Err(Error::Malformed("a write's body is not the sum of its appends".into()));
     }
-    Ok(appends.into_iter().map(move |append| (append, body.split_to(append.bytes as usize))))
+    Ok(())
 }

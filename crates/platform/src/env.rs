@@ -167,11 +167,8 @@ impl Env {
         self.platform.resolve(address).await
     }
 
-    /// Fails behind a shield, which datagrams would go around.
+    /// No shield covers it, so in a secure cluster whoever opens one must encrypt what it sends.
     pub fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
-        match self.shield {
-            Some(_) => Err(io::ErrorKind::Unsupported.into()),
-            None => self.platform.open_mailbox(purpose),
-        }
+        self.platform.open_mailbox(purpose)
     }
 }

@@ -56,6 +56,13 @@ impl Tokens {
         principal.ok_or_else(|| Error::Denied("the token is unknown, or has been revoked".into()))
     }
 
+    /// `None` if the token is revoked, or has not been heard of here. No two tokens have the same id.
+    pub fn principal(&self, id: TokenId) -> Option<Arc<Principal>> {
+        let principals = self.known.principals.borrow();
+        let (hash, principal) = principals.range(TokenHash::lowest_with(id)..).next()?;
+        principal.clone().filter(|_| hash.id() == id)
+    }
+
     pub async fn revoked(&self, token: &Secret) {
         let (hash, mut principals) = (token.hash(), self.known.principals.subscribe());
         principals.wait_for(|principals| principals.get(&hash).is_none_or(Option::is_none)).await.ok();

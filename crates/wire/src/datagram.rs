@@ -13,7 +13,8 @@
 //!
 //! - Only anonymous writers use datagrams. A named writer replays its events after a restart, so the last rule would not
 //!   cover all their copies.
-//! - An append that failed counts as unknown, unless it was refused for good. A later copy may succeed.
+//! - An append that failed counts as unknown, unless it was refused for good. A later copy may succeed. "Denied" and
+//!   "invalid" count as unknown too, since they can depend on which host is asked, and when.
 //! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and "stale" or a refusal is believed only if it
 //!   comes in half that time. So neither is ever believed of an event that an earlier copy has stored.
 
@@ -76,6 +77,7 @@ pub fn is_reliable(outcome: &Outcome, took: Duration) -> bool {
 /// Whether it says that no later copy will be stored, and nothing of earlier ones.
 pub fn is_rejection(outcome: &Outcome) -> bool {
     match outcome {
+        Outcome::Failed(Error::Denied(_) | Error::Invalid(_)) => false,
         Outcome::Failed(error) => error.is_refusal(),
         other => *other == Outcome::Stale,
     }

@@ -1,7 +1,8 @@
 //! What nodes say to each other ([`calls`]), the connections that carry it ([`rpc`]), and a shortcut for small
-//! writes ([`datagram`]).
+//! writes ([`datagram`]), with its [`encryption`] in a secure cluster.
 
 pub mod calls;
 pub mod datagram;
+pub mod encryption;
 pub mod rpc;
 pub mod voucher;

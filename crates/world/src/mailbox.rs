@@ -42,6 +42,12 @@ impl World {
         self.state().network.tap = Some(Tap { node: node.id, copies: Vec::new() });
     }
 
+    /// Returns those copies, and keeps no more.
+    pub fn take_copies(&self) -> Vec<Vec<u8>> {
+        let tap = self.state().network.tap.take().expect("copies are being kept");
+        tap.copies.into_iter().map(|(_, _, datagram)| datagram).collect()
+    }
+
     /// Sends those copies on their way, keeps no more, and gives their number.
     pub fn release_copies(&self) -> usize {
         let mut state = self.state();

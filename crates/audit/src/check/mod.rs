@@ -81,7 +81,7 @@ pub enum Promise {
     CountsAreExact,
     NothingWithoutRight,
     RightsWork,
-    NoDatagramsIfSecure,
+    NoReadableDatagramIfSecure,
     Progress,
 }
 
@@ -169,8 +169,9 @@ impl Verdict {
                 self.count("datagrams", "to nodes", seen.to_nodes);
                 self.count("datagrams", "to clients", seen.to_clients);
                 self.count("datagrams", "copies sent later", seen.copies);
-                let holds = !is_secure || seen.to_nodes + seen.to_clients == 0;
-                self.require(holds, Promise::NoDatagramsIfSecure, || format!("{seen:?}"));
+                self.count("datagrams", "with a readable event", seen.readable);
+                let holds = !is_secure || seen.readable == 0;
+                self.require(holds, Promise::NoReadableDatagramIfSecure, || format!("{seen:?}"));
             }
             Fact::Redelivered { call, was_held, answer, .. } => {
                 self.count(

@@ -397,14 +397,14 @@ fn a_hole_a_silent_skip_or_a_deleted_streams_event_is_caught() {
 }
 
 #[test]
-fn a_datagram_is_caught_only_on_a_secure_cluster() {
-    let tapped = |is_secure, to_nodes, to_clients| {
-        Story::sound().add(Fact::Tapped { is_secure, seen: Datagrams { to_nodes, to_clients, copies: 0 } })
+fn a_readable_datagram_is_caught_only_on_a_secure_cluster() {
+    let tapped = |is_secure, readable| {
+        let seen = Datagrams { to_nodes: 1, to_clients: 1, copies: 0, readable };
+        Story::sound().add(Fact::Tapped { is_secure, seen })
     };
-    tapped(false, 1, 1).breaks(&[]);
-    tapped(true, 0, 0).breaks(&[]);
-    tapped(true, 1, 0).breaks(&[NoDatagramsIfSecure]);
-    tapped(true, 0, 1).breaks(&[NoDatagramsIfSecure]);
+    tapped(false, 1).breaks(&[]);
+    tapped(true, 0).breaks(&[]);
+    tapped(true, 1).breaks(&[NoReadableDatagramIfSecure]);
 }
 
 #[test]

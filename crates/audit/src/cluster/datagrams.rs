@@ -1,4 +1,4 @@
-//! A tap on the network, which counts every UDP packet and sends copies of some again, later and out of order.
+//! A tap on the network, which counts every UDP packet, looks for events in it, and sends copies of some again, later and out of order.
 //!
 //! It sees a packet before its receiver can drop it. So one that is both dropped and copied has been delayed.
 
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
 use super::Network;
+use crate::event::EventId;
 use crate::record::Datagrams;
 
 /// A copy's time to live, by which it is neither dropped nor copied again.
@@ -111,6 +112,7 @@ fn echo(mut listener: &Socket, sender: &Socket, shared: &Weak<Mutex<Shared>>, mu
         if let Some(copy) = copy_of(packet) {
             let is_to_node = Network::is_node(destination(&copy));
             *if is_to_node { &mut shared.seen.to_nodes } else { &mut shared.seen.to_clients } += 1;
+            shared.seen.readable += usize::from(EventId::is_any_in(packet));
             for _ in 0..usize::from(rng.u8(..=shared.most_copies)).min(MOST_HELD - held.len()) {
                 let longest_ms = DELAYS_MS[rng.usize(..DELAYS_MS.len())];
                 held.push(Reverse((now + Duration::from_millis(rng.u64(..longest_ms)), copy.clone())));

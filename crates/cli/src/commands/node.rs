@@ -26,7 +26,7 @@ enum Command {
     Undrain(Target),
     /// Drains a node, running or dead, and takes it out of the cluster
     Remove(Target),
-    /// Replaces the key that hosts vouch for transactions' writes with, and aborts every undecided transaction
+    /// Replaces the key that hosts vouch for transactions' writes with, ends every ticket for datagrams, and aborts every undecided transaction
     RotateKey,
     /// Waits until every node that is not drained does its share, and every log has all its copies
     Wait {

@@ -4,8 +4,8 @@ use anabranch_client::{Client, Stream};
 use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, GetMarks, GetRoutes, Pull, Sequenced, ShadowRange, Source, Subscribe, Write,
-    WriterChange,
+    Append, ChangeWriter, GetMarks, GetRoutes, GetTicket, Pull, Sequenced, ShadowRange, Source, Subscribe,
+    Write, WriterChange,
 };
 use anabranch_wire::calls::tokens::{CreateToken, GetQuotas, ListTokens, RevokeToken, SetQuotas};
 
@@ -148,6 +148,7 @@ impl Scene {
                 WRITERS,
             ),
             (Request::of(GetRoutes), Holder::ALL),
+            (Request::of(GetTicket::default()), Holder::ALL),
         ]
     }
 

@@ -1,50 +1,58 @@
-//! A datagram shows no token and hides nothing, so a secure cluster has none.
+//! A secure cluster's datagrams, on real sockets and with a ticket that comes over real TLS.
 
-use std::io::{self, ErrorKind};
 use std::net::UdpSocket;
 
 use anabranch_client::Right;
 use anabranch_model::Address;
+use anabranch_wire::calls::events::GetTicket;
 use anabranch_wire::datagram::{Datagram, DatagramId, MAX_DATAGRAM_BYTES};
-use anyhow::Result;
+use anabranch_wire::encryption::{ClientSession, Recipient};
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anyhow::{Context, Result};
 
-use crate::rig::{HUNG_AFTER, Rig, contents};
+use crate::rig::{HUNG_AFTER, Rig};
 
-/// Waits for the host's answer, or for the kernel's word that nothing has the port.
-fn probe(host: &Address) -> io::Result<usize> {
+fn socket_to(host: &Address) -> Result<UdpSocket> {
     let socket = UdpSocket::bind("127.0.0.1:0")?;
     socket.connect(host.as_str())?;
     socket.set_read_timeout(Some(HUNG_AFTER))?;
-    socket.send(&Datagram::Probe(DatagramId(1)).encode(&[]).expect("a probe is small"))?;
-    socket.recv(&mut [0; MAX_DATAGRAM_BYTES])
+    Ok(socket)
 }
 
-#[test]
-fn a_secure_host_has_no_port_for_datagrams_where_any_other_answers() -> Result<()> {
-    Rig::run(|plan| plan, async |rig| Ok(rig.hosts().iter().try_for_each(|host| probe(host).map(drop))?))?;
-    Rig::secure(async |rig| {
-        for host in rig.hosts() {
-            assert_eq!(probe(&host).map_err(|error| error.kind()), Err(ErrorKind::ConnectionRefused));
-        }
-        Ok(())
-    })
+fn probe(id: u64) -> Vec<u8> {
+    Datagram::Probe(DatagramId(id)).encode(&[]).expect("a probe is small")
 }
 
+/// A host takes one socket's packets in order, so the second answer shows that nothing before it was answered twice.
 #[test]
-fn a_secure_client_sends_no_datagram_to_whoever_has_taken_a_hosts_port() -> Result<()> {
+fn every_host_takes_one_hosts_ticket_and_answers_no_packet_in_the_clear_and_no_replay() -> Result<()> {
     Rig::secure(async |rig| {
-        let squatters = rig.hosts().into_iter().map(|host| UdpSocket::bind(host.as_str()));
-        let squatters = squatters.collect::<io::Result<Vec<_>>>()?;
-        rig.stream("s").await?;
-        let mut writer = rig.client("ann", &[(Right::Write, "s")]).await?.stream("s").await?.writer();
-        for _ in 0..10 {
-            writer.write("key", "secret").await?.await?;
+        let env = rig.bearing(&rig.token("ann", &[(Right::Write, "s")]).await?);
+        let peer = |host: &Address| {
+            Peer::new(&env, host.clone(), PeerSettings { cluster: None, patience: HUNG_AFTER })
+        };
+        let (mut session, routes) = (ClientSession::default(), rig.root.routes().await?);
+        session.adopt(peer(&rig.hosts()[0]).call(&GetTicket::default()).await?);
+        for ((host, _), boot) in routes.hosts.iter().zip(&routes.boots) {
+            // It has heard of the token and of the key once it can issue a ticket itself.
+            peer(host).call(&GetTicket::default()).await?;
+            let (socket, buffer) = (socket_to(host)?, &mut [0; MAX_DATAGRAM_BYTES]);
+            let mut encrypt =
+                |id| session.encrypt(Recipient::new(host, *boot), &probe(id), buffer).map(<[u8]>::to_vec);
+            let (first, second) = (encrypt(1).context("no ticket")?, encrypt(2).context("no ticket")?);
+            for packet in [&probe(0), &first, &first, &second] {
+                socket.send(packet)?;
+            }
+            for id in [1, 2] {
+                let bytes = socket.recv(buffer)?;
+                let datagram =
+                    session.decrypt(&mut buffer[..bytes]).context("the answer is not authentic")?;
+                assert!(
+                    matches!(Datagram::decode(datagram)?.0, Datagram::Answer(answer) if answer.id.0 == id)
+                );
+            }
         }
-        assert_eq!(contents(&rig.root, "s").await?.len(), 10);
-        for squatter in squatters {
-            squatter.set_nonblocking(true)?;
-            assert_eq!(squatter.recv(&mut [0]).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
-        }
+        assert_eq!(routes.boots.len(), rig.hosts().len());
         Ok(())
     })
 }

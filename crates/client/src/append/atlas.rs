@@ -1,6 +1,7 @@
 //! What a client knows of a stream's segments, and how it learns more.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Epoch, KeyHash, KeyRange, Result, Segment, Sequence, StreamId, StreamMap};
@@ -42,6 +43,8 @@ impl Layout {
 pub struct Atlas {
     pub hosts: Arc<Hosts>,
     pub stream: StreamId,
+    /// A datagram's denial counts as unknown. So writes use connections until one has shown that the token may write.
+    pub(super) is_writable: AtomicBool,
     map: Mutex<Arc<StreamMap>>,
     learned_at: Mutex<Instant>,
     first_segments: OnceCell<Vec<Segment>>,
@@ -52,6 +55,7 @@ impl Atlas {
         Self {
             hosts: hosts.clone(),
             stream: map.stream,
+            is_writable: AtomicBool::new(!hosts.env.is_shielded()),
             map: Mutex::new(Arc::new(map)),
             learned_at: Mutex::new(hosts.env.now()),
             first_segments: OnceCell::new(),

@@ -4,6 +4,7 @@
 //! neither a failed host nor a throttled stream delays the answers of others.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Epoch, Error, Result};
@@ -17,7 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Ticket};
-use crate::hosts::{Answer, Awaited, Hosts, Need, Wait};
+use crate::hosts::{Answer, Awaited, Need, Wait};
 
 /// A backlog goes in several calls, so that the first is being stored while the next travels.
 const FULL_CALL_BYTES: usize = 1 << 20;
@@ -159,15 +160,15 @@ impl<A: Appender> Pump<A> {
 
     /// A named writer's first appends to a container wait until it has been registered there.
     fn fly(&self, now: Instant, tickets: Vec<Ticket>, body: Vec<Bytes>, leisure: Duration) -> Flight {
-        let (hosts, Append { container, segment, .. }) = (&self.atlas.hosts, tickets[0].append);
+        let (atlas, Append { container, segment, .. }) = (&self.atlas, tickets[0].append);
         let Some(named) = self.named.as_ref().filter(|named| !named.is_registered(container)) else {
-            return call(hosts, &tickets, &body, leisure).map(move |reply| (tickets, now, reply)).boxed();
+            return call(atlas, &tickets, &body, leisure).map(move |reply| (tickets, now, reply)).boxed();
         };
-        let (hosts, named) = (hosts.clone(), named.clone());
+        let (atlas, named) = (atlas.clone(), named.clone());
         Box::pin(async move {
             let reply = named
                 .register(container, segment)
-                .and_then(|()| call(&hosts, &tickets, &body, leisure))
+                .and_then(|()| call(&atlas, &tickets, &body, leisure))
                 .await;
             (tickets, now, reply)
         })
@@ -179,6 +180,7 @@ impl<A: Appender> Pump<A> {
         // A failure brings no stamp, and the last may be from a clock that has since been put right.
         let clock = match &reply {
             Ok(written) if written.outcomes.iter().any(|outcome| failure(outcome).is_none()) => {
+                self.atlas.is_writable.store(true, Relaxed);
                 StoreClock::new(written.fresh_stamp(), sent)
             }
             _ => self.atlas.hosts.clock(),
@@ -228,14 +230,16 @@ impl<A: Appender> Pump<A> {
 
 /// Sends one container's appends, as a datagram if that will do.
 fn call(
-    hosts: &Arc<Hosts>,
+    atlas: &Atlas,
     tickets: &[Ticket],
     body: &[Bytes],
     leisure: Duration,
 ) -> impl Future<Output = Result<Written>> + use<> {
-    let (hosts, appends) = (hosts.clone(), tickets.iter().map(|ticket| ticket.append));
+    let (hosts, appends) = (atlas.hosts.clone(), tickets.iter().map(|ticket| ticket.append));
     let (appends, bytes): (Vec<_>, usize) = (appends.collect(), body.iter().map(Bytes::len).sum());
-    if let Some(answer) = hosts.write_by_datagram(&appends, body) {
+    if atlas.is_writable.load(Relaxed)
+        && let Some(answer) = hosts.write_by_datagram(&appends, body)
+    {
         return Either::Left(answer);
     }
     let is_large = bytes >= hosts.settings.leisurely_call_bytes as usize;

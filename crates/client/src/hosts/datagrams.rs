@@ -36,8 +36,11 @@ impl Hosts {
         events: &[Bytes],
     ) -> Option<impl Future<Output = Result<Written>> + use<>> {
         let bytes = appends.iter().map(|append| append.bytes as usize).sum();
-        let is_allowed = self.settings.datagrams && !self.env.is_shielded();
-        if !is_allowed || bytes > MAX_DATAGRAM_BYTES || !appends.iter().all(suits) {
+        if !self.settings.datagrams
+            || bytes > MAX_DATAGRAM_BYTES
+            || !appends.iter().all(suits)
+            || !self.has_ticket()
+        {
             return None;
         }
         let (now, container) = (self.env.now(), appends[0].container);
@@ -54,6 +57,7 @@ impl Hosts {
         let expected = self.post.expect(&self.env, &owner)?;
         let datagram =
             Datagram::Write { id: expected.id, cluster, appends: appends.to_vec() }.encode(events)?;
+        let datagram = self.post.encryption.fits(&datagram).then_some(datagram)?;
         // A client that sends many datagrams has larger writes too, and those are worth a socket to the owner.
         state.routing.is_heavy_with(container, bytes, now);
         let hosts = self.clone();

@@ -129,6 +129,7 @@ impl Hosts {
     /// Requests that wait at a host that has gone down fail now, and are tried elsewhere.
     pub(super) fn learn(&self, routes: &Routes, asked: Instant) {
         let now = self.env.now();
+        self.post.encryption.learn(routes, now);
         let mut state = self.state.lock();
         state.clock = StoreClock::new(routes.stamp, asked);
         if let Some(former) = state.routing.consider_moving(routes, self.env.random()) {

@@ -9,6 +9,7 @@ mod adviser;
 mod attend;
 mod changes;
 mod datagrams;
+mod encryption;
 mod health;
 mod hedge;
 mod lookout;
@@ -145,7 +146,7 @@ impl Hosts {
             slow_gateway: None,
         };
         let (state, waits) = (Mutex::new(state), Waits::new(env));
-        let hosts = Arc::new(Self { env: env.clone(), settings, waits, state, post: Post::default() });
+        let hosts = Arc::new(Self { env: env.clone(), settings, waits, state, post: Post::new(env) });
         hosts.fetch_routes().await?;
         // Every client may have been given the same seed, so each now picks its home at random.
         let mut state = hosts.state.lock();

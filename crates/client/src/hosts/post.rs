@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
+use super::encryption::Encryption;
+
 /// Nothing else holds back a client that sends datagrams faster than they are answered.
 const MOST_UNANSWERED: usize = 256;
 
@@ -22,8 +24,8 @@ struct Waiter {
     is_held: bool,
 }
 
-#[derive(Default)]
 pub struct Post {
+    pub encryption: Encryption,
     awaited: Awaited,
     endpoints: Mutex<FxHashMap<Address, SocketAddr>>,
     /// Opened for the first datagram, with the task that empties it.
@@ -51,6 +53,11 @@ impl Expected {
 }
 
 impl Post {
+    pub fn new(env: &Env) -> Self {
+        let (awaited, endpoints, mailbox) = Default::default();
+        Self { encryption: Encryption::new(env), awaited, endpoints, mailbox }
+    }
+
     /// `None` if too many are unanswered.
     pub fn expect(&self, env: &Env, host: &Address) -> Option<Expected> {
         let (id, (sender, answer)) = (DatagramId(env.random()), oneshot::channel());
@@ -69,7 +76,8 @@ impl Post {
     pub async fn exchange(&self, env: &Env, datagram: &[u8], expected: &mut Expected) -> Option<Answer> {
         let to = self.endpoint(env, &expected.host).await?;
         if self.awaited.lock().contains_key(&expected.id) {
-            self.open(env, to)?.send(to, datagram);
+            let buffer = &mut [0; MAX_DATAGRAM_BYTES];
+            self.open(env, to)?.send(to, self.encryption.encrypt(&expected.host, datagram, buffer)?);
         }
         expected.answer().await
     }
@@ -101,23 +109,24 @@ impl Post {
         let mut open = self.mailbox.lock();
         if open.is_none() {
             let mailbox: Arc<dyn Mailbox> = env.open_mailbox(MailboxFor::Calling(to)).ok()?.into();
-            *open = Some((mailbox.clone(), env.spawn(hand_out_answers(mailbox, self.awaited.clone()))));
+            let answers = hand_out_answers(mailbox.clone(), self.encryption.clone(), self.awaited.clone());
+            *open = Some((mailbox, env.spawn(answers)));
         }
         open.as_ref().map(|(mailbox, _)| mailbox.clone())
     }
 }
 
-async fn hand_out_answers(mailbox: Arc<dyn Mailbox>, awaited: Awaited) {
+async fn hand_out_answers(mailbox: Arc<dyn Mailbox>, encryption: Encryption, awaited: Awaited) {
     let Ok(mut arrivals) = mailbox.arrivals() else { return };
     while arrivals.next().await.is_some() {
         let mut room = [0; MAX_DATAGRAM_BYTES];
         while let Some((bytes, _)) = mailbox.take(&mut room) {
-            match Datagram::decode(&room[..bytes]) {
-                Ok((Datagram::Answer(answer), _)) => {
+            match encryption.decrypt(&mut room[..bytes]).map(Datagram::decode) {
+                Some(Ok((Datagram::Answer(answer), _))) => {
                     let waiter = awaited.lock().remove(&answer.id);
                     waiter.map(|waiter| waiter.answer.send(answer));
                 }
-                Ok((Datagram::Held(id), _)) => {
+                Some(Ok((Datagram::Held(id), _))) => {
                     _ = awaited.lock().entry(id).and_modify(|it| it.is_held = true)
                 }
                 _ => {}
@@ -163,7 +172,10 @@ mod tests {
     #[tokio::test]
     async fn a_flood_of_datagrams_leaves_other_tasks_their_turns() {
         let mailbox = Arc::new(Flooded(AtomicUsize::new(0)));
-        assert_eq!(hand_out_answers(mailbox.clone(), Awaited::default()).now_or_never(), None);
+        assert_eq!(
+            hand_out_answers(mailbox.clone(), Encryption::NONE, Awaited::default()).now_or_never(),
+            None
+        );
         assert!(mailbox.0.load(Relaxed) < FLOOD / 10);
     }
 }

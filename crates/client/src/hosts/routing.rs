@@ -231,7 +231,7 @@ mod tests {
 
     fn routes(version: u64, names: &[&str]) -> Routes {
         let hosts = (0..).zip(names).map(|(id, name)| (address(name), vec![ContainerId(id)])).collect();
-        Routes { version, hosts, stamp: Default::default() }
+        Routes { version, hosts, ..Routes::default() }
     }
 
     fn routing() -> Routing {

@@ -19,7 +19,7 @@ pub const PORT: u16 = 7400;
 pub struct Cluster {
     pub world: World,
     pub hosts: Vec<Node>,
-    /// If not, its clients use connections alone, as those of a secure cluster do.
+    /// If not, its clients use connections alone.
     datagrams: bool,
 }
 

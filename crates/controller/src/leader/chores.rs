@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, StreamId};
+use anabranch_wire::encryption::MasterKey;
 
 use super::Leader;
 use super::backlog::Job;
@@ -47,6 +48,7 @@ impl Leader {
     }
 
     fn tick(&mut self) {
+        self.rotate_master_keys();
         self.place_containers();
         self.start_time_slice();
         while let Some(abort) = self.state().transactions.next_timeout(self.uptime) {
@@ -74,6 +76,17 @@ impl Leader {
                 // Or else each new leader would start their timeouts again from the last record.
                 self.log_clock();
             }
+        }
+    }
+
+    /// Draws as many as are due. After all have been retired that is two.
+    pub(super) fn rotate_master_keys(&mut self) {
+        let is_secure = self.around.env.is_shielded();
+        while is_secure && self.state().placement.needs_master_key(self.uptime) {
+            let next = MasterKey::draw(&self.around.env);
+            let interval = self.around.settings.master_key_interval.max(self.around.settings.tick);
+            self.around.env.count("master_key_drawn");
+            self.propose(Record::Placement(PlacementChange::MasterKey { next, interval }));
         }
     }
 

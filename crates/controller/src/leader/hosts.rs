@@ -65,6 +65,9 @@ impl Leader {
         &mut self,
         HostReport { host, boot, containers, acknowledgements, .. }: HostReport,
     ) {
+        if self.around.env.is_shielded() && self.state().placement.boots.get(&host) != Some(&boot) {
+            self.propose(Record::Placement(PlacementChange::HostBooted(host.clone(), boot)));
+        }
         self.hosts.roster.caution.note_report(&host, boot, self.now);
         self.hosts.roster.note_acknowledgements(&host, acknowledgements);
         containers.iter().for_each(|container| self.hosts.meter.note(container));

@@ -192,6 +192,7 @@ impl Leader {
         leader.couriers.follow(&leader.journal);
         if leader.state().placement.voucher_key.is_none() {
             leader.propose(Record::Placement(PlacementChange::VoucherKey(VoucherKey::draw(env))));
+            leader.rotate_master_keys();
         }
         leader.resume_groups();
         leader.resume_commits();

@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anabranch_model::{Address, ContainerId, NodeName, OwnerEpoch};
+use anabranch_model::{Address, BootId, ContainerId, NodeName, OwnerEpoch};
 use anabranch_wire::calls::orders::{Assign, Assignment};
+use anabranch_wire::encryption::{MasterKey, MasterKeys};
 use anabranch_wire::voucher::VoucherKey;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,10 @@ pub struct Placement {
     pub spread_over: Vec<ContainerId>,
     /// The first leader draws it, and an administrator can have it drawn again. It is here because hosts are told it with their containers.
     pub voucher_key: Option<VoucherKey>,
+    /// These two are for encrypted datagrams, so only a secure cluster has any.
+    pub master_keys: MasterKeys,
+    pub boots: BTreeMap<NodeName, BootId>,
+    master_key_drawn_at: Uptime,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,7 +58,13 @@ pub enum PlacementChange {
     SpreadOver(Vec<ContainerId>),
     Draining(NodeName, bool),
     HostRemoved(NodeName),
+    /// It retires every master key too, since whoever has read one key has read them all.
     VoucherKey(VoucherKey),
+    MasterKey {
+        next: MasterKey,
+        interval: Duration,
+    },
+    HostBooted(NodeName, BootId),
 }
 
 impl Placement {
@@ -75,10 +86,19 @@ impl Placement {
         self.seats.iter().filter(|(_, seat)| !retired(&seat.home)).map(|(&container, _)| container).collect()
     }
 
+    pub fn needs_master_key(&self, now: Uptime) -> bool {
+        let keys = &self.master_keys;
+        keys.issuing().is_none() || now.since(self.master_key_drawn_at) >= keys.interval
+    }
+
     pub fn assign(&self) -> Assign {
         let mut hosts: BTreeMap<_, _> = (self.hosts.iter())
             .map(|(host, address)| {
-                (host, Assignment { host: host.clone(), address: address.clone(), containers: Vec::new() })
+                let boot = self.boots.get(host).copied();
+                (
+                    host,
+                    Assignment { host: host.clone(), address: address.clone(), boot, containers: Vec::new() },
+                )
             })
             .collect();
         for (&container, seat) in &self.seats {
@@ -91,6 +111,7 @@ impl Placement {
             version: self.version,
             hosts: hosts.into_values().collect(),
             voucher_key: self.voucher_key.unwrap_or_default(),
+            master_keys: self.master_keys.clone(),
         }
     }
 
@@ -119,7 +140,15 @@ impl Placement {
                 assert!(epoch > seat.epoch, "a move raises the epoch");
                 (seat.host, seat.epoch) = (host, epoch);
             }
-            PlacementChange::VoucherKey(key) => self.voucher_key = Some(key),
+            PlacementChange::VoucherKey(key) => {
+                self.voucher_key = Some(key);
+                self.master_keys.retire_all();
+            }
+            PlacementChange::MasterKey { next, interval } => {
+                self.master_keys.rotate(next, interval);
+                self.master_key_drawn_at = now;
+            }
+            PlacementChange::HostBooted(host, boot) => _ = self.boots.insert(host, boot),
             PlacementChange::SpreadOver(containers) => self.spread_over = containers,
             PlacementChange::Draining(host, true) => _ = self.draining.insert(host),
             PlacementChange::Draining(host, false) => _ = self.draining.remove(&host),
@@ -127,6 +156,7 @@ impl Placement {
                 self.hosts.remove(&host);
                 self.down_since.remove(&host);
                 self.draining.remove(&host);
+                self.boots.remove(&host);
                 self.removed.insert(host);
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use anabranch_client::{Client, Settings};
-use anabranch_model::{Error, Result, Timestamp};
+use anabranch_model::{Error, Result};
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::{EventsCall, Routes};
 use anabranch_wire::rpc::{Call, Peer, Server, Unparsed};
@@ -54,7 +54,7 @@ impl Gateway {
         // A client that learns of no hosts stays with its seed.
         let hide_hosts = |call| {
             if let EventsCall::GetRoutes(call) = call {
-                call.responder.reply(&Routes { version: 0, hosts: Vec::new(), stamp: Timestamp(0) });
+                call.responder.reply(&Routes::default());
             }
         };
         let node = cluster.world.node("gateway").env();

@@ -27,6 +27,10 @@ impl Directory {
         Self { forwarder, names: Mutex::default(), asking: Default::default(), owners: Mutex::default() }
     }
 
+    pub fn knows(&self, part: Identify) -> bool {
+        self.names.lock().contains_key(&part)
+    }
+
     pub async fn stream(&self, asker: ClientId, part: Identify) -> Result<StreamName> {
         let known = || self.names.lock().get(&part).cloned();
         if let Some(name) = known() {

@@ -1,4 +1,4 @@
-//! Checks every call from a client, at the host that it connected to.
+//! Checks every call from a client, at the host that it connected to, and every append that comes in a datagram.
 //!
 //! Nodes trust each other, so nothing may be relayed or forwarded before it has been through here. Calls about
 //! events are judged here. Calls for the controller go on with the client's principal and quotas as their body, whatever the
@@ -10,13 +10,14 @@ mod fair_lock;
 use std::sync::Arc;
 
 use anabranch_model::{
-    CallerId, ClientId, Error, Principal, Resource, Result, Right, Secret, SegmentId, codec,
+    CallerId, ClientId, Error, Principal, Resource, Result, Right, Secret, SegmentId, TokenId, codec,
 };
 use anabranch_platform::Env;
 use anabranch_registry::{QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
-    ChangeWriter, EventsCall, GetMarks, GetRoutes, MAX_CALL_ITEMS, Source, Subscribe, Write,
+    Append, ChangeWriter, EventsCall, GetMarks, GetRoutes, GetTicket, MAX_CALL_ITEMS, Source, Subscribe,
+    Write,
 };
 use anabranch_wire::calls::tokens::TokensCall;
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
@@ -37,26 +38,17 @@ pub(crate) struct Access {
 }
 
 impl Access {
-    /// Lets clients with tokens into `server`, if the cluster is secure. Only then does it have `quotas`.
-    pub fn guard(
-        server: Server,
-        env: &Env,
-        registry: &Registry,
-        forwarder: Arc<Forwarder>,
-        quotas: Option<QuotaStore>,
-    ) -> Server {
-        let Some(quotas) = quotas else {
+    pub fn new(env: &Env, registry: &Registry, forwarder: Arc<Forwarder>, quotas: QuotaStore) -> Arc<Self> {
+        let (tokens, directory) = (Tokens::follow(env, registry.clone()), Directory::new(forwarder));
+        Arc::new(Self { env: env.clone(), registry: registry.clone(), tokens, quotas, directory })
+    }
+
+    /// Lets clients with tokens into `server`, if the cluster is secure. Only then does it have `access`.
+    pub fn guard(server: Server, access: Option<Arc<Self>>) -> Server {
+        let Some(access) = access else {
             let error = Error::Invalid("the cluster has no security, so it has no tokens or quotas".into());
             return server.serve(move |call: TokensCall| call.fail(&error));
         };
-        let tokens = Tokens::follow(env, registry.clone());
-        let access = Arc::new(Self {
-            env: env.clone(),
-            registry: registry.clone(),
-            tokens,
-            quotas,
-            directory: Directory::new(forwarder),
-        });
         server
             .with_gate(access.clone())
             .serve(move |call| access.env.spawn(access.clone().take_tokens_call(call)).detach())
@@ -98,9 +90,25 @@ impl Access {
         Ok(())
     }
 
-    async fn screen_write(&self, caller: CallerId, principal: &Principal, mut write: Write) -> Result<Write> {
-        require_few(&write.appends)?;
-        for append in &mut write.appends {
+    /// What a token stands for, as last heard from the registry. `None` if it is revoked or unknown.
+    pub fn principal(&self, token: TokenId) -> Option<Arc<Principal>> {
+        self.tokens.principal(token)
+    }
+
+    /// Whether [`Access::screen_appends`] can judge these writers' appends without asking the controller.
+    pub fn knows_streams_of(&self, appends: &[Append]) -> bool {
+        appends.iter().all(|append| self.directory.knows(Identify::Segment(append.segment)))
+    }
+
+    /// Allows appends, whether they came by a connection or in a datagram, and makes them the caller's own.
+    pub async fn screen_appends(
+        &self,
+        caller: CallerId,
+        principal: &Principal,
+        appends: &mut [Append],
+    ) -> Result<()> {
+        require_few(appends)?;
+        for append in appends {
             self.require(caller, principal, Right::Write, &[append.segment]).await?;
             append.caller = caller;
             match &mut append.source {
@@ -112,7 +120,7 @@ impl Access {
                 Source::Pulled { .. } => return Err(only_for_nodes()),
             }
         }
-        Ok(write)
+        Ok(())
     }
 }
 
@@ -135,7 +143,11 @@ impl Gate for Access {
             Error::require_size("a call about events", call.head_bytes(), MAX_EVENTS_CALL_BYTES)?;
         }
         match call.method() {
-            Write::METHOD => call.amend(&self.screen_write(caller, principal, call.peek()?).await?),
+            Write::METHOD => {
+                let mut write: Write = call.peek()?;
+                self.screen_appends(caller, principal, &mut write.appends).await?;
+                call.amend(&write);
+            }
             Subscribe::METHOD => {
                 self.require(caller, principal, Right::Read, &[call.peek::<Subscribe>()?.segment]).await?;
             }
@@ -151,6 +163,7 @@ impl Gate for Access {
                 call.amend(&ChangeWriter { client: caller.client, name, ..request });
             }
             GetRoutes::METHOD => {}
+            GetTicket::METHOD => call.amend(&GetTicket { token: caller.token }),
             // The forwarder may answer this without the controller.
             GetMap::METHOD => {
                 let stream = Identify::Stream(call.peek::<GetMap>()?.stream);

@@ -72,6 +72,11 @@ impl Holdings {
         }
     }
 
+    /// Whether the client holds as much of `total` as is still free, so that the rest must be kept for others.
+    pub fn has_its_share(&self, client: ClientId, total: u64) -> bool {
+        self.of(client) >= total.saturating_sub(self.total)
+    }
+
     /// Quotas may add up to more than the total. So a client also gets no more once it holds as much as is still free,
     /// which leaves room for those that hold less.
     pub fn require_room(&self, client: ClientId, Limit { resource, total, quota }: Limit) -> Result<()> {

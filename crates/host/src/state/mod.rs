@@ -31,8 +31,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::append::Verdict;
 pub(crate) use self::archive::{Archived, Holder, Page, PageRef, locate_in};
-use self::holdings::Holdings;
-pub(crate) use self::holdings::Limits;
+pub(crate) use self::holdings::{Holdings, Limits};
 pub(crate) use self::marks::Expiry;
 use self::marks::{MarkUpdate, Marks};
 use self::merges::{Pull, Step};

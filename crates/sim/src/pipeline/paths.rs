@@ -78,6 +78,10 @@ pub const RARE: &[&str] =
 pub const REDELIVERED: &[&str] = &[
     "commit_settled_by_another_call",
     "connection_revoked",
+    "datagram_awaited_its_stream",
+    "datagram_expired",
+    "datagram_for_earlier_boot",
+    "datagram_replayed",
     "fault_call_copied",
     "fault_call_held_up",
     "group_began_another_life",

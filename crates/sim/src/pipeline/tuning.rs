@@ -90,6 +90,7 @@ fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Se
         retention_patience: millis(rng, &[0, 3000]),
         sample_interval: millis(rng, &[100, 300]),
         map_wait: millis(rng, &[200, 2000]),
+        master_key_interval: millis(rng, &[3000, 3_600_000]),
         host_calls_per_s: rng.pick(&[100, 4000]),
         log_writes_per_s: rng.pick(&[50, 500]),
         limits: Limits {

@@ -5,6 +5,7 @@ mod collection;
 mod crash_points;
 mod crowded_container;
 mod distance;
+mod encrypted_datagrams;
 mod frozen_owner;
 mod full_queues;
 mod halting;

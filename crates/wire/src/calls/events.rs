@@ -1,12 +1,13 @@
 //! Writing and reading events. Any host takes any of these, and relays what is not its own.
 
 use anabranch_model::{
-    Address, CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, OrderNumber,
-    Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, Timestamp, TxnId,
+    Address, BootId, CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, OrderNumber,
+    Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, Timestamp, TokenId, TxnId,
     WriterGeneration, WriterId, WriterName, WritersRevision,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::encryption::{IssuedTicket, KeyNumber};
 use crate::voucher::Voucher;
 
 crate::service! {
@@ -17,6 +18,7 @@ crate::service! {
         4: ChangeWriter -> Registration,
         5: GetRoutes -> Routes,
         6: Pull -> Vec<Pulled>,
+        7: GetTicket -> IssuedTicket,
     }
 }
 
@@ -283,11 +285,22 @@ pub enum Pulled {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRoutes;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Routes {
     /// Later routes have higher versions.
     pub version: u64,
     /// The hosts that are up, each with its containers.
     pub hosts: Vec<(Address, Vec<ContainerId>)>,
     pub stamp: Timestamp,
+    /// In a secure cluster, the boot of each of `hosts`, which an encrypted datagram must name.
+    pub boots: Vec<BootId>,
+    /// A ticket of an older one is of no more use.
+    pub oldest_master_key: KeyNumber,
+}
+
+/// A new ticket, with which the bearer of a token can send encrypted datagrams to every host.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GetTicket {
+    /// The host fills it in, whatever the client has put here.
+    pub token: TokenId,
 }

@@ -10,6 +10,7 @@ use anabranch_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::encryption::MasterKeys;
 use crate::voucher::VoucherKey;
 
 crate::service! {
@@ -30,12 +31,16 @@ pub struct Assign {
     /// The hosts that are up, but for those that are drained.
     pub hosts: Vec<Assignment>,
     pub voucher_key: VoucherKey,
+    /// There are none without security.
+    pub master_keys: MasterKeys,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
     pub host: NodeName,
     pub address: Address,
+    /// As it last reported. It is known only in a secure cluster.
+    pub boot: Option<BootId>,
     pub containers: Vec<(ContainerId, OwnerEpoch)>,
 }
 

@@ -51,6 +51,8 @@ fn formats_have_not_changed_without_their_versions() {
     assert_eq!(covered[0], formats::PROTOCOL.version, "every build looks for it there");
     protocol.sample((Checksum::of(covered).0.to_le_bytes() == *checksum, &covered[1..]));
 
+    protocol.sample(crate::encryption::tests::sample_packets());
+
     let key: VoucherKey = codec::decode(&[1, 2]).unwrap();
     let shadow =
         ShadowId { txn: TxnId(3), origin: SegmentId(4), participant: Participant(5), part: ShadowPart(7) };

@@ -53,7 +53,7 @@ pub struct GetPending {
     pub controllers: u32,
 }
 
-/// Replaces the key that hosts make vouchers with, and aborts every transaction that is undecided.
+/// Replaces the key that hosts make vouchers with and the master keys of datagrams, and aborts every transaction that is undecided.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RotateKey {
     pub request_id: RequestId,
