@@ -34,6 +34,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [sharing-keys](sharing-keys.md): sharing a stream's keys among a group's members.
 - [request-ids](request-ids.md): making a copy of an administrative call harmless however late it arrives.
 - [autoscaling](autoscaling.md): following the load without flapping.
+- [placement-by-load](placement-by-load.md): moving segments off a hot host, without moving a steady load for ever.
 - [old-segments](old-segments.md): what it costs never to forget a sealed segment, and why that stays.
 
 ## Using and running it

@@ -29,6 +29,10 @@ pub struct Settings {
     pub settle_time: Duration,
     /// How long a host must have been down for segments to be moved out of its containers.
     pub retire_time: Duration,
+    /// How long a host must have been much hotter than the others for segments to be moved off it.
+    pub shed_after: Duration,
+    /// A host that is sent less than this is not hot, however idle the others are.
+    pub least_hot_bytes_per_s: u64,
     /// How often containers hear which transactions have ended.
     pub sweep_interval: Duration,
     /// How long a transaction's outcome can be asked for.
@@ -131,6 +135,8 @@ impl Default for Settings {
             takeover_patience: Duration::from_secs(5),
             settle_time: Duration::from_secs(5),
             retire_time: Duration::from_secs(120),
+            shed_after: Duration::from_secs(30),
+            least_hot_bytes_per_s: 2_000_000,
             sweep_interval: Duration::from_secs(1),
             outcome_memory: Duration::from_secs(600),
             retention_interval: Duration::from_secs(5),

@@ -26,6 +26,10 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     retire_time: Option<Duration>,
 
+    /// How long a host must be much hotter than the others before segments are moved off it. By default, 30s
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    shed_after: Option<Duration>,
+
     /// The most that all clients' metadata-bytes, and again their transaction-bytes, may come to. A twelfth of the log
     /// servers' budget is a limit too. By default, 96MiB
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
@@ -52,6 +56,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         patience: settings.patience.unwrap_or(defaults.patience),
         outcome_memory: settings.outcome_memory.unwrap_or(defaults.outcome_memory),
         retire_time: settings.retire_time.unwrap_or(defaults.retire_time),
+        shed_after: settings.shed_after.unwrap_or(defaults.shed_after),
         limits: anabranch_controller::Limits {
             metadata_bytes: settings.max_state.unwrap_or(defaults.limits.metadata_bytes),
             transaction_bytes: settings.max_state.unwrap_or(defaults.limits.transaction_bytes),

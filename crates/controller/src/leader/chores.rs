@@ -1,9 +1,8 @@
 //! What a leader does unasked: timeouts, sweeps, retention, and sampling and evening out load.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, StreamId};
+use anabranch_model::StreamId;
 use anabranch_wire::encryption::MasterKey;
 
 use super::Leader;
@@ -16,14 +15,12 @@ pub struct Chores {
     swept: Uptime,
     sampled: Uptime,
     retained: Uptime,
-    /// The containers over which streams are being spread, and the streams that have been.
-    evened: (Vec<ContainerId>, BTreeSet<StreamId>),
 }
 
 impl Chores {
     pub fn new(state: &State, now: Instant) -> Self {
         let uptime = state.clock.uptime;
-        Self { next_tick: now, swept: uptime, sampled: uptime, retained: uptime, evened: Default::default() }
+        Self { next_tick: now, swept: uptime, sampled: uptime, retained: uptime }
     }
 }
 
@@ -69,6 +66,7 @@ impl Leader {
             self.hosts.spread = Spread::measure(streams, &self.hosts.meter);
             self.schedule_autoscaling();
             self.even_out_load();
+            self.shed_load();
         }
         if lap(&mut self.chores.retained, settings.retention_interval, now).is_some() {
             self.enforce_retention();
@@ -114,39 +112,6 @@ impl Leader {
         {
             self.around.env.count("retention_enforced");
             self.propose(record);
-        }
-    }
-
-    /// Moves segments when a container comes into use or is retired, and at no other time.
-    pub(super) fn even_out_load(&mut self) {
-        let (in_use, state) = (self.containers_in_use(), self.state());
-        let is_due =
-            state.streams.iter().next().is_none() || self.hosts.roster.is_settled(&state.placement, self.now);
-        if in_use == state.placement.spread_over || !is_due {
-            return;
-        }
-        if self.chores.evened.0 != in_use {
-            self.chores.evened = (in_use.clone(), BTreeSet::new());
-        }
-        self.start_time_slice();
-        for id in
-            self.streams_where(|stream| stream.may_scale() && !self.chores.evened.1.contains(&stream.id()))
-        {
-            let stream = self.journal.state().streams.get(id).expect("it was just listed");
-            let successors = self.hosts.spread.even_out(stream, &in_use, &self.hosts.meter);
-            if !successors.is_empty() {
-                tracing::info!(stream = %stream.name, segments = successors.len(), "moving segments");
-                self.around.env.count("segments_moved");
-                self.propose(Record::PlanScale { stream: id, request_id: None, successors });
-            }
-            self.chores.evened.1.insert(id);
-            if self.is_out_of_time() {
-                break;
-            }
-        }
-        if self.state().streams.iter().all(|stream| self.chores.evened.1.contains(&stream.id())) {
-            self.chores.evened = Default::default();
-            self.propose(Record::Placement(PlacementChange::SpreadOver(in_use)));
         }
     }
 }

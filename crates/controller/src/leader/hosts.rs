@@ -140,8 +140,4 @@ impl Leader {
             self.propose(Record::Placement(change));
         }
     }
-
-    pub(super) fn containers_in_use(&self) -> Vec<ContainerId> {
-        self.state().placement.in_use(self.uptime, self.around.settings.retire_time)
-    }
 }

@@ -7,6 +7,7 @@
 mod access;
 mod autoscaling;
 mod backlog;
+mod balancing;
 mod chores;
 mod clients;
 mod commits;
@@ -112,6 +113,7 @@ struct Leader {
     commits: commits::Commits,
     autoscaling: autoscaling::Autoscaling,
     attendance: groups::Attendance,
+    balancing: balancing::Balancing,
     chores: chores::Chores,
     freeing: clients::Freeing,
     request_rates: requests::RequestRates,
@@ -184,6 +186,7 @@ impl Leader {
             attendance: groups::Attendance::default(),
             freeing: Vec::new(),
             request_rates: requests::RequestRates::new(),
+            balancing: balancing::Balancing::default(),
             chores: chores::Chores::new(state, now),
             journal: Journal::new(replicated, around.settings.log_writes_per_s, now),
             events,

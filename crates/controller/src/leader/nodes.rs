@@ -96,7 +96,7 @@ impl Leader {
     pub(super) fn get_pending(&mut self, Inbound { request, responder, .. }: Inbound<GetPending>) {
         let (around, placement) = (self.around.clone(), &self.state().placement);
         let mut pending = self.hosts.roster.pending(placement);
-        if self.containers_in_use() != placement.spread_over {
+        if self.has_segments_to_spread() {
             pending.push("segments to be spread over the hosts".into());
         }
         pending.extend(

@@ -4,7 +4,7 @@ use anabranch_model::{KeyRange, Result, StreamId};
 use anabranch_wire::calls::control::RequestId;
 
 use super::Leader;
-use crate::state::{Record, Stream};
+use crate::state::{Record, Site, Stream};
 
 impl Leader {
     /// Returns no record if there are no ranges.
@@ -17,16 +17,17 @@ impl Leader {
         if ranges.is_empty() {
             return Ok(None);
         }
-        self.state().require_room_to_scale(stream, ranges, &self.bounds())?;
-        let (in_use, state) = (self.containers_in_use(), self.journal.state());
+        let (containers, state) = (self.containers_for_new_segments(), self.journal.state());
         let successors =
-            self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &in_use)?;
-        state.queues.require_room(
-            Some(stream),
-            successors.iter().map(|site| site.1),
-            &self.around.settings.limits,
-        )?;
+            self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &containers)?;
+        self.require_room_for_successors(stream, &successors)?;
         Ok(Some(Record::PlanScale { stream, request_id, successors }))
+    }
+
+    pub(super) fn require_room_for_successors(&self, stream: StreamId, successors: &[Site]) -> Result<()> {
+        let (ranges, containers): (Vec<_>, Vec<_>) = successors.iter().copied().unzip();
+        self.state().require_room_to_scale(stream, &ranges, &self.bounds())?;
+        self.state().queues.require_room(Some(stream), containers, &self.around.settings.limits)
     }
 
     pub(super) fn resume_scales(&mut self) {

@@ -73,7 +73,7 @@ impl Leader {
     fn admit_create(&mut self, request: &CreateStream) -> Result<Record> {
         let ranges = self.state().streams.admit_create(request, &self.around.settings.limits)?;
         self.state().require_room_to_create(request, &self.bounds())?;
-        let sites = self.hosts.spread.place(&ranges, &[], &self.containers_in_use())?;
+        let sites = self.hosts.spread.place(&ranges, &[], &self.containers_for_new_segments())?;
         self.state().queues.require_room(
             None,
             sites.iter().map(|site| site.1),

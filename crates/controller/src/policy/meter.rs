@@ -10,6 +10,8 @@ use crate::state::Streams;
 
 /// The part of a smoothed rate that the latest sample makes up.
 const SMOOTHING: f64 = 0.1;
+/// A lasting rate is the mean of about this many samples, so that a stage's bursts hardly show in it.
+const LASTING_SAMPLES: u32 = 60;
 
 pub struct Meter {
     /// Segments up to this one were counting before this leader was there to see it.
@@ -29,6 +31,8 @@ struct Gauge {
     events: u64,
     bytes: u64,
     grown_bytes: u64,
+    /// How many samples the lasting rate is the mean of.
+    samples: u32,
     reading: Reading,
 }
 
@@ -40,6 +44,7 @@ pub struct Reading {
     pub sampled_bytes: (u64, u64),
     pub events_per_s: f64,
     pub bytes_per_s: f64,
+    pub lasting_bytes_per_s: f64,
     pub hottest_key_share: f64,
 }
 
@@ -71,6 +76,7 @@ impl Meter {
                     events: 0,
                     bytes: 0,
                     grown_bytes: 0,
+                    samples: 0,
                     reading: Reading::default(),
                 }
             });
@@ -89,12 +95,15 @@ impl Meter {
         self.was_throttled = std::mem::take(&mut self.is_throttled);
         self.gauges
             .retain(|&segment, _| streams.segment(segment).is_some_and(|life| life.final_length().is_none()));
-        for Gauge { latest, events, bytes, grown_bytes, reading, .. } in self.gauges.values_mut() {
+        for Gauge { latest, events, bytes, grown_bytes, samples, reading, .. } in self.gauges.values_mut() {
             let rate = |count: &mut u64| std::mem::take(count) as f64 / span.as_secs_f64();
             reading.sampled_bytes = (*bytes, std::mem::take(grown_bytes));
             reading.sampled_events_per_s = rate(events);
             reading.events_per_s += SMOOTHING * (reading.sampled_events_per_s - reading.events_per_s);
-            reading.bytes_per_s += SMOOTHING * (rate(bytes) - reading.bytes_per_s);
+            let bytes_per_s = rate(bytes);
+            reading.bytes_per_s += SMOOTHING * (bytes_per_s - reading.bytes_per_s);
+            *samples = LASTING_SAMPLES.min(*samples + 1);
+            reading.lasting_bytes_per_s += (bytes_per_s - reading.lasting_bytes_per_s) / f64::from(*samples);
             reading.hottest_key_share = latest.hottest_key_share.into();
         }
     }

@@ -3,6 +3,7 @@
 mod autoscale;
 mod caution;
 mod fair_queue;
+mod hot_hosts;
 mod meter;
 mod pace;
 mod roster;
@@ -13,8 +14,9 @@ mod timers;
 
 pub use autoscale::{Autoscaler, Sample};
 pub use fair_queue::FairQueue;
+pub use hot_hosts::{HotHosts, Sampled};
 pub use meter::Meter;
 pub use pace::Pace;
 pub use roster::{Observation, Roster};
-pub use spread::Spread;
+pub use spread::{Containers, Spread};
 pub use timers::Timers;

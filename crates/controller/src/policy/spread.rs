@@ -18,7 +18,24 @@ pub struct Spread {
     loads: BTreeMap<ContainerId, f64>,
 }
 
-/// How many of one stream's segments each container that is in use has.
+/// Each list is in order, and is part of the one before it.
+#[derive(Clone, Default, PartialEq)]
+pub struct Containers {
+    /// Those that may keep their segments.
+    pub in_use: Vec<ContainerId>,
+    /// Those that may be given more.
+    pub targets: Vec<ContainerId>,
+    /// Those that are new, or were passed over while they were away.
+    pub lacking: Vec<ContainerId>,
+}
+
+impl Containers {
+    fn is_retired(&self, container: ContainerId) -> bool {
+        self.in_use.binary_search(&container).is_err()
+    }
+}
+
+/// How many of one stream's segments each container that may be given more has.
 type Counts = BTreeMap<ContainerId, usize>;
 
 impl Spread {
@@ -39,17 +56,18 @@ impl Spread {
         &mut self,
         ranges: &[KeyRange],
         segments: &[Segment],
-        in_use: &[ContainerId],
+        targets: &[ContainerId],
     ) -> Result<Vec<Site>> {
         let replaced = |segment: &&Segment| {
             let next = ranges.partition_point(|range| range.end() <= segment.range.start());
             ranges.get(next).is_some_and(|range| range.overlaps(segment.range))
         };
-        let mut counts = count(segments.iter().filter(|segment| !replaced(segment)), in_use);
+        let mut counts = count(segments.iter().filter(|segment| !replaced(segment)), targets);
         let mut chosen = Vec::new();
         for _ in ranges {
-            let emptiest =
-                self.emptiest(&counts).ok_or_else(|| Error::Unavailable("no host has joined yet".into()))?;
+            let emptiest = self
+                .emptiest(&counts, targets)
+                .ok_or_else(|| Error::Unavailable("no host has joined yet".into()))?;
             *counts.entry(emptiest).or_default() += 1;
             self.add(emptiest, IDLE_BYTES_PER_S);
             chosen.push(emptiest);
@@ -58,15 +76,25 @@ impl Spread {
         Ok(ranges.iter().copied().zip(chosen).collect())
     }
 
-    /// The successors that would spread a stream as well as if it were new, in key order.
-    pub fn even_out(&mut self, stream: &Stream, in_use: &[ContainerId], meter: &Meter) -> Vec<Site> {
-        let mut counts = count(stream.latest.segments.iter(), in_use);
+    /// Whether [`Spread::even_out`] may have something to do.
+    pub fn is_uneven(&self, containers: &Containers) -> bool {
+        !containers.lacking.is_empty() || self.loads.keys().any(|&it| containers.is_retired(it))
+    }
+
+    /// The successors, in key order, that would empty retired containers and give those that lack it their part of a
+    /// stream. Nothing moves among the others, which may be uneven because one was hot.
+    pub fn even_out(&mut self, stream: &Stream, containers: &Containers, meter: &Meter) -> Vec<Site> {
+        let mut counts = count(stream.latest.segments.iter(), &containers.targets);
+        let away =
+            |it: &&Segment| !containers.is_retired(it.container) && !counts.contains_key(&it.container);
+        let staying = stream.latest.segments.iter().filter(away).count();
         let mut moved = Vec::new();
         for segment in &stream.latest.segments {
             let (from, weight) = (segment.container, weight(segment, meter));
-            let Some(to) = self.emptiest(&counts) else { break };
-            let mean = stream.latest.segments.len() / counts.len();
-            let worthwhile = counts.get(&from).is_none_or(|&held| {
+            let among = if containers.is_retired(from) { &containers.targets } else { &containers.lacking };
+            let Some(to) = self.emptiest(&counts, among) else { continue };
+            let mean = (stream.latest.segments.len() - staying) / counts.len();
+            let worthwhile = counts.get(&from).map_or(containers.is_retired(from), |&held| {
                 let lightens = self.load(from) - self.load(to) >= 2.0 * weight;
                 held > mean && (held >= counts[&to] + 2 || (held > counts[&to] && lightens))
             });
@@ -83,12 +111,9 @@ impl Spread {
         moved.into_iter().map(|(range, _)| range).zip(containers).collect()
     }
 
-    fn emptiest(&self, counts: &Counts) -> Option<ContainerId> {
+    fn emptiest(&self, counts: &Counts, among: &[ContainerId]) -> Option<ContainerId> {
         let by_load = |a, b| self.load(a).total_cmp(&self.load(b));
-        counts
-            .iter()
-            .min_by(|a, b| a.1.cmp(b.1).then_with(|| by_load(*a.0, *b.0)))
-            .map(|(&container, _)| container)
+        among.iter().copied().min_by(|a, b| counts[a].cmp(&counts[b]).then_with(|| by_load(*a, *b)))
     }
 
     fn add(&mut self, container: ContainerId, load: f64) {
@@ -96,8 +121,8 @@ impl Spread {
     }
 }
 
-fn count<'a>(segments: impl Iterator<Item = &'a Segment>, in_use: &[ContainerId]) -> Counts {
-    let mut counts: Counts = in_use.iter().map(|&container| (container, 0)).collect();
+fn count<'a>(segments: impl Iterator<Item = &'a Segment>, targets: &[ContainerId]) -> Counts {
+    let mut counts: Counts = targets.iter().map(|&container| (container, 0)).collect();
     for segment in segments {
         counts.entry(segment.container).and_modify(|held| *held += 1);
     }

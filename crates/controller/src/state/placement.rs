@@ -24,7 +24,7 @@ pub struct Placement {
     /// Hosts that have left for good, and whose containers no new host has adopted.
     removed: BTreeSet<NodeName>,
     pub seats: BTreeMap<ContainerId, Seat>,
-    /// The containers over which segments were last spread.
+    /// The containers that have their part of every stream. One that is away when segments are made loses its place here.
     pub spread_over: Vec<ContainerId>,
     /// The first leader draws it, and an administrator can have it drawn again. It is here because hosts are told it with their containers.
     pub voucher_key: Option<VoucherKey>,
@@ -89,6 +89,18 @@ impl Placement {
     pub fn needs_master_key(&self, now: Uptime) -> bool {
         let keys = &self.master_keys;
         keys.issuing().is_none() || now.since(self.master_key_drawn_at) >= keys.interval
+    }
+
+    /// Whether a container is served by its preferred host, and that host is well.
+    pub fn is_at_preferred_host(&self, container: ContainerId) -> bool {
+        self.seats
+            .get(&container)
+            .is_some_and(|seat| seat.host == seat.home && self.hosts.contains_key(&seat.home))
+    }
+
+    pub(super) fn on_new_segments(&mut self) {
+        self.spread_over =
+            self.spread_over.iter().copied().filter(|&it| self.is_at_preferred_host(it)).collect();
     }
 
     pub fn assign(&self) -> Assign {

@@ -299,6 +299,7 @@ impl State {
     }
 
     pub(super) fn create_segments(&mut self, stream: StreamId, sites: &[Site]) -> Vec<Segment> {
+        self.placement.on_new_segments();
         let is_open = self.streams.get(stream).is_ok_and(|stream| stream.is_open);
         let create = |&(range, container): &Site| {
             self.streams.last_segment = self.streams.last_segment.next();

@@ -38,6 +38,7 @@ pub const UNCOMMON: &[&str] = &[
     "hung_worker_woke",
     "index_page_read",
     "index_paged_out",
+    "load_shed",
     "log_bypassed",
     "log_server_full",
     "marks_expired",

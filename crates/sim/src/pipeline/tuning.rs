@@ -93,6 +93,8 @@ fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Se
         master_key_interval: millis(rng, &[3000, 3_600_000]),
         host_calls_per_s: rng.pick(&[100, 4000]),
         log_writes_per_s: rng.pick(&[50, 500]),
+        shed_after: millis(rng, &[1000, 30_000]),
+        least_hot_bytes_per_s: 0,
         limits: Limits {
             retention_cuts: rng.pick(&[2, 2048]),
             open_transactions: rng.pick(&[12, 100_000]),

@@ -2,12 +2,18 @@ use std::collections::BTreeSet;
 
 use anabranch_model::{ContainerId, KeyRange};
 
-use crate::policy::{Meter, Spread};
+use crate::policy::{Containers, Meter, Spread};
 use crate::state::Site;
 use crate::state::tests::Story;
 
 fn containers(count: u32) -> Vec<ContainerId> {
     (0..count).map(ContainerId).collect()
+}
+
+/// Of which the first two have their part already.
+fn in_use(count: u32) -> Containers {
+    let lacking = (2..count).map(ContainerId).collect();
+    Containers { in_use: containers(count), targets: containers(count), lacking }
 }
 
 fn homes(sites: &[Site]) -> Vec<u32> {
@@ -38,12 +44,15 @@ fn joining_host_gets_its_part_a_retired_one_loses_all_and_nothing_else_moves() {
     let mut story = Story::default();
     let stream = story.create("payments", 12);
     let (streams, meter) = (&story.state.streams, Meter::new(&story.state.streams));
-    let moves = |in_use: &[_]| {
-        homes(&Spread::measure(streams, &meter).even_out(story.stream(stream), in_use, &meter))
+    let moves = |containers: &Containers| {
+        homes(&Spread::measure(streams, &meter).even_out(story.stream(stream), containers, &meter))
     };
-    assert_eq!(moves(&containers(2)), [0; 0]);
-    assert_eq!(moves(&containers(3)), [2; 4]);
-    assert_eq!(moves(&containers(1)), [0; 6]);
+    assert_eq!(moves(&in_use(2)), [0; 0]);
+    assert_eq!(moves(&in_use(3)), [2; 4]);
+    assert_eq!(moves(&in_use(1)), [0; 6]);
+    let second_is_away = Containers { targets: [0, 2].map(ContainerId).into(), ..in_use(3) };
+    assert_eq!(moves(&second_is_away), [2; 3]);
+    assert_eq!(moves(&Containers { lacking: Vec::new(), ..in_use(3) }), [0; 0]);
 }
 
 #[test]
@@ -52,5 +61,6 @@ fn joining_host_takes_streams_of_one_segment_too() {
     let ids = ["a", "b", "c", "d"].map(|name| story.create(name, 1));
     let meter = Meter::new(&story.state.streams);
     let mut spread = Spread::measure(&story.state.streams, &meter);
-    assert_eq!(ids.map(|id| spread.even_out(story.stream(id), &containers(2), &meter).len()), [1, 1, 0, 0]);
+    let containers = Containers { lacking: vec![ContainerId(1)], ..in_use(2) };
+    assert_eq!(ids.map(|id| spread.even_out(story.stream(id), &containers, &meter).len()), [1, 1, 0, 0]);
 }

@@ -1,0 +1,94 @@
+//! Moves segments between containers, by scales that keep their keys.
+//!
+//! A container that is away from its preferred host gets no new segments, because it doubles some other host's load.
+//! Segments move at three times only: into a container that is new or was passed over, out of one that is retired, and
+//! off a host that stays hot.
+
+use std::collections::BTreeSet;
+
+use anabranch_model::{ContainerId, StreamId};
+
+use super::Leader;
+use crate::policy::{Containers, HotHosts, Sampled};
+use crate::state::{PlacementChange, Record, Site};
+
+#[derive(Default)]
+pub struct Balancing {
+    /// The containers over which streams are being spread, and the streams that have been.
+    evened: (Containers, BTreeSet<StreamId>),
+    hot_hosts: HotHosts,
+}
+
+impl Leader {
+    fn containers(&self) -> Containers {
+        let placement = &self.state().placement;
+        let in_use = placement.in_use(self.uptime, self.around.settings.retire_time);
+        let targets = Vec::from_iter(in_use.iter().copied().filter(|&it| placement.is_at_preferred_host(it)));
+        let lacking = targets.iter().copied().filter(|it| !placement.spread_over.contains(it)).collect();
+        Containers { in_use, targets, lacking }
+    }
+
+    pub(super) fn containers_for_new_segments(&self) -> Vec<ContainerId> {
+        let Containers { in_use, targets, .. } = self.containers();
+        if targets.is_empty() { in_use } else { targets }
+    }
+
+    pub(super) fn has_segments_to_spread(&self) -> bool {
+        self.hosts.spread.is_uneven(&self.containers())
+    }
+
+    pub(super) fn even_out_load(&mut self) {
+        let (containers, state) = (self.containers(), self.state());
+        let is_due =
+            state.streams.iter().next().is_none() || self.hosts.roster.is_settled(&state.placement, self.now);
+        if !is_due || !self.hosts.spread.is_uneven(&containers) {
+            return;
+        }
+        if self.balancing.evened.0 != containers {
+            self.balancing.evened = (containers.clone(), BTreeSet::new());
+        }
+        self.start_time_slice();
+        for id in self.streams_where(|it| it.may_scale() && !self.balancing.evened.1.contains(&it.id())) {
+            let stream = self.journal.state().streams.get(id).expect("it was just listed");
+            let successors = self.hosts.spread.even_out(stream, &containers, &self.hosts.meter);
+            if !successors.is_empty() {
+                self.move_segments(id, successors, "to spread the stream evenly");
+            }
+            self.balancing.evened.1.insert(id);
+            if self.is_out_of_time() {
+                break;
+            }
+        }
+        if self.state().streams.iter().all(|stream| self.balancing.evened.1.contains(&stream.id())) {
+            self.balancing.evened = Default::default();
+            if !containers.lacking.is_empty() {
+                self.propose(Record::Placement(PlacementChange::SpreadOver(containers.targets)));
+            }
+        }
+    }
+
+    pub(super) fn shed_load(&mut self) {
+        let (targets, state) = (&self.containers().targets, self.journal.state());
+        let sampled = Sampled {
+            streams: &state.streams,
+            placement: &state.placement,
+            meter: &self.hosts.meter,
+            targets,
+        };
+        let moves = self.balancing.hot_hosts.step(&sampled, &self.around.settings, self.uptime);
+        self.start_time_slice();
+        for (stream, successors) in moves {
+            if !self.is_out_of_time() && self.require_room_for_successors(stream, &successors).is_ok() {
+                self.around.env.count("load_shed");
+                self.move_segments(stream, successors, "their host is much hotter than the others");
+            }
+        }
+    }
+
+    fn move_segments(&mut self, id: StreamId, successors: Vec<Site>, reason: &str) {
+        let stream = &self.state().streams.get(id).expect("only a stream that exists has segments").name;
+        tracing::info!(%stream, segments = successors.len(), reason, "moving segments");
+        self.around.env.count("segments_moved");
+        self.propose(Record::PlanScale { stream: id, request_id: None, successors });
+    }
+}
