@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped};
@@ -13,7 +14,9 @@ use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
 use anabranch_wire::calls::control::ControlCall;
+use anabranch_wire::calls::health::HealthCall;
 use anabranch_wire::calls::standby::{Follow, StandbyCall, Standing};
+use anabranch_wire::links::answer_probe;
 use anabranch_wire::rpc::{Inbound, PeerSettings, Peers, Server};
 use futures::StreamExt;
 use tokio::sync::{mpsc, watch};
@@ -21,6 +24,7 @@ use tokio::sync::{mpsc, watch};
 use crate::Settings;
 use crate::duty::{Duty, Post};
 use crate::leader::{Surroundings, lead, survey_log_servers};
+use crate::witnesses::Witnesses;
 
 /// In patiences: how long a deposed leader waits for a successor that it cannot reach, at first and at most.
 const FIRST_RESTRAINT: u32 = 2;
@@ -75,10 +79,16 @@ pub async fn run(
         settings,
         standbys: standbys.clone(),
         node_changes: Arc::default(),
+        snapshot_bytes: Arc::default(),
     };
     let term = watch::Sender::new(None::<Term>);
     let (for_clients, for_standbys, tasks) = (term.subscribe(), term.subscribe(), env.clone());
+    let for_probes = env.clone();
     let server = Server::new(env, Some(cluster))
+        .serve(move |call| match call {
+            HealthCall::Probe(probe) => answer_probe(&for_probes, probe),
+            HealthCall::Observe(_) => call.fail(&Error::Invalid("only hosts report their links".into())),
+        })
         .serve(move |call: ControlCall| match &*for_clients.borrow() {
             Some(term) => term.calls.send(call).unwrap_or_else(|unsent| unsent.0.fail(&Error::NotLeader)),
             None => call.fail(&Error::NotLeader),
@@ -210,10 +220,11 @@ impl Candidate {
         self.around.settings.patience * patiences.min(LONGEST_RESTRAINT)
     }
 
-    /// Returns when the owner has missed a chance to answer, or has long lacked log servers that answer here.
+    /// Returns when the owner has missed a chance to answer, when hosts find it sick, or when it has long lacked log
+    /// servers or hosts that answer here.
     async fn follow(&mut self, owner: &Owner) {
         let Surroundings { env, peers, settings, .. } = &self.around;
-        let mut chance = peers.get(&owner.address).timeout();
+        let (mut chance, mut witnesses) = (peers.get(&owner.address).timeout(), Witnesses::new(&self.around));
         loop {
             let mut standings =
                 peers.get(&owner.address).subscribe(&Follow { epoch: owner.epoch }, FOLLOW_WINDOW_BYTES);
@@ -230,14 +241,42 @@ impl Candidate {
                         _ => break,
                     },
                     () = keep_reaching_log_servers(&self.around), if standing == Standing::WithoutQuorum => return,
+                    reason = find_fault(&self.around, &mut witnesses, owner, standing) => {
+                        tracing::warn!("the leader at {} is sick: {reason}", owner.address);
+                        return env.count("leader_found_sick");
+                    }
                 }
             }
         }
     }
 }
 
+/// Waits until what hosts report shows that the leader should be replaced, and says why.
+async fn find_fault(
+    around: &Surroundings,
+    witnesses: &mut Witnesses,
+    owner: &Owner,
+    standing: Standing,
+) -> String {
+    let Surroundings { env, settings, snapshot_bytes, .. } = around;
+    // When hosts return, a leader may hear them a moment later than a standby.
+    let mut first_heard = None;
+    loop {
+        let timeout = settings.silence_timeout(snapshot_bytes.load(Relaxed));
+        if let Some(verdict) = witnesses.next_verdict(&owner.address, timeout).await {
+            return verdict.to_string();
+        }
+        if standing == Standing::WithoutHosts
+            && env.now() > *first_heard.get_or_insert(env.now()) + settings.patience
+        {
+            return "it reaches none of the hosts".into();
+        }
+    }
+}
+
 /// A snapshot is written, and read, in one go. If that could outlast the timeout, each leader would be deposed in turn.
 fn allow_for_snapshots(around: &Surroundings, log: &LogRecord) {
+    around.snapshot_bytes.store(log.snapshot_bytes, Relaxed);
     let timeouts = 1 + log.snapshot_bytes / around.settings.snapshot_bytes_per_timeout;
     around.peers.get(&log.owner.address).stretch_patience(timeouts.min(MAX_TIMEOUT_FACTOR) as u32);
 }

@@ -15,6 +15,7 @@ mod leader;
 mod policy;
 mod settings;
 mod state;
+mod witnesses;
 
 pub use election::run;
 pub use settings::{Limits, Settings};

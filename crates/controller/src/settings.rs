@@ -10,6 +10,8 @@ use anabranch_model::Resource;
 const LOG_SHARE: u64 = 12;
 /// A server whose disk has filled early may report next to no budget, and that must not stop ordinary work.
 const MIN_STATE_BYTES: u64 = 512 << 10;
+/// Several observers that agree need only this share of the patience that one does.
+const SILENCE_SHARE: f64 = 3.0 / 8.0;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -17,7 +19,7 @@ pub struct Settings {
     pub patience: Duration,
     /// The leader may be silent for one more `patience` for each this many bytes that servers keep for its snapshot.
     pub snapshot_bytes_per_timeout: u64,
-    /// The grain of timeouts, and of sharing out a group's keys.
+    /// The grain of timeouts, of reports on links, and of sharing out a group's keys.
     pub tick: Duration,
     /// How long the leader works at one kind of thing before it turns to the next, and lets its heartbeats out.
     pub time_slice: Duration,
@@ -25,8 +27,11 @@ pub struct Settings {
     pub report_interval: Duration,
     /// How long a container may be unable to serve before another host is given a try.
     pub takeover_patience: Duration,
-    /// How long a host must have been up to be given its containers back, or other hosts' segments.
+    /// How long a host must have been up to be given its containers back, or other hosts' segments. A verdict
+    /// stands for at least as long.
     pub settle_time: Duration,
+    /// The most hosts that are relieved of their containers for being sick. With 0, only those that are down are.
+    pub max_sick_hosts: usize,
     /// How long a host must have been down for segments to be moved out of its containers.
     pub retire_time: Duration,
     /// How long a host must have been much hotter than the others for segments to be moved off it.
@@ -124,6 +129,15 @@ impl Limits {
     }
 }
 
+impl Settings {
+    /// How long a node may leave most of its observers without an answer. It does nothing else while it writes or reads
+    /// a snapshot, and must not be replaced for that, or so would its successor be.
+    pub(crate) fn silence_timeout(&self, snapshot_bytes: u64) -> Duration {
+        let timeouts = snapshot_bytes as f64 / self.snapshot_bytes_per_timeout as f64;
+        self.patience.mul_f64(SILENCE_SHARE + timeouts)
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -134,6 +148,7 @@ impl Default for Settings {
             report_interval: Duration::from_millis(500),
             takeover_patience: Duration::from_secs(5),
             settle_time: Duration::from_secs(5),
+            max_sick_hosts: usize::MAX,
             retire_time: Duration::from_secs(120),
             shed_after: Duration::from_secs(30),
             least_hot_bytes_per_s: 2_000_000,

@@ -27,8 +27,8 @@ const BADGES: &str = "badges/";
 pub(crate) struct Badged {
     storage: Arc<dyn LongTerm>,
     folder: String,
-    /// By place, so that one which is down holds up no other.
-    is_found: Vec<SetOnce<()>>,
+    /// The badge's object, once it has been found. By place, so that one which is down holds up no other.
+    is_found: Vec<SetOnce<String>>,
 }
 
 impl Badged {
@@ -43,7 +43,7 @@ impl Badged {
         let badge = persist(env, || self.agree_on_badge(registry, own)).await?;
         let find = async |name: &String| {
             persist(env, || self.storage.get(name, 0..1)).await?;
-            self.is_found_beside(name).set(()).expect("it is looked for once");
+            self.is_found_beside(name).set(name.clone()).expect("it is looked for once");
             Ok(())
         };
         let objects = self.objects_of(badge);
@@ -52,6 +52,12 @@ impl Badged {
             tracing::info!(%error, "leaving unused badges to the next host that starts");
         }
         Ok(())
+    }
+
+    /// Shows that every place can be reached.
+    pub async fn read_badge(&self) -> Result<()> {
+        let read = async |place: &SetOnce<String>| self.storage.get(place.wait().await, 0..1).await;
+        try_join_all(self.is_found.iter().map(read)).await.map(drop)
     }
 
     /// Hosts that start together each leave a badge, and the registry names only one.
@@ -85,7 +91,7 @@ impl Badged {
         format!("{}{name}", self.folder)
     }
 
-    fn is_found_beside(&self, full_name: &str) -> &SetOnce<()> {
+    fn is_found_beside(&self, full_name: &str) -> &SetOnce<String> {
         &self.is_found[self.storage.place_of(full_name)]
     }
 }

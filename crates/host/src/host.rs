@@ -12,8 +12,10 @@ use anabranch_registry::{QuotaStore, Registry};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::{ChangeWriter, EventsCall, GetMarks};
+use anabranch_wire::calls::health::HealthCall;
 use anabranch_wire::calls::orders::{Obey, OrdersCall};
 use anabranch_wire::encryption::Recipient;
+use anabranch_wire::links::answer_probe;
 use anabranch_wire::rpc::{Call, Inbound, PeerSettings, Responder, Server, ServerLimits};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -25,6 +27,7 @@ use crate::checkup::checkup;
 use crate::container::{Surroundings, Turns};
 use crate::datagrams::Datagrams;
 use crate::forward::Forwarder;
+use crate::probes::Probes;
 use crate::relay::Relay;
 use crate::rounds::Rounds;
 use crate::state::State;
@@ -43,7 +46,8 @@ pub(crate) struct Host {
     pub datagrams: Option<Arc<Datagrams>>,
     /// Only a secure host has them.
     pub tickets: Option<Tickets>,
-    forwarder: Arc<Forwarder>,
+    pub forwarder: Arc<Forwarder>,
+    pub probes: Probes,
 }
 
 /// Serves until the process ends. Fails only if the registry refuses it, or `storage` is not the cluster's.
@@ -72,6 +76,7 @@ pub async fn run(
     let access = quotas.map(|quotas| Access::new(env, &registry, forwarder.clone(), quotas));
     let recipient = Recipient::new(&record.address, boot);
     let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
+    let logs = LogClient::new(env, &registry, cluster, node, settings.log.clone());
     let host = Arc::new(Host {
         env: env.clone(),
         name: record.name,
@@ -87,7 +92,8 @@ pub async fn run(
             report_due: Arc::default(),
             quotas: quota_table,
         },
-        logs: LogClient::new(env, &registry, cluster, node, settings.log.clone()),
+        probes: Probes::new(env, logs.links().clone(), peers),
+        logs,
         settings,
         tenancies: Mutex::default(),
         relay: Relay::new(env, peers),
@@ -99,12 +105,17 @@ pub async fn run(
     env.vitals()
         .examine_with(move || examined.upgrade().map(|host| checkup(&host.host_report(), host.is_drained())));
     let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
+    let for_health = host.clone();
     let server =
         Server::new(env, Some(cluster)).with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
     let connections = server.connection_counter();
     let server = server
         .serve(move |call| for_events.take_events_call(call))
         .serve(move |call| for_orders.take_orders_call(call, &connections))
+        .serve(move |call| match call {
+            HealthCall::Probe(probe) => answer_probe(&for_health.env, probe),
+            HealthCall::Observe(call) => for_health.env.spawn(for_health.clone().report_links(call)).detach(),
+        })
         .serve_unparsed::<ControlCall>(move |call| {
             let host = for_control.clone();
             for_control.env.spawn(async move { host.forwarder.forward(&host.env, call).await }).detach();
@@ -117,6 +128,7 @@ pub async fn run(
         biased;
         Err(error) = badge_found => Err(error),
         never = server.run(listener) => Ok(never),
+        never = host.probes.probe_storage(&storage) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, peers) => Ok(never),
     }
 }

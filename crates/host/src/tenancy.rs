@@ -4,12 +4,13 @@
 //! assignment can cost nothing but time.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anabranch_ledger::{Log, Replicated, Stopped};
+use anabranch_ledger::{Log, Preload, Replicated, Stopped};
 use anabranch_model::{Address, ContainerId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::events::Routes;
@@ -20,6 +21,7 @@ use rustc_hash::FxHashMap;
 use crate::container::Container;
 use crate::host::Host;
 use crate::lobby::Lobby;
+use crate::successor::Successor;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -29,6 +31,8 @@ pub(crate) struct Tenancies {
     /// Where other hosts' containers are.
     routes: FxHashMap<ContainerId, Address>,
     own: BTreeMap<ContainerId, Tenancy>,
+    successors: BTreeMap<ContainerId, Successor>,
+    log_probes: Option<Task<Infallible>>,
 }
 
 struct Tenancy {
@@ -109,6 +113,7 @@ impl Host {
         let boots = hosts.iter().map(|host| host.boot.unwrap_or_default()).filter(|_| self.tickets.is_some());
         let hosts = hosts
             .iter()
+            .filter(|host| host.is_listed())
             .map(|host| (host.address.clone(), host.containers.iter().map(|(id, _)| *id).collect()));
         Ok(Routes {
             version: *version,
@@ -127,24 +132,35 @@ impl Host {
         self.surroundings.voucher_key.send_replace(assign.voucher_key);
         self.tickets.iter().for_each(|tickets| tickets.set_keys(&assign.master_keys));
         let (own, others): (Vec<_>, Vec<_>) = assign.hosts.iter().partition(|host| host.host == self.name);
+        let is_sick = own.iter().any(|host| host.is_sick);
+        let is_listed = own.iter().any(|host| host.is_listed());
+        let successor_for = Vec::from_iter(own.iter().flat_map(|host| host.successor_for.iter().copied()));
         let own: BTreeMap<_, _> = own.iter().flat_map(|host| host.containers.iter().copied()).collect();
         tenancies.own.retain(|id, tenancy| own.get(id) == Some(&tenancy.epoch));
         self.surroundings.cache_bytes.store(self.settings.cache_bytes(own.len() as u64), Relaxed);
+        self.logs.avoid(assign.sick_log_servers.clone());
+        self.probes.follow_ring(&self.name, &assign.hosts);
+        tenancies.log_probes = (is_sick || !assign.sick_log_servers.is_empty())
+            .then(|| self.env.spawn(self.logs.clone().probe_idle_links(is_sick)));
         for (id, epoch) in own {
+            let successor = tenancies.successors.remove(&id);
             tenancies.own.entry(id).or_insert_with(|| Tenancy {
                 epoch,
                 tenant: Tenant::Absent(Phase::TakingOver(None)),
                 lobby: Lobby::default(),
-                _task: self.env.spawn(self.clone().hold(id, epoch)),
+                _task: self.env.spawn(self.clone().hold(id, epoch, successor)),
             });
+        }
+        tenancies.successors.retain(|id, _| successor_for.contains(id));
+        for id in successor_for {
+            tenancies.successors.entry(id).or_insert_with(|| Successor::start(self, id));
         }
         let routes =
             others.iter().flat_map(|host| host.containers.iter().map(|(id, _)| (*id, host.address.clone())));
-        // A drained host relays nothing, so that its terminals ask for routes, and find another home.
-        let is_listed = others.len() < assign.hosts.len();
+        // A drained or sick host relays nothing, so that its terminals ask for routes, and find another home.
         tenancies.routes = routes.filter(|_| is_listed).collect();
-        for former in &tenancies.assigned.hosts {
-            if assign.hosts.iter().all(|host| host.address != former.address) {
+        for former in tenancies.assigned.hosts.iter().filter(|host| host.is_listed()) {
+            if assign.hosts.iter().all(|host| host.address != former.address || !host.is_listed()) {
                 self.relay.abandon(&former.address);
             }
         }
@@ -152,13 +168,17 @@ impl Host {
         self.surroundings.report_due.notify_waiters();
     }
 
-    async fn hold(self: Arc<Self>, id: ContainerId, epoch: OwnerEpoch) {
+    async fn hold(self: Arc<Self>, id: ContainerId, epoch: OwnerEpoch, successor: Option<Successor>) {
         let began = self.env.now();
         let waiting = |what| self.set_tenant(id, epoch, Tenant::Absent(Phase::TakingOver(Some(what))));
         let take_over = async {
+            let preload = match successor {
+                Some(successor) => successor.stop().await,
+                None => Preload::default(),
+            };
             let log = Log::take_over(&self.logs, LogId::Container(id), epoch, &waiting).await?;
             let fenced_in = self.env.now() - began;
-            Ok((Replicated::recover(log, &waiting).await?, fenced_in))
+            Ok((Replicated::recover_from(preload, log, &waiting).await?, fenced_in))
         };
         let mut take_over = pin!(take_over);
         let taken = match self.env.timeout(self.settings.patience, &mut take_over).await {
@@ -229,6 +249,7 @@ impl Host {
                     epoch: *epoch,
                     phase: phase.clone(),
                     backlog_bytes: 0,
+                    snapshot_bytes: 0,
                     throttled: false,
                     appended: Appended::default(),
                     segments: Vec::new(),
@@ -241,6 +262,12 @@ impl Host {
             boot: self.boot,
             assigned: tenancies.assigned.version,
             containers: containers.collect(),
+            ready_for: tenancies
+                .successors
+                .iter()
+                .filter(|(_, it)| it.is_ready())
+                .map(|(id, _)| *id)
+                .collect(),
             acknowledgements: self.env.vitals().latencies(Timing::Acknowledgement),
         }
     }

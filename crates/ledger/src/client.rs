@@ -1,6 +1,6 @@
 //! What all the logs of one process share: the list of log servers, and the connections to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use anabranch_platform::{Backoff, Env, Task};
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogServerRecord;
 use anabranch_wire::calls::log_server::Identity;
+use anabranch_wire::links::Links;
 use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
 use futures::FutureExt;
 use tokio::sync::watch;
@@ -32,6 +33,8 @@ pub struct LogClient {
     pub(crate) node: Node,
     pub(crate) settings: LogSettings,
     pub(crate) roster: watch::Receiver<Roster>,
+    pub(crate) avoided: watch::Sender<BTreeSet<NodeName>>,
+    pub(crate) links: Links,
     /// Reads and repairs have connections of their own, so that they never hold up an acknowledgement.
     bulk: Arc<Peers>,
     prompt: Arc<Peers>,
@@ -59,10 +62,31 @@ impl LogClient {
             node,
             settings,
             roster,
+            avoided: watch::Sender::default(),
+            links: Links::new(env),
             bulk,
             prompt,
             _roster_watch: task.into(),
         }
+    }
+
+    /// This process's own.
+    pub fn address(&self) -> &Address {
+        &self.node.address
+    }
+
+    /// Where calls to log servers are timed.
+    pub fn links(&self) -> &Links {
+        &self.links
+    }
+
+    /// From now on, logs use these servers only for want of others.
+    pub fn avoid(&self, servers: BTreeSet<NodeName>) {
+        self.avoided.send_if_modified(|avoided| std::mem::replace(avoided, servers) != *avoided);
+    }
+
+    pub(crate) fn is_avoided(&self, server: &NodeName) -> bool {
+        self.avoided.borrow().contains(server)
     }
 
     pub(crate) fn roster(&self) -> Roster {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use anabranch_model::{LedgerNumber, Lsn, Result};
 use anabranch_platform::{Backoff, Task};
 use anabranch_registry::records::{Ledger, Member};
+use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Append, Stored};
+use anabranch_wire::links::Sample;
 use anabranch_wire::rpc::{Peer, Reply};
 
 use crate::Stopped;
@@ -65,23 +67,27 @@ impl Feed {
     /// only one in flight, so that a server which is full or gone is not sent the whole window at each try.
     async fn stream(&self, mut next: Lsn, mut probing: bool) -> Result<Stored> {
         let peer = self.log.client.prompt_peer(&self.member.server)?;
-        let mut in_flight: VecDeque<(Lsn, Reply<Append>)> = VecDeque::new();
+        let (client, server) = (&self.log.client, Component::LogServer(self.member.server.clone()));
+        let mut in_flight: VecDeque<(Lsn, Reply<Append>, Option<Sample>)> = VecDeque::new();
         loop {
             let appended = self.log.appended.notified();
             while (in_flight.is_empty() || !probing)
                 && let Some(reply) = self.send(&peer, next)
             {
-                in_flight.push_back((next, reply));
+                in_flight.push_back((next, reply, client.links.sample(&server)));
                 next = next.next();
             }
-            let Some((lsn, oldest)) = in_flight.front_mut() else {
+            let Some((lsn, oldest, sample)) = in_flight.front_mut() else {
                 appended.await;
                 continue;
             };
             tokio::select! {
                 biased;
                 reply = oldest => {
-                    let (stored, _) = reply?;
+                    let (stored, _) = reply.inspect_err(|_| client.links.record(&server, client.env.now(), false))?;
+                    if let Some(sample) = sample.take() {
+                        sample.finish(matches!(stored, Stored::Full(_)));
+                    }
                     let Stored::Durable(room) = stored else { return Ok(stored) };
                     self.log.change_window(|window| window.note_durable(self.ledger, &self.member.server, *lsn, room));
                     in_flight.pop_front();

@@ -204,6 +204,10 @@ impl Log {
         self.shared.stop(stopped);
     }
 
+    pub(crate) fn record(&self) -> Arc<LogRecord> {
+        self.shared.record()
+    }
+
     pub(crate) fn client(&self) -> &LogClient {
         &self.shared.client
     }

@@ -45,18 +45,18 @@ impl LogReader {
         if entries.start < record.start {
             return Err(Error::NotFound(format!("entry {} of log {}", entries.start, log.id)));
         }
-        let later = record.ledgers.partition_point(|ledger| ledger.first <= entries.start);
-        let ledger = &record.ledgers[later - 1];
-        let end = record.ledgers.get(later).map_or(entries.end, |next| next.first.min(entries.end));
+        let (ledger, entries) = record.first_ledger_of(entries);
 
         let roster = log.client.roster();
         let is_remote = |server: &NodeName| {
             roster.get(server).is_none_or(|record| record.machine != log.client.node.machine)
         };
         let mut servers: Vec<_> = ledger.servers().cloned().collect();
-        servers.sort_by_cached_key(|server| (log.silent.lock().contains(server), is_remote(server)));
+        servers.sort_by_cached_key(|server| {
+            (log.silent.lock().contains(server), log.client.is_avoided(server), is_remote(server))
+        });
         LedgerRead { client: &log.client, log: log.id, ledger: ledger.number, servers }
-            .read(entries.start..end, parts, max_bytes)
+            .read(entries, parts, max_bytes)
             .await
     }
 

@@ -6,14 +6,15 @@
 //!
 //! Applying first also keeps a record that breaks an invariant out of the log: see [`Replicated::propose_or_halt`].
 
-use anabranch_model::{Error, Lsn, codec};
-use anabranch_wire::calls::log_server::{Entry, Urgency};
+use anabranch_model::{Lsn, codec};
+use anabranch_wire::calls::log_server::Urgency;
 use bytes::{Bytes, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::batch::{self, Assembler, Contents, Framed};
+use crate::batch::{self, Contents, Framed};
+use crate::replay::Replay;
 use crate::selection::is_cramped;
-use crate::{Log, Stopped, heads};
+use crate::{Log, Preload, Stopped, heads};
 
 /// What reading one more entry costs a replay, as if it were this many bytes of records.
 const REPLAY_BYTES_PER_ENTRY: u64 = 1024;
@@ -61,7 +62,7 @@ pub struct Replicated<M> {
 }
 
 #[derive(Default)]
-struct Snapshots {
+pub(crate) struct Snapshots {
     /// The first entry of the latest one that is durable.
     checkpoint: Lsn,
     /// The first and last entries of one that is not yet.
@@ -76,7 +77,15 @@ struct Snapshots {
 }
 
 impl Snapshots {
-    fn note_entry(&mut self, head_bytes: usize, body_bytes: usize) {
+    pub fn has_any(&self) -> bool {
+        self.last_bytes > 0
+    }
+
+    pub fn note_restored(&mut self, bytes: usize) {
+        (self.last_bytes, self.record_bytes, self.logged_bytes) = (bytes as u64, 0, 0);
+    }
+
+    pub fn note_entry(&mut self, head_bytes: usize, body_bytes: usize) {
         self.record_bytes += head_bytes as u64;
         self.replay_bytes += head_bytes as u64 + REPLAY_BYTES_PER_ENTRY;
         self.logged_bytes += (head_bytes + body_bytes) as u64 + REPLAY_BYTES_PER_ENTRY;
@@ -86,55 +95,38 @@ impl Snapshots {
 impl<M: Machine> Replicated<M> {
     /// Rebuilds the state from the last snapshot and the records since. It reads no bodies and writes nothing.
     pub async fn recover(log: Log, waiting: &(dyn Fn(String) + Sync)) -> Result<Self, Stopped> {
-        let (reader, unread) = (log.reader(), log.checkpoint()..log.acknowledged());
-        let mut replicated = Self {
-            state: M::default(),
+        Self::recover_from(Preload::default(), log, waiting).await
+    }
+
+    /// As [`Replicated::recover`], going on from what was replayed before the takeover.
+    pub async fn recover_from(
+        mut preload: Preload<M>,
+        log: Log,
+        waiting: &(dyn Fn(String) + Sync),
+    ) -> Result<Self, Stopped> {
+        let (env, reader) = (&log.client().env, log.reader());
+        let preloaded = preload.take_if_part_of(&log.record()).inspect(|_| env.count("takeover_preloaded"));
+        let mut replay =
+            preloaded.map_or_else(|| Replay::from_checkpoint(log.checkpoint()), |(replay, _)| replay);
+        let read = |entries| reader.read_heads_patiently(entries, waiting);
+        heads::for_each(replay.next..log.acknowledged(), read, |entry| replay.add(env, &entry)).await?;
+        Ok(Self {
+            state: replay.state,
             entry_bytes: log.client().settings.entry_bytes,
             urgency: None,
             records: Vec::new(),
             bodies: BytesMut::new(),
             scratch: Vec::new(),
             flushed_bodies: Vec::new(),
-            snapshots: Snapshots { checkpoint: log.checkpoint(), ..Snapshots::default() },
+            snapshots: Snapshots { checkpoint: log.checkpoint(), ..replay.snapshots },
             is_halted: false,
             log,
-        };
-        let (env, mut assembler) = (replicated.log.client().env.clone(), Assembler::default());
-        let replay = |entry: Entry| {
-            replicated.snapshots.note_entry(entry.head.len(), entry.info.body_bytes as usize);
-            let Some((contents, batch)) = assembler.add(M::VERSION, &entry.head)? else { return Ok(()) };
-            let lsn = entry.info.lsn;
-            match env.confine(|| replicated.replay(lsn, contents, batch)) {
-                Ok(replayed) => Ok(replayed?),
-                Err(broken) => Err(Stopped::Halted(format!("{broken}, in replaying entry {lsn} of the log"))),
-            }
-        };
-        heads::for_each(unread, |entries| reader.read_heads_patiently(entries, waiting), replay).await?;
-        Ok(replicated)
+        })
     }
 
-    fn replay(&mut self, lsn: Lsn, contents: Contents, mut batch: &[u8]) -> Result<(), Error> {
-        match contents {
-            // A later snapshot than the checkpoint says nothing new.
-            Contents::Snapshot if self.snapshots.last_bytes > 0 => {}
-            Contents::Snapshot => {
-                self.log.client().env.count("snapshot_restored");
-                self.state = codec::decode(batch)?;
-                self.snapshots.last_bytes = batch.len() as u64;
-                (self.snapshots.record_bytes, self.snapshots.logged_bytes) = (0, 0);
-            }
-            Contents::Records => {
-                let mut offset = 0_u32;
-                while !batch.is_empty() {
-                    let (bytes, record): Framed<M::Record> = codec::decode_next(&mut batch)?;
-                    self.state.apply(record, BodyPlace { lsn, offset, bytes });
-                    offset = offset
-                        .checked_add(bytes)
-                        .ok_or_else(|| Error::Malformed(format!("entry {lsn} has too long a body")))?;
-                }
-            }
-        }
-        Ok(())
+    /// About what the next snapshot will take. The state seldom grows by more than its records.
+    pub fn state_bytes(&self) -> u64 {
+        self.snapshots.last_bytes + self.snapshots.record_bytes
     }
 
     pub fn state(&self) -> &M {
@@ -196,7 +188,7 @@ impl<M: Machine> Replicated<M> {
     /// For a small record that goes through the whole state. A snapshot is then taken before many of those could make a
     /// takeover's replay long.
     pub fn note_scan(&mut self) {
-        self.snapshots.replay_bytes += (self.snapshots.last_bytes + self.snapshots.record_bytes) / SCAN_SHARE;
+        self.snapshots.replay_bytes += self.state_bytes() / SCAN_SHARE;
     }
 
     pub fn is_halted(&self) -> bool {
@@ -268,9 +260,8 @@ impl<M: Machine> Replicated<M> {
         }
         let checkpoint = self.snapshots.checkpoint;
         self.log.truncate(oldest_body.map_or(checkpoint, |lsn| lsn.min(checkpoint)), checkpoint);
-        // The state seldom grows by more than its records, and servers add a little to each entry.
-        let state_bytes = self.snapshots.last_bytes + self.snapshots.record_bytes;
-        self.log.expect_snapshot(state_bytes + state_bytes / 8);
+        // Servers add a little to each entry.
+        self.log.expect_snapshot(self.state_bytes() + self.state_bytes() / 8);
         match (self.snapshot_due(oldest_body), self.snapshots.pending) {
             (Some(urgency), None) => self.snapshot(urgency),
             // The one under way may be waiting for room that only it can free.

@@ -13,7 +13,7 @@ use anabranch_platform::Task;
 use anabranch_registry::records::Ledger;
 
 use crate::log::Shared;
-use crate::selection::{Candidate, choose, is_better, is_cramped, on_distinct_machines, ring};
+use crate::selection::{Candidate, choose, is_better, is_cramped, on_distinct_machines};
 use crate::window::{Follower, Health};
 use crate::{LogClient, Stopped, feed};
 
@@ -27,7 +27,7 @@ pub(crate) async fn keep_best_servers(
     mut feeds: Vec<Task>,
 ) -> Result<Infallible, Stopped> {
     let LogClient { env, settings, .. } = &log.client;
-    let mut roster = log.client.roster.clone();
+    let (mut roster, mut avoided) = (log.client.roster.clone(), log.client.avoided.subscribe());
     let mut shunned = Shunned::default();
     let mut next_tick = env.now();
     // The entry that was waiting at the last roll, and how long the next ledger gets if it is waiting still.
@@ -56,6 +56,7 @@ pub(crate) async fn keep_best_servers(
             biased;
             () = log.troubled.notified() => {}
             _ = roster.changed() => {}
+            _ = avoided.changed() => {}
             () = env.sleep_until(next_tick) => {}
         }
     }
@@ -103,19 +104,18 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
 
 /// Whether no survey could find anything better.
 fn is_ideal(client: &LogClient, followers: &[Follower], shunned: &Shunned) -> bool {
-    let roster = client.roster();
     if !followers.iter().all(|follower| client.is_staying(&follower.member.server)) {
         return false;
     }
-    let staying = ring(&roster, &client.node.machine).into_iter().filter(|server| !server.draining);
-    let preferred = on_distinct_machines(staying, |server| server.machine.clone());
-    preferred.iter().take(client.settings.copies).all(|server| {
+    client.preferred_servers().iter().all(|server| {
         let serves = |follower: &Follower| {
             follower.member.identity == server.identity
                 && follower.health == Health::Well
                 && !is_cramped(follower.room)
         };
-        followers.iter().any(serves) && !shunned.contains(&server.name, client.env.now())
+        followers.iter().any(serves)
+            && !client.is_avoided(&server.name)
+            && !shunned.contains(&server.name, client.env.now())
     })
 }
 

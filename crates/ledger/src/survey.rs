@@ -1,16 +1,20 @@
 //! Asks servers how they are doing, and makes candidates for a ledger of those that answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::time::Duration;
 
-use anabranch_model::NodeName;
-use anabranch_registry::records::Member;
+use anabranch_model::{LogId, NodeName};
+use anabranch_registry::records::{LogServerRecord, Member};
+use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Holdings, Survey};
+use anabranch_wire::links::SAMPLE_INTERVAL;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use crate::LogClient;
-use crate::selection::{Candidate, ring};
+use crate::selection::{Candidate, on_distinct_machines, ring};
 use crate::window::{Follower, Health};
 
 /// How long after it began a survey that has enough answers still waits for the rest.
@@ -20,24 +24,29 @@ pub(crate) type Answers = BTreeMap<NodeName, Holdings>;
 
 impl LogClient {
     /// Surveys `servers`, until all have answered or failed, or `enough` have answered and a moment has passed.
+    /// That moment is not spent on servers that are avoided, if a ledger can do without them.
     pub(crate) async fn survey(&self, survey: Survey, servers: Vec<NodeName>, enough: usize) -> Answers {
         let call = |name: NodeName| {
             let reply = self.prompt_peer(&name).ok()?.call(&survey);
             Some(reply.map(|reply| (name, reply)))
         };
+        let mut awaited = BTreeSet::from_iter(servers.iter().filter(|it| !self.is_avoided(it)).cloned());
         let mut calls: FuturesUnordered<_> = servers.into_iter().filter_map(call).collect();
         let mut answers = Answers::new();
         let mut stragglers_wait = self.env.sleep(STRAGGLERS_WAIT);
         loop {
             tokio::select! {
                 biased;
-                reply = calls.next() => match reply {
-                    Some((name, Ok(holdings))) if self.is_current(&name, holdings.identity) => {
+                reply = calls.next() => {
+                    let Some((name, reply)) = reply else { return answers };
+                    awaited.remove(&name);
+                    if let Some(holdings) = reply.ok().filter(|it| self.is_current(&name, it.identity)) {
                         answers.insert(name, holdings);
                     }
-                    Some(_) => {}
-                    None => return answers,
-                },
+                    if awaited.is_empty() && answers.len() >= enough.max(self.settings.copies) {
+                        return answers;
+                    }
+                }
                 () = &mut stragglers_wait, if answers.len() >= enough => return answers,
             }
         }
@@ -49,7 +58,7 @@ impl LogClient {
         self.survey(survey, servers, enough).await
     }
 
-    /// The servers that answered, in ring order. Only those that are draining are shunned.
+    /// The servers that answered, in ring order but with the avoided ones last. Only those that are draining are shunned.
     pub(crate) fn candidates(&self, answers: &Answers) -> Vec<Candidate> {
         self.candidates_with(answers, &[])
     }
@@ -67,6 +76,34 @@ impl LogClient {
             let member = Member { server: server.name.clone(), identity };
             Some(Candidate { member, machine: server.machine.clone(), room, shunned: server.draining })
         });
-        candidates.collect()
+        let mut candidates = Vec::from_iter(candidates);
+        candidates.sort_by_key(|candidate| self.is_avoided(&candidate.member.server));
+        candidates
+    }
+
+    /// The servers that this process's logs are on when all is well.
+    pub(crate) fn preferred_servers(&self) -> Vec<LogServerRecord> {
+        let roster = self.roster();
+        let staying = ring(&roster, &self.node.machine).into_iter().filter(|server| !server.draining);
+        let preferred = on_distinct_machines(staying, |server| server.machine.clone());
+        preferred.into_iter().take(self.settings.copies).cloned().collect()
+    }
+
+    /// Keeps timing the links that a verdict has left idle, so that it is lifted only once they are good. Those lead to
+    /// the preferred servers that are avoided, or to all the preferred ones if this process `is_sick`.
+    pub async fn probe_idle_links(self, is_sick: bool) -> Infallible {
+        let probe = async |server: LogServerRecord| {
+            let Ok(peer) = self.prompt_peer(&server.name) else { return };
+            let Some(sample) = self.links.sample(&Component::LogServer(server.name)) else { return };
+            match peer.call(&Survey::of(LogId::Controller)).await {
+                Ok(_) => sample.finish(false),
+                Err(_) => sample.fail(),
+            }
+        };
+        loop {
+            let idle = self.preferred_servers().into_iter().filter(|it| is_sick || self.is_avoided(&it.name));
+            join_all(idle.map(probe)).await;
+            self.env.sleep(SAMPLE_INTERVAL).await;
+        }
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
 use anabranch_registry::records::{JournalMark, Ledger, LogRecord, Member};
+use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Survey, Tail, Urgency};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -131,7 +132,10 @@ impl Takeover<'_> {
             self.client.env.sleep(delay).await;
         }
         let fence = Fence { log: self.log, owner: self.epoch, ledger: ledger.number };
-        match self.client.prompt_peer(server)?.call(&fence).await? {
+        let sent = self.client.env.now();
+        let answer = self.client.prompt_peer(server)?.call(&fence).await;
+        self.client.links.record(&Component::LogServer(server.clone()), sent, answer.is_ok());
+        match answer? {
             Ok(tail) if !self.client.is_current(server, tail.identity) => {
                 Err(Error::Unavailable("it is not the server that the registry names".into()))
             }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anabranch_model::Lsn;
 use anabranch_registry::records::LogRecord;
+use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::Holdings;
 
 use crate::Stopped;
@@ -57,7 +58,12 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
         let holders: BTreeSet<_> =
             record.servers().chain(followers.iter().map(|one| &one.member.server)).cloned().collect();
         let servers: Vec<_> = holders.union(&last_surveyed).cloned().collect();
+        let sent = client.env.now();
         let answers = client.survey(log.survey_request(), servers, usize::MAX).await;
+        for Follower { member, .. } in &followers {
+            let is_answered = answers.contains_key(&member.server);
+            client.links.record(&Component::LogServer(member.server.clone()), sent, is_answered);
+        }
 
         if let Some(epoch) =
             answers.values().map(|holdings| holdings.fence).max().filter(|epoch| *epoch > log.epoch)

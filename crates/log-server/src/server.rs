@@ -165,6 +165,9 @@ impl Shared {
                 let mark = *self.confirmed_mark.borrow();
                 self.update(|state| call.responder.reply(&state.survey(&call.request, mark)))
             }
+            LogServerCall::GetAcknowledged(Inbound { request, responder, .. }) => {
+                responder.reply(&self.state.lock().store.tail(request.log, request.ledger).acknowledged)
+            }
             LogServerCall::LimitWrites(call) => {
                 tracing::info!(call.request.bytes_per_second, "the limit on writes has changed");
                 self.write_limit.send_replace(call.request.bytes_per_second);

@@ -21,6 +21,9 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 pub trait Platform: Send + Sync + 'static {
     fn now(&self) -> Instant;
     fn wall_clock(&self) -> Timestamp;
+    fn cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.sleep_until(deadline)
@@ -71,6 +74,11 @@ impl Env {
     /// May jump either way.
     pub fn wall_clock(&self) -> Timestamp {
         self.platform.wall_clock()
+    }
+
+    /// What the calling thread has used. Work takes none in the simulator.
+    pub fn cpu_time(&self) -> Duration {
+        self.platform.cpu_time()
     }
 
     pub fn sleep(&self, span: Duration) -> BoxFuture<'static, ()> {

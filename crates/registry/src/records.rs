@@ -144,6 +144,13 @@ impl LogRecord {
         self.ledgers.windows(2).map(|pair| (&pair[0], pair[0].first.max(self.start)..pair[1].first))
     }
 
+    /// The ledger that has the first of `entries`, which must not be truncated, and those of them that it has.
+    pub fn first_ledger_of(&self, entries: Range<Lsn>) -> (&Ledger, Range<Lsn>) {
+        let later = self.ledgers.partition_point(|ledger| ledger.first <= entries.start);
+        let end = self.ledgers.get(later).map_or(entries.end, |next| next.first.min(entries.end));
+        (&self.ledgers[later - 1], entries.start..end)
+    }
+
     /// Every server that may hold part of the log, perhaps more than once.
     pub fn servers(&self) -> impl Iterator<Item = &NodeName> {
         self.ledgers.iter().flat_map(Ledger::servers)

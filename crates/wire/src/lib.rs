@@ -1,8 +1,9 @@
 //! What nodes say to each other ([`calls`]), the connections that carry it ([`rpc`]), and a shortcut for small
-//! writes ([`datagram`]), with its [`encryption`] in a secure cluster.
+//! writes ([`datagram`]), with its [`encryption`] in a secure cluster. [`links`] times the calls.
 
 pub mod calls;
 pub mod datagram;
 pub mod encryption;
+pub mod links;
 pub mod rpc;
 pub mod voucher;

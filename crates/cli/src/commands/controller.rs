@@ -14,9 +14,15 @@ use crate::units;
 
 #[derive(Args)]
 pub struct Settings {
-    /// How long a host or the leader may be silent before it is given a last chance. By default, 800ms
+    /// How long a host or the leader may be silent before it is given a last chance. Three eighths of it are
+    /// enough if several hosts agree. By default, 800ms
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     patience: Option<Duration>,
+
+    /// The most hosts that may be relieved of their containers for being sick. With 0, a host keeps them until it is
+    /// down. By default there is only the limit that the runbook describes
+    #[arg(long, value_name = "COUNT")]
+    max_sick_hosts: Option<usize>,
 
     /// How long a transaction's outcome can be asked for. By default, 10m
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
@@ -54,6 +60,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let defaults = anabranch_controller::Settings::default();
     let chosen = anabranch_controller::Settings {
         patience: settings.patience.unwrap_or(defaults.patience),
+        max_sick_hosts: settings.max_sick_hosts.unwrap_or(defaults.max_sick_hosts),
         outcome_memory: settings.outcome_memory.unwrap_or(defaults.outcome_memory),
         retire_time: settings.retire_time.unwrap_or(defaults.retire_time),
         shed_after: settings.shed_after.unwrap_or(defaults.shed_after),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anabranch_client::Status;
+use anabranch_wire::calls::health::Verdict;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anyhow::Result;
 
@@ -33,13 +34,20 @@ fn merges(status: &Status) -> String {
 fn hosts(status: &Status) -> String {
     let rows = status.hosts.iter().map(|host| {
         let state = if host.up { "up" } else { "DOWN" };
-        format!("{}\t{}\t{}\t{state}{}", host.name, host.machine, host.address, drain_note(host.draining))
+        format!(
+            "{}\t{}\t{}\t{state}{}",
+            host.name,
+            host.machine,
+            host.address,
+            notes(host.draining, host.verdict)
+        )
     });
     table("HOST\tMACHINE\tADDRESS\tSTATE", rows)
 }
 
-fn drain_note(draining: bool) -> &'static str {
-    if draining { ", draining" } else { "" }
+fn notes(draining: bool, verdict: Option<Verdict>) -> String {
+    let sickness = verdict.map(|verdict| format!(", SICK: {verdict}")).unwrap_or_default();
+    format!("{}{sickness}", if draining { ", draining" } else { "" })
 }
 
 fn containers(status: &Status) -> String {
@@ -68,7 +76,7 @@ fn log_servers(status: &Status) -> String {
             server.machine,
             server.address,
             room.as_deref().unwrap_or("NO ANSWER"),
-            drain_note(server.draining)
+            notes(server.draining, server.verdict)
         )
     });
     table("LOG SERVER\tMACHINE\tADDRESS\tFREE", rows)

@@ -8,7 +8,9 @@ use anabranch_model::{Address, Grant, Principal, Right, codec};
 use anabranch_platform::Env;
 use anabranch_processes::Role;
 use anabranch_tls::{Authority, CA_FILE, NodeCerts};
-use anabranch_wire::calls::{control, events, file_store, log_server, orders, registry, standby, tokens};
+use anabranch_wire::calls::{
+    control, events, file_store, health, log_server, orders, registry, standby, tokens,
+};
 use anabranch_wire::rpc::{Method, Service};
 use anyhow::Result;
 
@@ -20,10 +22,11 @@ type Calls = &'static [(Method, &'static str)];
 
 const FOR_CLIENTS: [Calls; 3] =
     [events::EventsCall::CALLS, control::ControlCall::CALLS, tokens::TokensCall::CALLS];
-const FOR_NODES: [Calls; 5] = [
+const FOR_NODES: [Calls; 6] = [
     registry::RegistryCall::CALLS,
     log_server::LogServerCall::CALLS,
     file_store::FileStoreCall::CALLS,
+    health::HealthCall::CALLS,
     orders::OrdersCall::CALLS,
     standby::StandbyCall::CALLS,
 ];

@@ -73,8 +73,22 @@ impl Cluster {
     }
 
     pub fn start_controller(&self, machine: usize) {
+        self.start_controller_with(machine, Default::default());
+    }
+
+    /// Restarts every controller, so that a host loses its containers only once it is declared down.
+    pub async fn leave_load_on_sick_hosts(&self) {
+        for machine in 0..CONTROLLERS {
+            self.world.node(&format!("controller-{machine}")).crash();
+            let settings = anabranch_controller::Settings { max_sick_hosts: 0, ..Default::default() };
+            self.start_controller_with(machine, settings);
+        }
+        self.world.sleep(SECOND).await;
+    }
+
+    fn start_controller_with(&self, machine: usize, settings: anabranch_controller::Settings) {
         self.serve(&format!("controller-{machine}"), |env, node, registry, listener| async move {
-            anabranch_controller::run(&env, registry, listener, node, Default::default()).await;
+            anabranch_controller::run(&env, registry, listener, node, settings).await;
         });
     }
 

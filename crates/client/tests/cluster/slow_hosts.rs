@@ -336,6 +336,7 @@ fn writes_go_on_when_a_frozen_host_fills_the_window() {
 #[test]
 fn appends_at_leisure_make_a_detour_only_at_the_flush_and_only_from_a_frozen_host() {
     run(2, async |cluster| {
+        cluster.leave_load_on_sick_hosts().await;
         let (world, mut committer) = (&cluster.world, Committer::new(&cluster, "user", 32).await);
         let owner = committer.owner().await;
         for (first, freezes) in [(0, false), (500, true)] {

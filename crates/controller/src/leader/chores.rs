@@ -46,6 +46,7 @@ impl Leader {
 
     fn tick(&mut self) {
         self.rotate_master_keys();
+        self.judge_health();
         self.place_containers();
         self.start_time_slice();
         while let Some(abort) = self.state().transactions.next_timeout(self.uptime) {

@@ -11,11 +11,13 @@ use futures::future::select_ok;
 
 use super::monitor::{Monitor, find_hosts};
 use super::{Event, Events, Leader, Surroundings};
-use crate::policy::{Meter, Roster, Spread};
+use crate::policy::{Health, Meter, Quarantine, Roster, Spread};
 use crate::state::{PlacementChange, Record, State};
 
 pub struct Hosts {
     pub roster: Roster,
+    pub health: Health,
+    pub quarantine: Quarantine,
     pub meter: Meter,
     pub spread: Spread,
     monitors: BTreeMap<NodeName, Task>,
@@ -27,7 +29,11 @@ pub struct Hosts {
 impl Hosts {
     pub fn new(around: &Surroundings, state: &State, events: &Events) -> Self {
         let meter = Meter::new(&state.streams);
+        let mut quarantine = Quarantine::new(around.settings.settle_time);
+        state.placement.sick.keys().for_each(|node| quarantine.record_unwell(node, around.env.now()));
         Self {
+            health: Health::new(&around.settings),
+            quarantine,
             roster: Roster::new(&around.settings, around.machine.clone(), around.env.now()),
             spread: Spread::measure(&state.streams, &meter),
             meter,
@@ -63,7 +69,7 @@ impl Leader {
 
     pub(super) fn note_report(
         &mut self,
-        HostReport { host, boot, containers, acknowledgements, .. }: HostReport,
+        HostReport { host, boot, containers, ready_for, acknowledgements, .. }: HostReport,
     ) {
         if self.around.env.is_shielded() && self.state().placement.boots.get(&host) != Some(&boot) {
             self.propose(Record::Placement(PlacementChange::HostBooted(host.clone(), boot)));
@@ -86,7 +92,7 @@ impl Leader {
                 .filter(|it| !before.contains(it))
                 .for_each(|it| self.couriers.note_serving(it));
         }
-        if self.hosts.roster.note_report(&host, containers, self.now) {
+        if self.hosts.roster.note_report(&host, containers, ready_for, self.now) {
             self.place_containers();
         }
     }

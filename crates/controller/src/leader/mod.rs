@@ -24,9 +24,11 @@ mod sorties;
 mod status;
 mod streams;
 mod transactions;
+mod verdicts;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
@@ -35,6 +37,7 @@ use anabranch_platform::{Env, Timing};
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
 use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
+use anabranch_wire::calls::health::{Component, LinkReport};
 use anabranch_wire::calls::orders::{HostReport, Obeyed};
 use anabranch_wire::calls::standby::Standing;
 use anabranch_wire::rpc::{Inbound, Peers};
@@ -46,6 +49,7 @@ use self::sorties::Sortie;
 use crate::Settings;
 use crate::state::{Change, Clock, PlacementChange, Record, State, Uptime};
 
+pub use monitor::{follow_links, host_records};
 pub use status::survey_log_servers;
 
 /// How many events, calls or answers a turn takes on, even if it has time for more.
@@ -67,12 +71,15 @@ pub struct Surroundings {
     pub standbys: watch::Sender<()>,
     /// Held while a node is drained or removed.
     pub node_changes: Arc<Mutex<()>>,
+    /// Of the leader's next snapshot, as the registry last had it.
+    pub snapshot_bytes: Arc<AtomicU64>,
 }
 
 /// Each task that sends these waits for something between two of them, which bounds their queue.
 enum Event {
     Enrolled(Vec<HostRecord>),
     Reported(HostReport),
+    Observed(NodeName, Vec<LinkReport>),
     Broke(NodeName),
     /// The host has not answered since then.
     Missed(NodeName, Instant),
@@ -135,7 +142,7 @@ pub async fn lead(
         if let Err(stopped) = leader.begin_turn(&mut progress) {
             return stopped;
         }
-        note_standing(if leader.has_quorum { Standing::Sound } else { Standing::WithoutQuorum });
+        note_standing(leader.standing());
         leader.handle_events(ready(first_event.take(), &mut events).take(TURN_SIZE));
         ready(first_call.take(), &mut calls).take(INTAKE_SIZE).for_each(|call| leader.enqueue(call));
         leader.work_off_backlog();
@@ -197,6 +204,7 @@ impl Leader {
             leader.propose(Record::Placement(PlacementChange::VoucherKey(VoucherKey::draw(env))));
             leader.rotate_master_keys();
         }
+        around.logs.avoid(leader.state().placement.sick_log_servers());
         leader.resume_groups();
         leader.resume_commits();
         leader.resume_scales();
@@ -205,6 +213,14 @@ impl Leader {
 
     fn state(&self) -> &State {
         self.journal.state()
+    }
+
+    fn standing(&self) -> Standing {
+        match self.has_quorum {
+            false => Standing::WithoutQuorum,
+            true if self.hosts.roster.is_isolated(self.now) => Standing::WithoutHosts,
+            true => Standing::Sound,
+        }
     }
 
     fn begin_turn(&mut self, progress: &mut watch::Receiver<Progress>) -> Result<(), Stopped> {
@@ -274,6 +290,7 @@ impl Leader {
         match event {
             Event::Enrolled(records) => self.enrol(records),
             Event::Reported(report) => self.note_report(report),
+            Event::Observed(host, links) => self.record_links(Component::Host(host), &links),
             Event::Broke(host) => self.hosts.roster.note_break(&host, self.now),
             Event::Missed(host, asked) => self.call_witnesses(host, asked),
             Event::Witnessed(host) => self.condemn(host),

@@ -2,30 +2,57 @@
 
 use std::sync::Arc;
 
-use anabranch_model::NodeName;
+use anabranch_model::{Address, NodeName};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::HostRecord;
+use anabranch_wire::calls::health::{LinkReport, Observe};
 use anabranch_wire::calls::orders::{Assign, Report};
 use anabranch_wire::rpc::Peer;
-use futures::StreamExt;
+use futures::{Stream, StreamExt, stream};
 use tokio::sync::watch;
 
 use super::{Event, Events, Surroundings};
 
 const REPORT_WINDOW_BYTES: u32 = 1 << 20;
 
-pub async fn find_hosts(around: Surroundings, events: Events) {
-    let mut backoff = Backoff::new(around.settings.tick / 4, around.settings.patience);
-    loop {
-        let follow = async {
-            let listing = around.registry.list::<HostRecord>().await?;
-            events.send(Event::Enrolled(listing.entries.into_iter().map(|(_, it)| it.value).collect())).ok();
-            around.registry.watch::<HostRecord>(listing.revision).await
-        };
-        match follow.await {
-            Ok(()) => backoff.reset(),
-            Err(_) => backoff.wait(&around.env).await,
+/// All the hosts in the registry, now and after each change.
+pub fn host_records(around: Surroundings) -> impl Stream<Item = Vec<HostRecord>> {
+    stream::unfold((around, None), async |(around, seen)| {
+        let mut backoff = Backoff::new(around.settings.tick / 4, around.settings.patience);
+        if let Some(revision) = seen
+            && around.registry.watch::<HostRecord>(revision).await.is_err()
+        {
+            backoff.wait(&around.env).await;
         }
+        loop {
+            if let Ok(listing) = around.registry.list::<HostRecord>().await {
+                let records = listing.entries.into_iter().map(|(_, it)| it.value).collect();
+                return Some((records, (around, Some(listing.revision))));
+            }
+            backoff.wait(&around.env).await;
+        }
+    })
+}
+
+pub async fn find_hosts(around: Surroundings, events: Events) {
+    host_records(around).for_each(async |records| drop(events.send(Event::Enrolled(records)))).await;
+}
+
+/// Hands on a host's reports on its links, through any failures.
+pub async fn follow_links(
+    around: Surroundings,
+    host: Address,
+    probe_leader: bool,
+    deliver: impl Fn(Vec<LinkReport>),
+) {
+    let Surroundings { env, peers, settings, .. } = &around;
+    let request = Observe { interval: settings.tick, probe_leader };
+    loop {
+        let mut reports = peers.get(&host).subscribe(&request, REPORT_WINDOW_BYTES);
+        while let Some(Ok((links, _))) = reports.next().await {
+            deliver(links);
+        }
+        env.sleep(settings.patience / 4).await;
     }
 }
 
@@ -40,6 +67,14 @@ pub struct Monitor {
 impl Monitor {
     /// A broken connection is not yet a miss, since the network alone can break one. The next try decides.
     pub async fn run(mut self) {
+        let (host, events) = (self.host.clone(), self.events.clone());
+        let deliver = move |links| drop(events.send(Event::Observed(host.clone(), links)));
+        let _links = self.around.env.spawn(follow_links(
+            self.around.clone(),
+            self.peer.address().clone(),
+            false,
+            deliver,
+        ));
         let mut backoff = Backoff::new(self.around.settings.tick / 10, self.around.settings.patience / 4);
         loop {
             let asked = self.around.env.now();

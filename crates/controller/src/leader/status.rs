@@ -6,6 +6,7 @@ use anabranch_model::{ContainerId, Error, LogId, NodeName, Result};
 use anabranch_platform::Timing;
 use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord};
 use anabranch_wire::calls::control::{GetStatus, HostStatus, LogServerStatus, LogStatus, Status};
+use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::Survey;
 use anabranch_wire::rpc::Inbound;
 use futures::stream::FuturesUnordered;
@@ -20,15 +21,21 @@ impl Leader {
         let open_transactions = self.state().transactions.unfinished() as u64;
         let merge_delay =
             self.state().merge_delays(self.uptime).map(|(_, delay)| delay).max().unwrap_or_default();
+        let sick = self.state().placement.sick.clone();
         let status = async move {
             let mut log_servers: Vec<_> = survey_log_servers(&around).await?.collect().await;
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+            let mut hosts = list_hosts(&around, observations).await?;
+            hosts.iter_mut().for_each(|it| it.verdict = sick.get(&Component::Host(it.name.clone())).copied());
+            log_servers
+                .iter_mut()
+                .for_each(|it| it.verdict = sick.get(&Component::LogServer(it.name.clone())).copied());
             Ok(Status {
                 logs: list_logs(&around).await?,
                 commits: around.env.vitals().latencies(Timing::Commit),
                 merges: around.env.vitals().latencies(Timing::Merge),
                 merge_delay,
-                hosts: list_hosts(&around, observations).await?,
+                hosts,
                 leader: around.name,
                 log_servers,
                 open_transactions,
@@ -47,7 +54,7 @@ async fn list_hosts(
     let hosts = around.registry.list::<HostRecord>().await?.entries.into_iter().map(|(_, stored)| {
         let HostRecord { name, machine, address, draining, .. } = stored.value;
         let Observation { up, containers, acknowledgements } = observations.remove(&name).unwrap_or_default();
-        HostStatus { name, machine, address, up, draining, containers, acknowledgements }
+        HostStatus { name, machine, address, up, draining, verdict: None, containers, acknowledgements }
     });
     Ok(hosts.collect())
 }
@@ -63,7 +70,7 @@ pub async fn survey_log_servers(
         survey.map(move |holdings| {
             let room =
                 holdings.ok().filter(|holdings| holdings.identity == identity).map(|holdings| holdings.room);
-            LogServerStatus { name, machine, address, draining, room }
+            LogServerStatus { name, machine, address, draining, verdict: None, room }
         })
     });
     Ok(surveys.collect::<FuturesUnordered<_>>())

@@ -3,7 +3,7 @@
 //! Where machines are short of CPU, hosts fall silent for a moment, and each takeover leaves the others shorter. So
 //! once several hosts that were declared down have been back soon, without a restart, the next must be silent longer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{BootId, NodeName};
@@ -20,8 +20,8 @@ const MOST_STEPS: usize = 15;
 pub struct Caution {
     /// Each host's process as last heard from, and when it was declared down, if it has been since.
     hosts: BTreeMap<NodeName, (BootId, Option<Instant>)>,
-    /// Newest first.
-    mistakes: VecDeque<Instant>,
+    /// The latest about each host. One that flaps says nothing of the others.
+    mistakes: BTreeMap<NodeName, Instant>,
 }
 
 impl Caution {
@@ -32,18 +32,18 @@ impl Caution {
     pub fn note_report(&mut self, host: &NodeName, boot: BootId, now: Instant) {
         let Some((before, Some(verdict))) = self.hosts.insert(host.clone(), (boot, None)) else { return };
         if before == boot && now < verdict + WRONG_WITHIN {
-            self.mistakes.push_front(now);
-            self.mistakes.truncate(FREE_MISTAKES + MOST_STEPS);
+            self.mistakes.insert(host.clone(), now);
         }
     }
 
     pub fn forget(&mut self, host: &NodeName) {
         self.hosts.remove(host);
+        self.mistakes.remove(host);
     }
 
     /// How much longer than usual a host must have been out of touch.
     pub fn grace(&self, now: Instant) -> Duration {
-        let recent = self.mistakes.iter().filter(|&&at| now < at + REMEMBERED_FOR).count();
-        STEP * recent.saturating_sub(FREE_MISTAKES) as u32
+        let recent = self.mistakes.values().filter(|&&at| now < at + REMEMBERED_FOR).count();
+        STEP * recent.saturating_sub(FREE_MISTAKES).min(MOST_STEPS) as u32
     }
 }

@@ -3,9 +3,11 @@
 mod autoscale;
 mod caution;
 mod fair_queue;
+mod health;
 mod hot_hosts;
 mod meter;
 mod pace;
+mod quarantine;
 mod roster;
 mod spread;
 #[cfg(test)]
@@ -14,9 +16,11 @@ mod timers;
 
 pub use autoscale::{Autoscaler, Sample};
 pub use fair_queue::FairQueue;
+pub use health::{Health, most_slow_nodes};
 pub use hot_hosts::{HotHosts, Sampled};
 pub use meter::Meter;
 pub use pace::Pace;
+pub use quarantine::Quarantine;
 pub use roster::{Observation, Roster};
 pub use spread::{Containers, Spread};
 pub use timers::Timers;

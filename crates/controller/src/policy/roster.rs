@@ -3,12 +3,13 @@
 //! Silence alone condemns no one, because the fault may be the controller's. A host is declared down only when it
 //! has missed a chance to answer that lay wholly within a time when another host, the *witness*, was in touch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Latencies, Machine, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::Pending;
+use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 
 use super::Spread;
@@ -18,7 +19,7 @@ use crate::state::{Placement, PlacementChange, Seat};
 
 const WITNESSES: usize = 3;
 /// A takeover that is stuck on a second host too is probably waiting for log servers, and moving it would only
-/// start the wait again. It is given this many times as long, and the first host is passed over for as long.
+/// start the wait again. It is given this many times as long.
 const STUCK_AGAIN_FACTOR: u32 = 16;
 /// An answer counts for one part in this many of a host's usual time.
 const ANSWERS_AVERAGED: u32 = 32;
@@ -27,6 +28,8 @@ const SLOW_FACTOR: f64 = 1.3;
 
 pub struct Roster {
     pub caution: Caution,
+    /// The nodes that may soon be found silent.
+    pub suspects: BTreeSet<Component>,
     settings: Settings,
     own_machine: Machine,
     began: Instant,
@@ -47,10 +50,10 @@ struct Contact {
     link: Link,
     broke_at: Instant,
     containers: Vec<ContainerReport>,
+    ready_for: Vec<ContainerId>,
     acknowledgements: Latencies,
     /// How long its containers usually take over orders, with the network and their logs.
     answer_time: Option<Duration>,
-    shunned_until: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,6 +65,18 @@ enum Link {
         witness_from: Instant,
     },
     Broken,
+}
+
+/// What should become of a container.
+enum Plan {
+    /// Its host takes it over again, with a higher epoch than this.
+    Reclaim(OwnerEpoch),
+    /// It is not being served, so it moves now.
+    FailOver(NodeName),
+    /// It moves once this host has replayed its log.
+    HandOver(NodeName),
+    /// This host replays its log, in case it has to move.
+    Prepare(NodeName),
 }
 
 struct Takeover {
@@ -76,10 +91,6 @@ impl Contact {
         Some(now - since)
     }
 
-    fn is_shunned(&self, now: Instant) -> bool {
-        self.shunned_until.is_some_and(|until| now < until)
-    }
-
     fn announce(&self) -> PlacementChange {
         let HostRecord { name, address, containers, .. } = self.record.clone();
         PlacementChange::HostUp { host: name, address, containers }
@@ -88,8 +99,8 @@ impl Contact {
 
 impl Roster {
     pub fn new(settings: &Settings, own_machine: Machine, now: Instant) -> Self {
-        let (caution, contacts, unserved) = Default::default();
-        Self { caution, settings: settings.clone(), own_machine, began: now, contacts, unserved }
+        let (caution, suspects, contacts, unserved) = Default::default();
+        Self { caution, suspects, settings: settings.clone(), own_machine, began: now, contacts, unserved }
     }
 
     /// Gives `true` if the host is new, or at a new address.
@@ -102,7 +113,7 @@ impl Roster {
                 containers: Vec::new(),
                 acknowledgements: Latencies::default(),
                 answer_time: None,
-                shunned_until: None,
+                ready_for: Vec::new(),
             };
             self.contacts.insert(contact.record.name.clone(), contact);
             return true;
@@ -121,15 +132,22 @@ impl Roster {
     }
 
     /// Gives `true` if anything but load has changed.
-    pub fn note_report(&mut self, host: &NodeName, containers: Vec<ContainerReport>, now: Instant) -> bool {
+    pub fn note_report(
+        &mut self,
+        host: &NodeName,
+        containers: Vec<ContainerReport>,
+        ready_for: Vec<ContainerId>,
+        now: Instant,
+    ) -> bool {
         let Some(contact) = self.contacts.get_mut(host) else { return false };
         let same = |a: &ContainerReport, b: &ContainerReport| {
             (a.container, a.epoch, &a.phase) == (b.container, b.epoch, &b.phase)
         };
         let unchanged = matches!(contact.link, Link::Sound { .. })
+            && ready_for == contact.ready_for
             && containers.len() == contact.containers.len()
             && containers.iter().zip(&contact.containers).all(|(a, b)| same(a, b));
-        contact.containers = containers;
+        (contact.containers, contact.ready_for) = (containers, ready_for);
         contact.link = match contact.link {
             Link::Untried => Link::Sound { since: now, witness_from: now },
             Link::Broken => Link::Sound { since: now, witness_from: now + 2 * self.settings.patience },
@@ -192,6 +210,16 @@ impl Roster {
         self.contacts.values().any(|contact| matches!(contact.link, Link::Sound { .. }))
     }
 
+    /// Whether there are hosts, and none has answered although all have had time to.
+    pub fn is_isolated(&self, now: Instant) -> bool {
+        !self.contacts.is_empty() && !self.is_reachable() && now >= self.began + self.settings.patience
+    }
+
+    pub fn largest_snapshot_bytes(&self) -> u64 {
+        let containers = self.contacts.values().flat_map(|contact| &contact.containers);
+        containers.map(|container| container.snapshot_bytes).max().unwrap_or(0)
+    }
+
     /// Whether every host that is up has been so for a while.
     pub fn is_settled(&self, placement: &Placement, now: Instant) -> bool {
         placement.hosts.keys().all(|host| self.has_settled(host, now))
@@ -222,7 +250,12 @@ impl Roster {
         let absent = self.contacts.keys().filter(|host| is_wanted(host) && !self.is_in_touch(host));
         let seats = placement.seats.iter().filter_map(|(&container, seat)| {
             let is_away = seat.host != seat.home && is_wanted(&seat.home);
-            let homecoming = is_away.then(|| format!("container {container} to return to {}", seat.home));
+            let why_not = placement
+                .verdict_on(&seat.home)
+                .map(|it| format!(", which is sick: {it}"))
+                .unwrap_or_default();
+            let homecoming =
+                is_away.then(|| format!("container {container} to return to {}{why_not}", seat.home));
             self.pending_takeover(container, seat).or(homecoming)
         });
         absent.map(|host| format!("host {host} to answer")).chain(seats).collect()
@@ -250,8 +283,20 @@ impl Roster {
     ) -> Option<PlacementChange> {
         self.next_arrival(placement).or_else(|| self.next_drain(placement)).or_else(|| {
             placement.seats.iter().find_map(|(&container, seat)| {
-                let (host, past) = self.next_seat(container, seat, placement, spread, now)?;
-                Some(PlacementChange::Move { container, host, epoch: past.max(seat.epoch).next() })
+                let move_to = |host, past: OwnerEpoch| {
+                    Some(PlacementChange::Move { container, host, epoch: past.max(seat.epoch).next() })
+                };
+                let name_successor =
+                    |host| (host != seat.successor).then_some(PlacementChange::Successor(container, host));
+                match self.plan(container, seat, placement, spread, now) {
+                    Some(Plan::Reclaim(owner)) => move_to(seat.host.clone(), owner),
+                    Some(Plan::FailOver(host)) => move_to(host, seat.epoch),
+                    Some(Plan::HandOver(host)) if self.is_ready(&host, container, seat) => {
+                        move_to(host, seat.epoch)
+                    }
+                    Some(Plan::HandOver(host) | Plan::Prepare(host)) => name_successor(Some(host)),
+                    None => name_successor(None),
+                }
             })
         })
     }
@@ -274,46 +319,50 @@ impl Roster {
         Some(PlacementChange::Draining(changed.name.clone(), changed.draining))
     }
 
-    /// Where a container should move to, and an epoch that the move must pass.
-    fn next_seat(
+    fn is_ready(&self, host: &NodeName, container: ContainerId, seat: &Seat) -> bool {
+        seat.successor.as_ref() == Some(host) && self.contacts[host].ready_for.contains(&container)
+    }
+
+    /// `None` if the container should stay as it is.
+    fn plan(
         &mut self,
         container: ContainerId,
         seat: &Seat,
         placement: &Placement,
         spread: &Spread,
         now: Instant,
-    ) -> Option<(NodeName, OwnerEpoch)> {
-        if !placement.hosts.contains_key(&seat.host) {
-            return Some((self.least_loaded(seat, placement, spread, now)?, seat.epoch));
+    ) -> Option<Plan> {
+        let phase = self.phase(container, seat);
+        if matches!(phase, Some(Phase::Serving | Phase::Halted(_))) {
+            self.unserved.remove(&container);
         }
-        if !self.is_in_touch(&seat.host) {
-            return None;
-        }
-        match self.phase(container, seat) {
-            Some(Phase::Lost(owner)) => Some((seat.host.clone(), owner)),
-            Some(Phase::Serving) => {
-                self.unserved.remove(&container);
-                let better = match placement.draining.contains(&seat.host) {
-                    true => self.least_loaded(seat, placement, spread, now),
-                    false => (seat.host != seat.home && self.has_settled(&seat.home, now))
-                        .then(|| seat.home.clone()),
-                };
-                Some((better.filter(|host| !placement.draining.contains(host))?, seat.epoch))
-            }
+        let is_stuck = matches!(phase, Some(Phase::TakingOver(_) | Phase::WithoutQuorum) | None)
+            && self.is_in_touch(&seat.host)
+            && self.is_stuck(container, seat, now);
+        let other = || self.replacement(seat, placement, spread);
+        let is_fit =
+            |host: &NodeName| !placement.draining.contains(host) && placement.verdict_on(host).is_none();
+        let verdict = placement.verdict_on(&seat.host);
+        match phase {
+            _ if !placement.hosts.contains_key(&seat.host) => other().map(Plan::FailOver),
             // It would halt anywhere, so it moves only to let its host be drained.
             Some(Phase::Halted(_)) => {
-                self.unserved.remove(&container);
-                let other = self.least_loaded(seat, placement, spread, now)?;
-                let is_draining = |host| placement.draining.contains(host);
-                (is_draining(&seat.host) && !is_draining(&other)).then_some((other, seat.epoch))
+                other().filter(|it| placement.draining.contains(&seat.host) && is_fit(it)).map(Plan::FailOver)
             }
-            phase @ (Some(Phase::TakingOver(_) | Phase::WithoutQuorum) | None) => {
-                if !self.is_stuck(container, seat, now) {
-                    return None;
-                }
-                let unaware = phase.is_none().then(|| seat.host.clone());
-                Some((self.least_loaded(seat, placement, spread, now).or(unaware)?, seat.epoch))
+            _ if verdict.is_some_and(|it| !it.still_serves()) && other().is_some_and(|it| is_fit(&it)) => {
+                other().map(Plan::FailOver)
             }
+            Some(Phase::Lost(owner)) => Some(Plan::Reclaim(owner)),
+            None if is_stuck => Some(other().map_or(Plan::Reclaim(seat.epoch), Plan::FailOver)),
+            _ if is_stuck => other().map(Plan::FailOver),
+            Some(Phase::Serving) if !is_fit(&seat.host) => other().filter(is_fit).map(Plan::HandOver),
+            Some(Phase::Serving)
+                if seat.host != seat.home && is_fit(&seat.home) && self.has_settled(&seat.home, now) =>
+            {
+                Some(Plan::HandOver(seat.home.clone()))
+            }
+            _ if self.suspects.contains(&Component::Host(seat.host.clone())) => other().map(Plan::Prepare),
+            _ => None,
         }
     }
 
@@ -329,18 +378,14 @@ impl Roster {
             now - takeover.since >= if takeover.was_stuck { long } else { self.settings.takeover_patience };
         if stuck {
             *takeover = fresh(true);
-            self.contacts
-                .entry(seat.host.clone())
-                .and_modify(|contact| contact.shunned_until = Some(now + long));
         }
         stuck
     }
 
     fn has_settled(&self, host: &NodeName, now: Instant) -> bool {
-        self.contacts.get(host).is_some_and(|contact| {
-            contact.sound_for(now).is_some_and(|span| span >= self.settings.settle_time)
-                && !contact.is_shunned(now)
-        })
+        self.contacts
+            .get(host)
+            .is_some_and(|contact| contact.sound_for(now) >= Some(self.settings.settle_time))
     }
 
     /// Tells the hosts that could least bear twice the traffic: those that are slow, and the one beside this controller.
@@ -351,18 +396,13 @@ impl Roster {
         move |contact| contact.answer_time > limit || contact.record.machine == self.own_machine
     }
 
-    /// Of the other hosts that are in touch.
-    fn least_loaded(
-        &self,
-        seat: &Seat,
-        placement: &Placement,
-        spread: &Spread,
-        now: Instant,
-    ) -> Option<NodeName> {
+    /// The best of the other hosts that are in touch. A successor that has been named is kept while it is well.
+    fn replacement(&self, seat: &Seat, placement: &Placement, spread: &Spread) -> Option<NodeName> {
         let mut loads = BTreeMap::<_, (usize, u64)>::new();
         for (&container, seat) in &placement.seats {
-            let (guests, load) = loads.entry(&seat.host).or_default();
-            *guests += usize::from(seat.host != seat.home);
+            let host = seat.successor.as_ref().unwrap_or(&seat.host);
+            let (guests, load) = loads.entry(host).or_default();
+            *guests += usize::from(*host != seat.home);
             *load += spread.load(container) as u64;
         }
         let others = placement.hosts.keys().filter(|&host| *host != seat.host && self.is_in_touch(host));
@@ -370,8 +410,10 @@ impl Roster {
         let rank = |host: &&NodeName| {
             let (guests, load) = loads.get(host).copied().unwrap_or_default();
             (
-                self.contacts[*host].is_shunned(now),
+                placement.verdict_on(host).is_some(),
+                self.suspects.contains(&Component::Host((*host).clone())),
                 placement.draining.contains(*host),
+                Some(*host) != seat.successor.as_ref(),
                 **host != seat.home,
                 guests,
                 is_strained(&self.contacts[*host]),

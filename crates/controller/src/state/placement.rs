@@ -1,12 +1,13 @@
 //! Which host serves which container.
 //!
-//! A container has a home, which it leaves only while that host is drained or cannot serve it. Every move raises
+//! A container has a home, which it leaves only while that host is drained, sick or down. Every move raises
 //! its epoch, so a wrong guess about who is dead costs a takeover and nothing more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anabranch_model::{Address, BootId, ContainerId, NodeName, OwnerEpoch};
+use anabranch_wire::calls::health::{Component, Verdict};
 use anabranch_wire::calls::orders::{Assign, Assignment};
 use anabranch_wire::encryption::{MasterKey, MasterKeys};
 use anabranch_wire::voucher::VoucherKey;
@@ -21,6 +22,8 @@ pub struct Placement {
     pub hosts: BTreeMap<NodeName, Address>,
     down_since: BTreeMap<NodeName, Uptime>,
     pub draining: BTreeSet<NodeName>,
+    /// The hosts and log servers that are given no load, and why.
+    pub sick: BTreeMap<Component, Verdict>,
     /// Hosts that have left for good, and whose containers no new host has adopted.
     removed: BTreeSet<NodeName>,
     pub seats: BTreeMap<ContainerId, Seat>,
@@ -39,6 +42,8 @@ pub struct Seat {
     pub home: NodeName,
     pub host: NodeName,
     pub epoch: OwnerEpoch,
+    /// The host that is replaying its log, in order to take it over.
+    pub successor: Option<NodeName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,11 +70,27 @@ pub enum PlacementChange {
         interval: Duration,
     },
     HostBooted(NodeName, BootId),
+    Successor(ContainerId, Option<NodeName>),
+    Verdict(Component, Option<Verdict>),
 }
 
 impl Placement {
     pub fn homed_at(&self, host: &NodeName) -> usize {
         self.seats.values().filter(|seat| seat.home == *host).count()
+    }
+
+    pub fn is_down(&self, host: &NodeName) -> bool {
+        self.down_since.contains_key(host)
+    }
+
+    pub fn verdict_on(&self, host: &NodeName) -> Option<Verdict> {
+        self.sick.get(&Component::Host(host.clone())).copied()
+    }
+
+    pub fn sick_log_servers(&self) -> BTreeSet<NodeName> {
+        let name =
+            |node: &Component| if let Component::LogServer(name) = node { Some(name.clone()) } else { None };
+        self.sick.keys().filter_map(name).collect()
     }
 
     /// Whether they are up or down.
@@ -107,9 +128,18 @@ impl Placement {
         let mut hosts: BTreeMap<_, _> = (self.hosts.iter())
             .map(|(host, address)| {
                 let boot = self.boots.get(host).copied();
+                let (containers, successor_for) = Default::default();
+                let is_sick = self.verdict_on(host).is_some();
                 (
                     host,
-                    Assignment { host: host.clone(), address: address.clone(), boot, containers: Vec::new() },
+                    Assignment {
+                        host: host.clone(),
+                        address: address.clone(),
+                        boot,
+                        containers,
+                        successor_for,
+                        is_sick,
+                    },
                 )
             })
             .collect();
@@ -117,11 +147,15 @@ impl Placement {
             if let Some(assignment) = hosts.get_mut(&seat.host) {
                 assignment.containers.push((container, seat.epoch));
             }
+            if let Some(assignment) = seat.successor.as_ref().and_then(|host| hosts.get_mut(host)) {
+                assignment.successor_for.push(container);
+            }
         }
         hosts.retain(|&host, it| !(self.draining.contains(host) && it.containers.is_empty()));
         Assign {
             version: self.version,
             hosts: hosts.into_values().collect(),
+            sick_log_servers: self.sick_log_servers(),
             voucher_key: self.voucher_key.unwrap_or_default(),
             master_keys: self.master_keys.clone(),
         }
@@ -137,7 +171,12 @@ impl Placement {
                 orphans.take(lacking).for_each(|seat| seat.home = host.clone());
                 self.removed.retain(|former| self.seats.values().any(|seat| seat.home == *former));
                 for _ in self.homed_at(&host)..containers as usize {
-                    let seat = Seat { home: host.clone(), host: host.clone(), epoch: OwnerEpoch(1) };
+                    let seat = Seat {
+                        home: host.clone(),
+                        host: host.clone(),
+                        epoch: OwnerEpoch(1),
+                        successor: None,
+                    };
                     self.seats.insert(ContainerId(self.seats.len() as u32), seat);
                 }
                 self.down_since.remove(&host);
@@ -150,7 +189,7 @@ impl Placement {
             PlacementChange::Move { container, host, epoch } => {
                 let seat = self.seats.get_mut(&container).expect("only a container that exists is moved");
                 assert!(epoch > seat.epoch, "a move raises the epoch");
-                (seat.host, seat.epoch) = (host, epoch);
+                (seat.host, seat.epoch, seat.successor) = (host, epoch, None);
             }
             PlacementChange::VoucherKey(key) => {
                 self.voucher_key = Some(key);
@@ -161,6 +200,12 @@ impl Placement {
                 self.master_key_drawn_at = now;
             }
             PlacementChange::HostBooted(host, boot) => _ = self.boots.insert(host, boot),
+            PlacementChange::Successor(container, host) => {
+                self.seats.get_mut(&container).expect("only a container that exists has one").successor =
+                    host;
+            }
+            PlacementChange::Verdict(node, Some(verdict)) => _ = self.sick.insert(node, verdict),
+            PlacementChange::Verdict(node, None) => _ = self.sick.remove(&node),
             PlacementChange::SpreadOver(containers) => self.spread_over = containers,
             PlacementChange::Draining(host, true) => _ = self.draining.insert(host),
             PlacementChange::Draining(host, false) => _ = self.draining.remove(&host),

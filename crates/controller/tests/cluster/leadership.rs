@@ -330,10 +330,12 @@ fn new_leader_finishes_commits_whose_clients_have_gone() {
         let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
         let unmerged = one_event(cluster, &stream, ONE_EVENT_BYTES).await;
         let (commit, leader) = (one_event(cluster, &stream, ONE_EVENT_BYTES).await, cluster.leader().await);
-        cluster.cut(&leader, &HOSTS);
+        // A standby that reached the hosts would take over before the crash.
+        CONTROLLERS[..2].iter().for_each(|name| cluster.cut(&world.node(name), &HOSTS));
         cluster.peer(&leader).call(&unmerged).await.unwrap();
         assert!(world.env().timeout(SECOND / 2, cluster.peer(&leader).call(&commit)).await.is_none());
         leader.crash();
+        world.heal();
 
         cluster.until(async || matches!(client.outcome(commit.txn).await, Ok(TxnStatus::Committed(_)))).await;
         assert_eq!(

@@ -232,6 +232,7 @@ impl Container {
             epoch: self.epoch,
             phase: if core.lacks_quorum() { Phase::WithoutQuorum } else { Phase::Serving },
             backlog_bytes: core.state().shelves().values().map(crate::state::Shelf::backlog_bytes).sum(),
+            snapshot_bytes: core.state_bytes(),
             throttled: core.is_throttled(),
             appended: core.appended(),
             segments: core.segment_reports(),

@@ -12,7 +12,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anabranch_platform::Task;
-use anabranch_wire::calls::{control, events, file_store, log_server, orders, registry, standby, tokens};
+use anabranch_wire::calls::{
+    control, events, file_store, health, log_server, orders, registry, standby, tokens,
+};
 use anabranch_wire::rpc::{Method, Service};
 use anabranch_world::{Node, World};
 use fastrand::Rng;
@@ -41,6 +43,7 @@ static ANSWERED: LazyLock<BTreeMap<(u8, u8), String>> = LazyLock::new(|| {
         ("control", control::ControlCall::CALLS),
         ("orders", orders::OrdersCall::CALLS),
         ("standby", standby::StandbyCall::CALLS),
+        ("health", health::HealthCall::CALLS),
         ("tokens", tokens::TokensCall::CALLS),
     ];
     let calls =

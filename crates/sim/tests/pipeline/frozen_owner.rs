@@ -163,6 +163,11 @@ fn an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one(
     World::run(1, |world| async move {
         let (rig, Segment { id: segment, container, .. }, former) =
             freeze_and_cut_off_an_owner(&world, false).await;
+        let is_replaced = async || match rig.containers().await.iter().any(|it| it.epoch.0 > 1) {
+            true => Ok(()),
+            false => Err("it has its first owner".into()),
+        };
+        rig.deployment.require("a later owner", is_replaced).await;
         let txn = rig.begin_filled(AGES, 1).await.id();
         let epoch = rig
             .containers()

@@ -17,6 +17,7 @@ crate::service! {
         4: Read -> Vec<EntryInfo>,
         5: Survey -> Holdings,
         6: LimitWrites -> (),
+        7: GetAcknowledged -> Lsn,
     }
 }
 
@@ -171,6 +172,13 @@ pub enum Stored {
 pub struct Fence {
     pub log: LogId,
     pub owner: OwnerEpoch,
+    pub ledger: LedgerNumber,
+}
+
+/// Asks for [`Tail::acknowledged`] without fencing. The ledger's entries before that are in the log for good.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetAcknowledged {
+    pub log: LogId,
     pub ledger: LedgerNumber,
 }
 

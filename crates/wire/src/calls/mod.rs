@@ -10,10 +10,12 @@
 //! | 6 | [`orders`] | hosts, for the controller |
 //! | 7 | [`standby`] | the controller that leads, for the others |
 //! | 8 | [`tokens`] | hosts, for administrators |
+//! | 9 | [`health`] | hosts and controllers, for each other |
 
 pub mod control;
 pub mod events;
 pub mod file_store;
+pub mod health;
 pub mod log_server;
 pub mod orders;
 pub mod registry;

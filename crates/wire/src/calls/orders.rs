@@ -1,6 +1,6 @@
 //! What the controller asks of a host. It sends only what is durable in its own log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -28,8 +28,10 @@ crate::service! {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assign {
     pub version: u64,
-    /// The hosts that are up, but for those that are drained.
+    /// The hosts that are up, but for those that are drained, in the order of their names.
     pub hosts: Vec<Assignment>,
+    /// Logs use these only for want of others.
+    pub sick_log_servers: BTreeSet<NodeName>,
     pub voucher_key: VoucherKey,
     /// There are none without security.
     pub master_keys: MasterKeys,
@@ -42,6 +44,16 @@ pub struct Assignment {
     /// As it last reported. It is known only in a secure cluster.
     pub boot: Option<BootId>,
     pub containers: Vec<(ContainerId, OwnerEpoch)>,
+    /// Containers that may soon move to it, and whose logs it should replay meanwhile.
+    pub successor_for: Vec<ContainerId>,
+    pub is_sick: bool,
+}
+
+impl Assignment {
+    /// Whether clients are told of it. They keep away from a sick host once its containers have left.
+    pub fn is_listed(&self) -> bool {
+        !self.is_sick || !self.containers.is_empty()
+    }
 }
 
 /// A stream of reports: one at once, one whenever a container's phase changes or it needs a stream opened,
@@ -58,6 +70,8 @@ pub struct HostReport {
     /// The version of the [`Assign`] that it follows, or 0.
     pub assigned: u64,
     pub containers: Vec<ContainerReport>,
+    /// Those of [`Assignment::successor_for`] that it has caught up with.
+    pub ready_for: Vec<ContainerId>,
     /// Of all the writes that it has answered since it started.
     pub acknowledgements: Latencies,
 }
@@ -69,6 +83,8 @@ pub struct ContainerReport {
     pub phase: Phase,
     /// In the log, and not yet in long-term storage.
     pub backlog_bytes: u64,
+    /// About the size of its state. A host does nothing else while it writes or reads that.
+    pub snapshot_bytes: u64,
     pub throttled: bool,
     pub appended: Appended,
     /// Its segments that are not sealed.

@@ -21,4 +21,6 @@ pub enum Standing {
     Sound,
     /// Too few log servers answer it.
     WithoutQuorum,
+    /// It is in touch with none of the hosts.
+    WithoutHosts,
 }

@@ -25,6 +25,7 @@ impl CallVisitor for Layout {
 fn formats_have_not_changed_without_their_versions() {
     let mut protocol = Layout::default();
     registry::RegistryCall::visit_calls(&mut protocol);
+    health::HealthCall::visit_calls(&mut protocol);
     log_server::LogServerCall::visit_calls(&mut protocol);
     file_store::FileStoreCall::visit_calls(&mut protocol);
     events::EventsCall::visit_calls(&mut protocol);

@@ -2,6 +2,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{BootId, ContainerId, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
+use anabranch_wire::calls::health::{Component, Verdict};
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anabranch_world::World;
 
@@ -49,6 +50,11 @@ impl Hosts {
     }
 
     fn report(&mut self, host: &str, containers: &[(u32, u64, Phase)]) {
+        self.report_ready(host, containers, &[]);
+    }
+
+    fn report_ready(&mut self, host: &str, containers: &[(u32, u64, Phase)], ready_for: &[u32]) {
+        let ready_for = ready_for.iter().copied().map(ContainerId).collect();
         let report = |(container, epoch, phase): &(_, _, Phase)| {
             let (container, epoch, phase) = (ContainerId(*container), OwnerEpoch(*epoch), phase.clone());
             ContainerReport {
@@ -56,6 +62,7 @@ impl Hosts {
                 epoch,
                 phase,
                 backlog_bytes: 0,
+                snapshot_bytes: 0,
                 throttled: false,
                 appended: Default::default(),
                 segments: Vec::new(),
@@ -63,7 +70,17 @@ impl Hosts {
                 stored_bytes: None,
             }
         };
-        self.roster.note_report(&name(host), containers.iter().map(report).collect(), self.now);
+        self.roster.note_report(&name(host), containers.iter().map(report).collect(), ready_for, self.now);
+    }
+
+    /// Of container 0.
+    fn successor(&self) -> Option<NodeName> {
+        self.placement.seats[&ContainerId(0)].successor.clone()
+    }
+
+    fn find_sick(&mut self, host: &str, verdict: Verdict) {
+        self.placement
+            .apply(PlacementChange::Verdict(Component::Host(name(host)), Some(verdict)), Uptime::default());
     }
 
     fn condemn(&mut self, host: &str) {
@@ -92,8 +109,10 @@ fn dead_hosts_container_moves_and_returns_once_it_has_stayed_up() {
     assert_eq!(hosts.after(0), [(0, name("b"), 2)]);
     hosts.report("b", &[(0, 2, Phase::Serving), (1, 1, Phase::Serving)]);
     hosts.report("a", &[(0, 1, Phase::Lost(OwnerEpoch(2)))]);
-    assert_eq!(hosts.after(4), []);
-    assert_eq!(hosts.after(1), [(0, name("a"), 3)]);
+    assert_eq!((hosts.after(4), hosts.successor()), (vec![], None));
+    assert_eq!((hosts.after(1), hosts.successor()), (vec![], Some(name("a"))));
+    hosts.report_ready("a", &[], &[0]);
+    assert_eq!(hosts.after(0), [(0, name("a"), 3)]);
 }
 
 #[test]
@@ -127,8 +146,9 @@ fn stuck_takeover_is_tried_elsewhere_once_and_then_left_to_wait() {
     assert_eq!(hosts.after(40), []);
 
     hosts.report("b", &[(0, 2, Phase::Serving), (1, 1, Phase::Serving)]);
-    assert_eq!(hosts.after(1), []);
-    assert_eq!(hosts.after(40), [(0, name("a"), 3)]);
+    assert_eq!(hosts.after(100), [], "it returns only when its home has shown that it can read the log");
+    hosts.report_ready("a", &[], &[0]);
+    assert_eq!(hosts.after(0), [(0, name("a"), 3)]);
 }
 
 #[test]
@@ -156,4 +176,35 @@ fn host_that_is_back_first_after_a_cut_is_no_witness_against_the_rest() {
     assert_eq!(witnesses(&hosts), 0);
     hosts.after(1);
     assert_eq!(witnesses(&hosts), 1);
+}
+
+#[test]
+fn suspects_container_is_preloaded_and_then_goes_to_that_host_without_waiting_for_it() {
+    let mut hosts = Hosts::new();
+    hosts.roster.suspects = ["a", "b"].map(|host| Component::Host(name(host))).into();
+    assert_eq!((hosts.after(0), hosts.successor()), (vec![], Some(name("c"))));
+    hosts.roster.suspects.clear();
+    hosts.find_sick("a", Verdict::Silent);
+    assert_eq!((hosts.after(0), hosts.successor()), (vec![(0, name("c"), 2)], None));
+}
+
+#[test]
+fn successor_is_dismissed_when_the_suspicion_ends() {
+    let mut hosts = Hosts::new();
+    hosts.roster.suspects = [Component::Host(name("a"))].into();
+    assert_eq!((hosts.after(0), hosts.successor()), (vec![], Some(name("b"))));
+    hosts.roster.suspects.clear();
+    assert_eq!((hosts.after(0), hosts.successor()), (vec![], None));
+}
+
+#[test]
+fn host_that_still_serves_keeps_its_container_until_a_successor_that_is_well_is_ready() {
+    let mut hosts = Hosts::new();
+    hosts.find_sick("a", Verdict::CutOffFromStorage);
+    assert_eq!((hosts.after(60), hosts.successor()), (vec![], Some(name("b"))));
+    hosts.report_ready("b", &[(1, 1, Phase::Serving)], &[0]);
+    hosts.find_sick("b", Verdict::CutOffFromStorage);
+    assert_eq!((hosts.after(0), hosts.successor()), (vec![], Some(name("c"))));
+    hosts.report_ready("c", &[(2, 1, Phase::Serving)], &[0]);
+    assert_eq!(hosts.after(0), [(0, name("c"), 2)]);
 }

@@ -128,6 +128,10 @@ impl Core {
         self.machine.state()
     }
 
+    pub fn state_bytes(&self) -> u64 {
+        self.machine.state_bytes()
+    }
+
     pub fn limits(&self) -> &Limits {
         &self.limits
     }

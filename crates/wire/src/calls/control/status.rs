@@ -5,6 +5,7 @@ use std::time::Duration;
 use anabranch_model::{Address, Latencies, LogId, Machine, NodeName, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
+use crate::calls::health::Verdict;
 use crate::calls::log_server::Room;
 use crate::calls::orders::ContainerReport;
 
@@ -33,6 +34,8 @@ pub struct HostStatus {
     pub address: Address,
     pub up: bool,
     pub draining: bool,
+    /// Why it is given no load, if it is sick.
+    pub verdict: Option<Verdict>,
     pub containers: Vec<ContainerReport>,
     pub acknowledgements: Latencies,
 }
@@ -43,6 +46,8 @@ pub struct LogServerStatus {
     pub machine: Machine,
     pub address: Address,
     pub draining: bool,
+    /// Why logs avoid it, if it is sick.
+    pub verdict: Option<Verdict>,
     /// `None` if it did not answer.
     pub room: Option<Room>,
 }

@@ -1,0 +1,122 @@
+//! Watches a few other hosts and long-term storage, and tells controllers how promptly they and the log servers answer.
+//!
+//! The hosts form a ring, in the order of their names, and each probes those that follow it. So every host has the
+//! same number of observers, and the cost for each host does not grow with the cluster.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_model::{Address, NodeName};
+use anabranch_platform::{Env, Task};
+use anabranch_wire::calls::health::{Component, Observe, PROBE_PADDING, Probe};
+use anabranch_wire::calls::orders::Assignment;
+use anabranch_wire::links::{Links, SAMPLE_INTERVAL};
+use anabranch_wire::rpc::{Inbound, Peer, PeerSettings};
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::badge::Badged;
+use crate::host::Host;
+
+/// The fewest that can outvote one which is itself at fault.
+const OBSERVERS: usize = 3;
+/// A wait is put down to work if either end was on its CPU for more than this share of the time since the last answer.
+const BUSY_SHARE: f64 = 2.0 / 3.0;
+/// Each look at long-term storage may be charged for.
+const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(crate) struct Probes {
+    env: Env,
+    links: Links,
+    settings: PeerSettings,
+    hosts: Mutex<BTreeMap<(NodeName, Address), Task<Infallible>>>,
+}
+
+impl Probes {
+    pub fn new(env: &Env, links: Links, settings: PeerSettings) -> Self {
+        Self { env: env.clone(), links, settings, hosts: Mutex::default() }
+    }
+
+    /// Sick hosts are probed too, so that they can prove themselves, but do not count as observers.
+    pub fn follow_ring(&self, own: &NodeName, hosts: &[Assignment]) {
+        let mut ring = hosts.split(|host| host.host == *own);
+        let (before, after) = (ring.next().unwrap_or_default(), ring.next());
+        let following = after.into_iter().flat_map(|after| after.iter().chain(before));
+        let watched = following.scan(0, |well, host| {
+            let is_watched = *well < OBSERVERS;
+            *well += usize::from(!host.is_sick);
+            is_watched.then(|| (host.host.clone(), host.address.clone()))
+        });
+        let probes = &mut *self.hosts.lock();
+        let mut former = std::mem::take(probes);
+        for key @ (name, address) in &Vec::from_iter(watched) {
+            let start = || self.env.spawn(self.probe(Component::Host(name.clone()), address.clone()));
+            probes.insert(key.clone(), former.remove(key).unwrap_or_else(start));
+        }
+        former.into_keys().for_each(|(name, _)| self.links.forget(&Component::Host(name)));
+    }
+
+    fn probe(&self, subject: Component, address: Address) -> impl Future<Output = Infallible> + use<> {
+        let (env, links, peer) =
+            (self.env.clone(), self.links.clone(), Peer::new(&self.env, address, self.settings));
+        async move {
+            let mut last = None;
+            loop {
+                if let Some(sample) = links.sample(&subject) {
+                    match peer.call_with(&Probe, &[Bytes::from_static(&PROBE_PADDING)]).await {
+                        Ok((reply, _)) => {
+                            let (now, cpu_times) = (env.now(), [reply.cpu_time, env.cpu_time()]);
+                            // The first answer has waited for a connection.
+                            sample.finish(last.replace((now, cpu_times)).is_none_or(|(then, before)| {
+                                let busy = (now - then).mul_f64(BUSY_SHARE);
+                                cpu_times.into_iter().zip(before).any(|(used, before)| used > before + busy)
+                            }));
+                        }
+                        Err(_) => sample.fail(),
+                    }
+                }
+                env.sleep(SAMPLE_INTERVAL).await;
+            }
+        }
+    }
+
+    pub async fn probe_storage(&self, storage: &Badged) -> Infallible {
+        loop {
+            if let Some(sample) = self.links.sample(&Component::Storage) {
+                match self.env.timeout(STORAGE_PROBE_INTERVAL, storage.read_badge()).await {
+                    Some(Ok(())) => sample.finish(true),
+                    Some(Err(_)) | None => sample.fail(),
+                }
+            }
+            self.env.sleep(STORAGE_PROBE_INTERVAL).await;
+        }
+    }
+}
+
+impl Host {
+    pub async fn report_links(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Observe>) {
+        let Probes { env, links, .. } = &self.probes;
+        let _leader_probe = request.probe_leader.then(|| env.spawn(self.clone().probe_leader()));
+        while responder.ready().await {
+            if let Err(error) = responder.push(&links.report(), &[]) {
+                return responder.fail(&error);
+            }
+            let pause = SAMPLE_INTERVAL / 2;
+            env.sleep(pause).await;
+            env.timeout(request.interval.saturating_sub(pause), links.overdue()).await;
+        }
+    }
+
+    /// Several of these share one link, and so cost no more probes than one.
+    async fn probe_leader(self: Arc<Self>) {
+        let mut leaders = self.forwarder.watch_leader();
+        loop {
+            let leader = leaders.borrow_and_update().as_ref().map(|leader| leader.address().clone());
+            let _probe =
+                leader.map(|it| self.env.spawn(self.probes.probe(Component::Controller(it.clone()), it)));
+            leaders.changed().await.expect("the host keeps its forwarder");
+        }
+    }
+}

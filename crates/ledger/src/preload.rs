@@ -1,0 +1,96 @@
+//! Replays a log that still has another owner, so that taking it over is only a fence and a short tail.
+//!
+//! It applies only entries that are known to have been acknowledged, because a takeover may end the ledger before any
+//! other. It writes nothing, so the owner is not disturbed.
+
+use std::ops::Range;
+
+use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
+use anabranch_registry::records::{Ledger, LogRecord};
+use anabranch_wire::calls::health::Component;
+use anabranch_wire::calls::log_server::{GetAcknowledged, Parts};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::read::LedgerRead;
+use crate::replay::Replay;
+use crate::settings::quorum;
+use crate::{LogClient, Machine, Stopped, heads};
+
+/// Give it to [`crate::Replicated::recover_from`]. An empty one saves nothing, and does no harm.
+pub struct Preload<M> {
+    /// With the owner that wrote its last entry.
+    progress: Option<(Replay<M>, OwnerEpoch)>,
+}
+
+impl<M> Default for Preload<M> {
+    fn default() -> Self {
+        Self { progress: None }
+    }
+}
+
+impl<M: Machine> Preload<M> {
+    /// Replays what has been acknowledged by now. It may be dropped at any point, and called again.
+    ///
+    /// Success also shows that this process reaches all that a takeover needs: the registry and a quorum of servers.
+    pub async fn catch_up(&mut self, client: &LogClient, log: LogId) -> Result<(), Stopped> {
+        let Some(found) = client.registry.get::<LogRecord>(&log).await? else { return Ok(()) };
+        let record = &found.value;
+        let Some(open) = record.ledgers.last() else { return Ok(()) };
+        let (acknowledged, prompt) = ask_quorum(client, log, open).await?;
+        let end = acknowledged.max(open.first).max(record.checkpoint);
+        let read = |unread: Range<Lsn>| {
+            let (ledger, entries) = record.first_ledger_of(unread);
+            let mut servers = Vec::from_iter(ledger.servers().cloned());
+            servers.sort_by_key(|server| (!prompt.contains(server), client.is_avoided(server)));
+            let source = LedgerRead { client, log, ledger: ledger.number, servers };
+            async move { Ok(source.read(entries, Parts::Heads, u64::MAX).await?) }
+        };
+        let resumed = self.take_if_part_of(record);
+        let progress = &mut self.progress;
+        let start = progress
+            .insert(resumed.unwrap_or((Replay::from_checkpoint(record.checkpoint), OwnerEpoch(0))))
+            .0
+            .next;
+        let replayed = heads::for_each(start..end, read, |entry| {
+            let (mut replay, _) = progress.take().expect("only an error empties it");
+            replay.add(&client.env, &entry)?;
+            *progress = Some((replay, writer_of(record, entry.info.lsn)));
+            Ok(())
+        });
+        replayed.await
+    }
+
+    /// What has been replayed, if the log as `record` has it goes on from there.
+    ///
+    /// It does not if it has been truncated beyond that, or if a takeover has had to give up acknowledged entries.
+    pub(crate) fn take_if_part_of(&mut self, record: &LogRecord) -> Option<(Replay<M>, OwnerEpoch)> {
+        self.progress.take().filter(|(replay, writer)| {
+            replay.next > record.start && writer_of(record, Lsn(replay.next.0 - 1)) == *writer
+        })
+    }
+}
+
+fn writer_of(record: &LogRecord, lsn: Lsn) -> OwnerEpoch {
+    record.first_ledger_of(lsn..lsn.next()).0.number.owner()
+}
+
+/// How far the first quorum of members to answer has been told that `ledger` is acknowledged, and who they are.
+async fn ask_quorum(client: &LogClient, log: LogId, ledger: &Ledger) -> Result<(Lsn, Vec<NodeName>)> {
+    let ask = async |server: &NodeName| {
+        let (sent, request) = (client.env.now(), GetAcknowledged { log, ledger: ledger.number });
+        let answer = client.prompt_peer(server)?.call(&request).await;
+        client.links.record(&Component::LogServer(server.clone()), sent, answer.is_ok());
+        Ok::<_, Error>((answer?, server.clone()))
+    };
+    let mut answers = FuturesUnordered::from_iter(ledger.members.iter().map(|member| ask(&member.server)));
+    let (mut acknowledged, mut servers) = (Lsn(0), Vec::new());
+    while servers.len() < quorum(ledger.copies) {
+        let too_few = || Error::Unavailable(format!("too few of the servers of log {log} answer"));
+        if let Ok((lsn, server)) = answers.next().await.ok_or_else(too_few)? {
+            acknowledged = acknowledged.max(lsn);
+            servers.push(server);
+        }
+    }
+    Ok((acknowledged, servers))
+}

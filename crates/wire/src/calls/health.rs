@@ -1,0 +1,132 @@
+//! How nodes watch each other, and what the controller concludes from it.
+
+use std::fmt;
+use std::time::Duration;
+
+use anabranch_model::{Address, NodeName};
+use serde::{Deserialize, Serialize};
+
+crate::service! {
+    HealthCall = 9 {
+        1: Probe -> ProbeReply,
+        2: Observe -> Vec<LinkReport>,
+    }
+}
+
+/// The body of a probe and of its reply. It fills a packet, since a network may drop only the large ones.
+pub static PROBE_PADDING: [u8; 2048] = [0; 2048];
+
+/// Asks a host or a controller for a reply at once, ahead of its backlog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ProbeReply {
+    /// What the thread that replies has used so far. It tells a node that is working from one that is starved.
+    pub cpu_time: Duration,
+}
+
+/// A stream of a host's reports on all its links: one every `interval`, and more while any link is overdue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Observe {
+    pub interval: Duration,
+    /// Has the host probe the controller that leads, too, for as long as the stream lasts.
+    pub probe_leader: bool,
+}
+
+/// One end of a link.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Component {
+    Host(NodeName),
+    LogServer(NodeName),
+    Controller(Address),
+    Storage,
+}
+
+/// Links of one kind carry the same calls, so their delays can be compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkKind {
+    Probes,
+    Appends,
+    Storage,
+}
+
+impl Component {
+    /// Of the links that lead to it.
+    pub fn link_kind(&self) -> LinkKind {
+        match self {
+            Self::Host(_) | Self::Controller(_) => LinkKind::Probes,
+            Self::LogServer(_) => LinkKind::Appends,
+            Self::Storage => LinkKind::Storage,
+        }
+    }
+}
+
+impl fmt::Display for Component {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Host(name) => write!(f, "host {name}"),
+            Self::LogServer(name) => write!(f, "log server {name}"),
+            Self::Controller(address) => write!(f, "the controller at {address}"),
+            Self::Storage => f.write_str("long-term storage"),
+        }
+    }
+}
+
+/// How promptly `subject` answers the node that reports this, which is the link's *observer*.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkReport {
+    pub subject: Component,
+    /// How many calls have been timed since the link came into use, and how long they took in all.
+    pub samples: u64,
+    pub waited: Duration,
+    /// How long ago the oldest call that has no answer was sent, and the latest that has one.
+    pub unanswered_age: Option<Duration>,
+    pub answered_age: Option<Duration>,
+}
+
+impl LinkReport {
+    /// How much later than its unanswered call one was sent, over another of `links`, that has been answered.
+    ///
+    /// This measures silence by the observer's other links and not by its clock, so its own pauses accuse no one.
+    pub fn overdue<'a>(&self, links: impl IntoIterator<Item = &'a Self>) -> Duration {
+        let Some(unanswered_age) = self.unanswered_age else { return Duration::ZERO };
+        let is_comparable =
+            |it: &&Self| it.subject != self.subject && it.subject.link_kind() == self.subject.link_kind();
+        let latest = links.into_iter().filter(is_comparable).filter_map(|it| it.answered_age).min();
+        latest.map_or(Duration::ZERO, |answered_age| unanswered_age.saturating_sub(answered_age))
+    }
+}
+
+/// Why a node is given no load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Silent,
+    /// With the delay that its observers have typically complained of, and what is usual in the cluster.
+    Slow {
+        delay: Duration,
+        usual: Duration,
+    },
+    CutOffFromLogServers,
+    CutOffFromStorage,
+}
+
+impl Verdict {
+    /// Whether the node still does its work, though badly, so that a successor has time to prepare.
+    pub fn still_serves(self) -> bool {
+        matches!(self, Self::Slow { .. } | Self::CutOffFromStorage)
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Silent => f.write_str("it fell silent toward most of the nodes that watch it"),
+            Self::Slow { delay, usual } => {
+                write!(f, "its answers took {delay:.0?}, where {usual:.1?} is usual")
+            }
+            Self::CutOffFromLogServers => f.write_str("it could not reach log servers that others could"),
+            Self::CutOffFromStorage => f.write_str("it could not reach long-term storage while others could"),
+        }
+    }
+}

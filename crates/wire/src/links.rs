@@ -1,0 +1,155 @@
+//! A node's record of how promptly the others answer it, from which the controller judges their health.
+//!
+//! It only measures. One call at a time is timed on each link, so a busy link and a probed one weigh the same.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_platform::Env;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::calls::health::{Component, LinkReport, PROBE_PADDING, Probe, ProbeReply};
+use crate::rpc::Inbound;
+
+/// The pause between two timed calls on a link. It is the grain of failure detection, and sets its cost.
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// A link that has not been used for this long says nothing about the present.
+const FORGET_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+pub struct Links(Arc<Shared>);
+
+struct Shared {
+    env: Env,
+    links: Mutex<BTreeMap<Component, Link>>,
+    overdue: Notify,
+}
+
+struct Link {
+    samples: u64,
+    waited: Duration,
+    /// When the call that is being timed was sent.
+    in_flight: Option<Instant>,
+    /// When the first of the calls that have failed since the last answer was sent.
+    failed: Option<Instant>,
+    /// When the latest call that has been answered was sent.
+    answered: Option<Instant>,
+    next_sample: Instant,
+    last_used: Instant,
+}
+
+impl Link {
+    fn unanswered(&self) -> Option<Instant> {
+        self.failed.into_iter().chain(self.in_flight).min()
+    }
+}
+
+/// A call that is being timed. Dropping it says nothing of the subject.
+pub struct Sample {
+    links: Links,
+    subject: Component,
+    sent: Instant,
+}
+
+impl Links {
+    pub fn new(env: &Env) -> Self {
+        Self(Arc::new(Shared { env: env.clone(), links: Mutex::default(), overdue: Notify::new() }))
+    }
+
+    /// Begins to time a call that is sent now, if the link is due for that.
+    pub fn sample(&self, subject: &Component) -> Option<Sample> {
+        self.with_link(subject, |link, now| {
+            let is_due = link.in_flight.is_none() && now >= link.next_sample;
+            is_due.then(|| {
+                link.in_flight = Some(now);
+                Sample { links: self.clone(), subject: subject.clone(), sent: now }
+            })
+        })
+    }
+
+    /// Records only whether a call was answered.
+    pub fn record(&self, subject: &Component, sent: Instant, is_answered: bool) {
+        self.with_link(subject, |link, _| match is_answered {
+            true => (link.answered, link.failed) = (link.answered.max(Some(sent)), None),
+            false => link.failed = link.unanswered().into_iter().chain([sent]).min(),
+        });
+        let is_overtaken = |(other, link): (&Component, &Link)| {
+            other.link_kind() == subject.link_kind()
+                && link.unanswered().is_some_and(|since| since + SAMPLE_INTERVAL < sent)
+        };
+        if is_answered && self.0.links.lock().iter().any(is_overtaken) {
+            self.0.overdue.notify_waiters();
+        }
+    }
+
+    /// For a subject that is no longer watched. What was measured would otherwise be held against its next life.
+    pub fn forget(&self, subject: &Component) {
+        self.0.links.lock().remove(subject);
+    }
+
+    /// Waits until an answer shows that another link is overdue.
+    pub fn overdue(&self) -> impl Future<Output = ()> {
+        self.0.overdue.notified()
+    }
+
+    pub fn report(&self) -> Vec<LinkReport> {
+        let (mut links, now) = (self.0.links.lock(), self.0.env.now());
+        links.retain(|_, link| link.in_flight.is_some() || now < link.last_used + FORGET_AFTER);
+        let report = |(subject, link): (&Component, &Link)| LinkReport {
+            subject: subject.clone(),
+            samples: link.samples,
+            waited: link.waited,
+            unanswered_age: link.unanswered().map(|sent| now - sent),
+            answered_age: link.answered.map(|sent| now - sent),
+        };
+        links.iter().map(report).collect()
+    }
+
+    fn with_link<T>(&self, subject: &Component, change: impl FnOnce(&mut Link, Instant) -> T) -> T {
+        let (mut links, now) = (self.0.links.lock(), self.0.env.now());
+        let link = links.entry(subject.clone()).or_insert(Link {
+            samples: 0,
+            waited: Duration::ZERO,
+            in_flight: None,
+            failed: None,
+            answered: None,
+            next_sample: now,
+            last_used: now,
+        });
+        link.last_used = now;
+        change(link, now)
+    }
+}
+
+impl Sample {
+    /// The call has been answered. If the wait `is_excused`, as by throttling or by work, it counts as no delay.
+    pub fn finish(self, is_excused: bool) {
+        self.links.with_link(&self.subject, |link, now| {
+            link.samples += 1;
+            link.waited += if is_excused { Duration::ZERO } else { now - self.sent };
+            link.next_sample = now + SAMPLE_INTERVAL;
+        });
+        self.links.record(&self.subject, self.sent, true);
+    }
+
+    pub fn fail(self) {
+        self.links.record(&self.subject, self.sent, false);
+    }
+}
+
+impl Drop for Sample {
+    fn drop(&mut self) {
+        if let Some(link) = self.links.0.links.lock().get_mut(&self.subject) {
+            link.in_flight.take_if(|sent| *sent == self.sent);
+        }
+    }
+}
+
+/// A node that is replaced for being busy only makes the others busier, so the reply goes ahead of its backlog.
+pub fn answer_probe(env: &Env, Inbound { responder, .. }: Inbound<Probe>) {
+    responder.hasten();
+    responder.reply_with(&ProbeReply { cpu_time: env.cpu_time() }, &[Bytes::from_static(&PROBE_PADDING)]);
+}
