@@ -107,13 +107,11 @@ impl Sender {
     fn send(&mut self, bytes: &[u8], own_cluster: ClusterId) {
         let datagram = Datagram::decode(bytes).map(|(datagram, _)| datagram);
         println!("{datagram:?}");
-        let is_anonymous = |append: &Append| {
-            matches!(append.source, Source::Writer(Sequenced { writer: WriterId::Anonymous(_), .. }))
-        };
+        let is_a_writers = |append: &Append| matches!(append.source, Source::Writer(_));
         let answerable = match datagram {
             Ok(Datagram::Probe(id) | Datagram::Enquiry(id)) => Some(id),
             Ok(Datagram::Write { id, cluster, appends }) => {
-                (cluster == own_cluster && appends.iter().all(is_anonymous)).then_some(id)
+                (cluster == own_cluster && appends.iter().all(is_a_writers)).then_some(id)
             }
             _ => None,
         };

@@ -11,7 +11,7 @@ use anabranch_model::{Address, ClientId, ClusterId, OwnerEpoch, Result};
 use anabranch_platform::{Env, Mailbox, MailboxFor};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
 use anabranch_wire::datagram::{
-    Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, is_rejection, suits,
+    Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, are_named, is_rejection, suits,
 };
 use bytes::Bytes;
 use futures::StreamExt;
@@ -159,15 +159,15 @@ impl Host {
         datagrams.unanswered.lock().add(own_id, client);
         let (events, rights) = (Bytes::copy_from_slice(events), from.bearer.as_ref().map(Bearer::rights));
         let (env, datagrams, routes_version) = (self.env.clone(), datagrams.clone(), self.routes_version());
+        let (count, is_named) = (appends.len(), are_named(&appends));
         let deliver = move |written: Written| {
             datagrams.unanswered.lock().remove(own_id, client);
             record_latency(&env, &written, arrived);
-            if may_reject || !written.outcomes.iter().any(is_rejection) {
+            if may_reject || !written.outcomes.iter().any(|outcome| is_rejection(outcome, is_named)) {
                 let answer = Answer { id, cluster: datagrams.cluster, routes_version, written };
                 datagrams.send(&from, &Datagram::Answer(answer));
             }
         };
-        let count = appends.len();
         let write = move |host: &Arc<Self>, screened: Result<Vec<Append>>| match screened
             .and_then(|appends| with_their_events(appends, events))
         {

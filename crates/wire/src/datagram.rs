@@ -11,12 +11,12 @@
 //!
 //! The network may deliver a copy twice, and at any time. Marks make that harmless, given three rules:
 //!
-//! - Only anonymous writers use datagrams. A named writer replays its events after a restart, so the last rule would not
-//!   cover all their copies.
-//! - An append that failed counts as unknown, unless it was refused for good. A later copy may succeed. "Denied" and
-//!   "invalid" count as unknown too, since they can depend on which host is asked, and when.
-//! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and "stale" or a refusal is believed only if it
-//!   comes in half that time. So neither is ever believed of an event that an earlier copy has stored.
+//! - A named writer's append is stored only under an entry of exactly its generation, which only a connection can make.
+//!   So no copy brings back a writer that has been forgotten.
+//! - An append that failed counts as unknown, unless it was refused for good. A later copy may succeed. So do "denied",
+//!   "invalid" and a quota, which can depend on when they are asked for.
+//! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and a [rejection](is_rejection) is believed only
+//!   if it comes in half that time. So none is ever believed of an event that an earlier copy has stored.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ use anabranch_model::{Checksum, ClusterId, Error, Result, WriterId, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::calls::events::{Append, Outcome, Sequenced, Source, Written};
+use crate::calls::events::{Append, Mark, Outcome, Sequenced, Source, Written};
 
 /// What nearly every network carries in one piece.
 pub const MAX_DATAGRAM_BYTES: usize = 1400;
@@ -63,22 +63,31 @@ pub struct Answer {
 
 /// Whether an append may go by datagram. One that follows another in flight may not, since it might overtake.
 pub fn suits(append: &Append) -> bool {
-    matches!(append.source, Source::Writer(Sequenced { writer: WriterId::Anonymous(_), previous, .. }) if previous.0 == 0)
+    matches!(append.source, Source::Writer(Sequenced { previous, .. }) if previous.0 == 0)
+}
+
+/// Whether any is a named writer's.
+pub fn are_named(appends: &[Append]) -> bool {
+    appends
+        .iter()
+        .any(|it| matches!(it.source, Source::Writer(Sequenced { writer: WriterId::Named(..), .. })))
 }
 
 /// Whether an outcome holds for every copy of its datagram. If not, it counts as unknown.
-pub fn is_reliable(outcome: &Outcome, took: Duration) -> bool {
-    match is_rejection(outcome) {
+pub fn is_reliable(outcome: &Outcome, is_named: bool, took: Duration) -> bool {
+    match is_rejection(outcome, is_named) {
         true => took < REPEATS_IGNORED_FOR / 2,
         false => !matches!(outcome, Outcome::Failed(_)),
     }
 }
 
-/// Whether it says that no later copy will be stored, and nothing of earlier ones.
-pub fn is_rejection(outcome: &Outcome) -> bool {
+/// Whether it says that no later copy will be stored, and nothing of earlier ones. A named writer that is told
+/// "stored already" counts its event as skipped, which would be false if an earlier copy had stored it.
+pub fn is_rejection(outcome: &Outcome, is_named: bool) -> bool {
     match outcome {
-        Outcome::Failed(Error::Denied(_) | Error::Invalid(_)) => false,
+        Outcome::Failed(Error::Denied(_) | Error::Invalid(_) | Error::OverQuota { .. }) => false,
         Outcome::Failed(error) => error.is_refusal(),
+        Outcome::Mark(Mark { stored, .. }) => is_named && !stored,
         other => *other == Outcome::Stale,
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, Error, Result};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
-use anabranch_wire::datagram::{Answer, Datagram, MAX_DATAGRAM_BYTES, is_reliable, suits};
+use anabranch_wire::datagram::{Answer, Datagram, MAX_DATAGRAM_BYTES, are_named, is_reliable, suits};
 use bytes::Bytes;
 
 use super::Hosts;
@@ -60,14 +60,14 @@ impl Hosts {
         let datagram = self.post.encryption.fits(&datagram).then_some(datagram)?;
         // A client that sends many datagrams has larger writes too, and those are worth a socket to the owner.
         state.routing.is_heavy_with(container, bytes, now);
-        let hosts = self.clone();
+        let (hosts, is_named) = (self.clone(), are_named(appends));
         Some(async move {
             let Some(answer) = hosts.exchange(&datagram, expected).await else {
                 hosts.env.count("datagram_unanswered");
                 hosts.state.lock().shortcuts.note_silence(&owner, now, hosts.env.now());
                 return Err(Error::Interrupted(format!("{owner} did not answer a datagram")));
             };
-            Ok(hosts.accept(&owner, answer, now))
+            Ok(hosts.accept(&owner, answer, is_named, now))
         })
     }
 
@@ -128,10 +128,12 @@ impl Hosts {
         self.settings.patience / WAITS_PER_PATIENCE
     }
 
-    fn accept(self: &Arc<Self>, owner: &Address, answer: Answer, sent: Instant) -> Written {
+    fn accept(self: &Arc<Self>, owner: &Address, answer: Answer, is_named: bool, sent: Instant) -> Written {
         let (Answer { routes_version, mut written, .. }, now) = (answer, self.env.now());
         let mut has_failed = false;
-        for outcome in written.outcomes.iter_mut().filter(|outcome| !is_reliable(outcome, now - sent)) {
+        for outcome in
+            written.outcomes.iter_mut().filter(|outcome| !is_reliable(outcome, is_named, now - sent))
+        {
             *outcome = Outcome::Failed(Error::Interrupted(format!("{owner} turned a datagram down")));
             has_failed = true;
         }

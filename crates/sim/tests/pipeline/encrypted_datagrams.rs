@@ -6,7 +6,7 @@ use anabranch_client::{Client, ReadOptions, Settings, Stream};
 use anabranch_model::{Address, Error, ErrorKind, Event, Resource, Right, Segment, Timestamp};
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::{TicketHolder, Tuning};
-use anabranch_wire::calls::events::Outcome;
+use anabranch_wire::calls::events::{Outcome, Source};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId};
 use anabranch_world::World;
 use bytes::BytesMut;
@@ -287,6 +287,28 @@ fn a_ticket_writes_only_where_its_token_may_and_a_writer_without_the_right_is_al
             let answer = stream.writer().write("key", "denied").await.unwrap().await;
             assert!(matches!(answer, Err(Error::Denied(_))), "{answer:?}");
         }
+    });
+}
+
+#[test]
+fn a_write_that_is_invalid_by_datagram_is_tried_by_a_connection_and_ends() {
+    let mut tuning = Tuning::default();
+    tuning.host.marks_for = SECOND;
+    run(tuning, async |scene| {
+        let stream = scene.real_client("payments").await;
+        scene.trickle(&stream, 10).await;
+        let event = Event::encode(&mut BytesMut::new(), b"key", b"", Timestamp(1)).unwrap().encoded().clone();
+        let mut write = scene.holder.write(scene.segment, &event);
+        let Datagram::Write { appends, .. } = &mut write else { unreachable!() };
+        let Source::Writer(sequenced) = &mut appends[0].source else { unreachable!() };
+        // Once this mark has expired, the token has no stamp left.
+        sequenced.newest_stamp = Timestamp(u64::MAX);
+        let packet = scene.holder.encrypt(&scene.owner, &write.encode(&[event]).unwrap());
+        scene.outcome(&packet).await;
+        scene.rig.world.sleep(30 * SECOND).await;
+        let ack = stream.writer().write("key", "invalid").await.unwrap();
+        let error = scene.holder.env.timeout(2 * SECOND, ack).await.expect("it ends").unwrap_err();
+        assert!(error.kind() == ErrorKind::Unknown && error.to_string().contains("last stamp"), "{error}");
     });
 }
 

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Client, ReadOptions, Settings, Stream};
-use anabranch_model::{Address, ErrorKind, Result, Sequence};
+use anabranch_client::{Client, ReadOptions, Settings, Stream, WriteCounts};
+use anabranch_model::{Address, ErrorKind, KeyHash, Result, Sequence};
 use anabranch_platform::{Env, MailboxFor};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::datagram::{Datagram, DatagramId};
 use anabranch_world::{Node, World};
+use futures::future::try_join_all;
 
 use crate::rig::{Rig, SECOND};
 
@@ -148,5 +149,79 @@ fn no_copy_brings_back_an_event_of_a_named_writer_that_has_been_forgotten() {
         world.release_copies();
         world.sleep(SECOND).await;
         assert_eq!(terminal.stored().await, FIRST_EVENTS + 1);
+    });
+}
+
+#[test]
+fn a_named_writers_datagram_is_not_stored_again_under_the_names_next_use() {
+    World::run(0, async |world| {
+        let terminal = Terminal::start(&world, Settings::default()).await;
+        let mut writer = terminal.stream.named_writer("till").await.unwrap();
+        writer.write(Sequence(1), "key", "once").await.unwrap().await.unwrap();
+        terminal.stream.forget_writer("till").await.unwrap();
+        let mut next = terminal.stream.named_writer("till").await.unwrap();
+        world.sleep(60 * SECOND).await;
+        assert_eq!(world.release_copies(), 1);
+        world.sleep(SECOND).await;
+        assert_eq!(terminal.stored().await, FIRST_EVENTS + 1);
+        next.write(Sequence(1), "key", "another").await.unwrap().await.unwrap();
+        assert_eq!(terminal.stored().await, FIRST_EVENTS + 2);
+    });
+}
+
+#[test]
+fn a_named_writer_does_not_count_its_event_as_skipped_because_a_copy_finds_it_stored() {
+    for (delay_ms, restarts) in [100, 300, 900, 2500].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
+        World::run(0, async |world| {
+            let terminal =
+                Terminal::start(&world, Settings { patience: GREAT_PATIENCE, ..Settings::default() }).await;
+            let mut writer = terminal.stream.named_writer("till").await.unwrap();
+            let host = terminal.rig.deployment.hosts().swap_remove(0);
+            world.cut_one_way(&host.node, &terminal.node);
+            let ack = writer.write(Sequence(1), "key", "once").await.unwrap();
+            world.sleep(80 * MILLISECOND).await;
+            world.heal();
+            if restarts {
+                host.crash();
+                host.start();
+            }
+            world.sleep(delay_ms * MILLISECOND).await;
+            assert!(world.release_copies() > 0);
+            ack.await.unwrap();
+            assert_eq!(writer.counts(), WriteCounts { stored: 1, skipped: 0 }, "{delay_ms} ms, {restarts}");
+        });
+    }
+}
+
+#[test]
+fn a_named_writer_counts_what_another_process_has_just_stored_as_skipped() {
+    World::run(0, async |world| {
+        let terminal = Terminal::start(&world, Settings::default()).await;
+        let mut writer = terminal.stream.named_writer("till").await.unwrap();
+        let mut other = terminal.rig.stream.named_writer("till").await.unwrap();
+        other.write(Sequence(1), "key", "once").await.unwrap().await.unwrap();
+        writer.write(Sequence(1), "key", "once").await.unwrap().await.unwrap();
+        assert_eq!((writer.counts(), world.release_copies()), (WriteCounts { stored: 0, skipped: 1 }, 1));
+    });
+}
+
+/// A writer whose marks are in many segments counts as several. Once some are acknowledged there is room again.
+#[test]
+fn a_named_writers_datagram_that_finds_no_room_is_not_refused_since_a_copy_may_find_some() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        tuning.host.max_writers = 1;
+        let rig = Rig::start(&world, tuning, 64).await;
+        rig.write(1, 0).await.unwrap();
+        let mut writer = rig.stream.named_writer("till").await.unwrap();
+        world.sleep(SECOND).await;
+        let (segments, mut acks) = (rig.segments().await, Vec::new());
+        for (number, segment) in (1..=10).zip(segments) {
+            let key =
+                (0..).map(u32::to_le_bytes).find(|key| segment.range.contains(KeyHash::of(key))).unwrap();
+            acks.push(writer.write(Sequence(number), key, "event").await.unwrap());
+        }
+        try_join_all(acks).await.unwrap();
+        assert!(world.count("client_append_failed") > 0);
     });
 }
