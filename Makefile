@@ -1,4 +1,4 @@
-.PHONY: build build-kafka demo test test-python audit soak mutants fuzz lint tools bench-commit bench-log bench-python bench-restart bench-takeover
+.PHONY: build build-kafka demo test test-python audit soak mutants fuzz lint tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -63,16 +63,22 @@ bench-log:
 	@scripts/require fio
 	cargo bench --locked -p anabranch-cli --bench log
 
+# How soon five partial failures of the network heal. It fails over 3 s, or 10 s for storage. It needs root.
+bench-partial:
+	@scripts/require etcd ip nft
+	cargo bench --locked -p anabranch-cli --bench partial
+
 # One Python process writing 1 KB events, against confluent-kafka. Allow 15 GB under TMPDIR. BENCH may give flags.
 bench-python: build-kafka
 	@python/tools/install release
 	PYTHONPATH=python/tools $(VENV)/python -u python/bench/writers.py $(BENCH)
 
-# The longest stall in a rolling restart, and in draining and removing a host and a log server. It fails at 1 s.
+# The longest stall in a rolling restart, in draining and removing nodes, and at a host's return, with no backlog and with 2 GB.
+# It fails over 50 ms. It takes 7 GB under TMPDIR.
 bench-restart:
 	cargo bench --locked -p anabranch-cli --bench restart
 
-# What a host's failure costs. PARTS may name some of: stalls history writers. It takes 25 GB under TMPDIR.
+# What a host's failure costs. PARTS may name some of: stalls history writers starved. It takes 25 GB under TMPDIR.
 bench-takeover:
 	cargo bench --locked -p anabranch-cli --bench takeover -- $(PARTS)
 

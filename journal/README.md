@@ -79,6 +79,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 
 - [simulator](simulator.md): whole clusters from one seed, and what they found.
 - [real-faults](real-faults.md): what real processes showed that the simulator cannot.
+- [partial-failure-tests](partial-failure-tests.md): requiring that a fault heals while it lasts, and dropping real packets between two nodes.
 - [power-loss](power-loss.md): cutting the power, with unsynced writes really dropped.
 - [other-workloads](other-workloads.md): what the keys and faults that the published workloads leave unused turned up.
 - [audit](audit.md): an independent check, written from the public documents.

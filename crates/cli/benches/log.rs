@@ -92,6 +92,7 @@ fn start_nodes(folder: &Path) -> Result<(Vec<Node>, Vec<Port>)> {
         registry: ports[0].address().to_string(),
         long_term: String::new(),
         flags: Flags::from([(Role::LogServer, vec![format!("--budget={}", 4 * ROUND_BYTES)])]),
+        port_as_group: false,
     };
     let mut nodes = Vec::new();
     for (index, port) in ports.iter().enumerate() {

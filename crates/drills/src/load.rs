@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anabranch_client::{Ack, ReadOptions, StoredEvent, Stream};
+use anabranch_client::{Ack, Client, ReadOptions, StoredEvent, Stream};
 use anabranch_platform::{Env, Task};
 use anabranch_processes::wait_for;
 use anyhow::{Context, Result, bail, ensure};
@@ -15,6 +15,8 @@ use tokio::sync::mpsc;
 use crate::Site;
 
 const KEYS_PER_WRITER: u64 = 2;
+/// Longer than any test, so that every transaction commits.
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy)]
 pub struct Shape {
@@ -44,8 +46,7 @@ pub struct Load {
     stream: Stream,
     shape: Shape,
     tally: Arc<Tally>,
-    writing: Task<Result<()>>,
-    awaiting: Task<Result<()>>,
+    tasks: Vec<Task<Result<()>>>,
 }
 
 #[derive(Default)]
@@ -66,7 +67,23 @@ impl Load {
         let (env, tally) = (&site.env, Arc::<Tally>::default());
         let writing = env.spawn(write(env.clone(), stream.clone(), shape, tally.clone(), sender));
         let awaiting = env.spawn(await_acks(env.clone(), tally.clone(), acks));
-        Self { stream: stream.clone(), shape, tally, writing, awaiting }
+        Self { stream: stream.clone(), shape, tally, tasks: vec![awaiting, writing] }
+    }
+
+    /// As [`Load::start`], but in one transaction after another, each with one event for every key. An event counts as
+    /// acknowledged once it is committed.
+    pub fn start_committing(site: &Site, stream: &Stream, shape: Shape) -> Self {
+        let tally = Arc::<Tally>::default();
+        let (work, ending) = (
+            commit(site.env.clone(), site.client.clone(), stream.clone(), shape, tally.clone()),
+            tally.clone(),
+        );
+        let committing = site.env.spawn(async move {
+            let outcome = work.await.inspect_err(|error| eprintln!("a transaction has failed: {error}"));
+            ending.has_ended.store(true, Relaxed);
+            outcome
+        });
+        Self { stream: stream.clone(), shape, tally, tasks: vec![committing] }
     }
 
     pub fn acknowledged(&self) -> u64 {
@@ -103,8 +120,7 @@ impl Load {
     /// Stops writing, and waits until all is acknowledged.
     pub fn stop(self, site: &Site) -> Result<Written> {
         self.wind_down();
-        site.run(self.awaiting)?;
-        site.run(self.writing)?;
+        self.tasks.into_iter().try_for_each(|task| site.run(task))?;
         let events = self.tally.acknowledged.load(Relaxed);
         Ok(Written { stream: self.stream.name().to_string(), shape: self.shape, events })
     }
@@ -133,6 +149,27 @@ async fn write(
         };
         tally.accepted.fetch_add(1, Relaxed);
         acks.send((began, ack)).ok().context("an event has failed")?;
+    }
+    Ok(())
+}
+
+async fn commit(env: Env, client: Client, stream: Stream, shape: Shape, tally: Arc<Tally>) -> Result<()> {
+    let (keys, mut payload) = (shape.writers * KEYS_PER_WRITER, vec![0; shape.payload_bytes]);
+    for first in (0..shape.events).step_by(keys as usize).take_while(|_| !tally.stop.load(Relaxed)) {
+        let (began, end) = (env.now(), shape.events.min(first + keys));
+        tally.accepted.store(end, Relaxed);
+        let mut transaction = client.begin(TRANSACTION_TIMEOUT).await?;
+        for number in first..end {
+            Shape::fill(number, &mut payload);
+            transaction.write(&stream, shape.key(number), &payload).await?;
+        }
+        transaction.commit().await?;
+        tally.longest_wait_us.fetch_max((env.now() - began).as_micros() as u64, Relaxed);
+        tally.acknowledged.store(end, Relaxed);
+        env.sleep_until(
+            began + shape.events_per_s.map_or(Duration::ZERO, |rate| Duration::from_secs(keys) / rate),
+        )
+        .await;
     }
     Ok(())
 }

@@ -73,6 +73,11 @@ impl Site {
         )
     }
 
+    /// Grows by one whenever any log gets a new owner, the controller's included.
+    pub fn takeovers(&self) -> Result<u64> {
+        Ok(self.wait_until("a status", |_| true)?.logs.iter().map(|log| log.epoch.0).sum())
+    }
+
     /// The files of containers' long-term objects, with their sizes.
     pub fn objects(&self) -> Result<Vec<(PathBuf, u64)>> {
         let mut objects = Vec::new();

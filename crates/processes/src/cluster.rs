@@ -34,6 +34,8 @@ pub struct Plan {
     /// Makes every node serve HTTP: the first of a role where this says, and all others on free ports.
     pub http: Option<BTreeMap<Role, Address>>,
     pub flags: Flags,
+    /// As in [`Launcher`].
+    pub port_as_group: bool,
 }
 
 impl Plan {
@@ -50,6 +52,7 @@ impl Plan {
             first_hosts: Vec::new(),
             http: None,
             flags: Flags::new(),
+            port_as_group: false,
         }
     }
 
@@ -80,6 +83,7 @@ impl Plan {
             registry: etcd.as_ref().map_or_else(|| of(Role::Registry), Etcd::location),
             long_term: self.long_term.unwrap_or_else(|| format!("file-store://{}", of(Role::FileStore))),
             flags: self.flags,
+            port_as_group: self.port_as_group,
         };
         let mut nodes = Vec::new();
         for wave in places.chunk_by(|(a, ..), (b, ..)| a == b) {

@@ -58,6 +58,8 @@ pub struct Launcher {
     /// As for `--long-term`.
     pub long_term: String,
     pub flags: Flags,
+    /// Gives each node its port as its group id, so that a firewall can tell whose packet is whose. It takes root.
+    pub port_as_group: bool,
 }
 
 impl Launcher {
@@ -98,10 +100,17 @@ impl Launcher {
         }
         command.args(http.iter().map(|http| format!("--http={http}")));
         command.args(self.flags.get(&role).into_iter().flatten());
+        if self.port_as_group {
+            command.gid(port_of(&address).into());
+        }
         // In a group of its own, so that Ctrl-C reaches only whoever started it.
         command.process_group(0).stderr(File::options().create(true).append(true).open(&log)?);
         Ok(Node { role, index, name, address, http, folder, log, process: Process::start_node(command)? })
     }
+}
+
+fn port_of(address: &Address) -> u16 {
+    address.as_str().rsplit(':').next().and_then(|port| port.parse().ok()).expect("an address has a port")
 }
 
 /// Killed when dropped. Its files stay.
@@ -121,6 +130,10 @@ pub struct Node {
 }
 
 impl Node {
+    pub fn port(&self) -> u16 {
+        port_of(&self.address)
+    }
+
     /// Call it once after [`Launcher::start`], or after [`Process::restart`].
     pub fn wait_until_serving(&mut self) -> Result<()> {
         let listening = self.process.listening().map(drop);

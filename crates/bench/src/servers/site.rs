@@ -109,6 +109,7 @@ impl Site {
             },
             long_term: format!("file-store://{}", list(&machines.all(place(Role::FileStore))?)),
             flags,
+            port_as_group: false,
         };
         let start = |role| launcher.start(role, index, machines.all(place(role))?.swap_remove(index));
         let mut nodes = roles.into_iter().map(start).collect::<Result<Vec<_>>>()?;

@@ -3,6 +3,7 @@
 mod handover;
 mod objects;
 mod outbox;
+mod partial_failures;
 mod shared_folder;
 mod stale_registry;
 mod throttling;

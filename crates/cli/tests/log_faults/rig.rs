@@ -61,6 +61,7 @@ impl Rig {
                 Role::LogServer,
                 vec!["--budget=2GB".into(), "--journal-file-size=4MiB".into()],
             )]),
+            port_as_group: false,
         };
         let ports = (0..copies).map(|_| Port::reserve()).collect::<Result<Vec<_>>>()?;
         let servers = (0..copies).map(|index| launcher.start(Role::LogServer, index, ports[index].address()));
