@@ -1,7 +1,10 @@
 //! What a host's failure costs, and whether that grows with backlog or history: `make bench-takeover`.
 //!
 //! A stall is the longest that any event of a steady load waited for its acknowledgement. Every event is read back
-//! and checked. Name the parts to run (`stalls`, `history`, `writers`), or none for all. `history` takes 25 GB of disk.
+//! and checked. Name the parts to run (`stalls`, `history`, `writers`, `starved`), or none for all.
+//! `history` takes 25 GB of disk.
+
+mod starved;
 
 use std::time::Duration;
 
@@ -20,7 +23,8 @@ const STEADY: Shape =
     Shape { writers: 1000, payload_bytes: 1000, events_per_s: Some(2000), events: u64::MAX };
 
 type Part = (&'static str, fn() -> Result<()>);
-const PARTS: [Part; 3] = [("stalls", stalls), ("history", history), ("writers", short_lived_writers)];
+const PARTS: [Part; 4] =
+    [("stalls", stalls), ("history", history), ("writers", short_lived_writers), ("starved", starved::run)];
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
