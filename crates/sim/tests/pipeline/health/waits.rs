@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 pub enum Kind {
     /// The acknowledgement of a terminal that may use datagrams.
     Write,
-    /// The same, for one that has only connections, as in a secure cluster.
+    /// The same, for one that has only connections, as where UDP is blocked.
     WriteByConnection,
     /// From a write until a reader at the tail has the event.
     Read,
