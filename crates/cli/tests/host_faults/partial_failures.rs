@@ -19,6 +19,21 @@ fn require_healing(failure: PartialFailure) -> Result<()> {
 }
 
 #[test]
+fn commits_go_on_while_the_leader_reaches_no_host() -> Result<()> {
+    require_healing(PartialFailure::LeaderReachesNoHost)
+}
+
+#[test]
+fn writes_go_on_while_a_host_drops_large_packets() -> Result<()> {
+    require_healing(PartialFailure::HostDropsLargePackets)
+}
+
+#[test]
+fn a_host_that_alone_cannot_reach_storage_loses_its_container() -> Result<()> {
+    require_healing(PartialFailure::HostReachesNoStorage)
+}
+
+#[test]
 fn writes_go_on_while_a_host_reaches_no_log_server() -> Result<()> {
     require_healing(PartialFailure::HostReachesNoLogServer)
 }

@@ -5,5 +5,8 @@
 
 mod false_alarms;
 mod load;
+mod moves;
+mod partial_failures;
+mod slow_nodes;
 mod trial;
 mod waits;

@@ -1,0 +1,104 @@
+//! Failures that leave every node running, and reachable by some. Each heals by itself while it lasts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anabranch_world::{Impairment, Node};
+
+use super::load::LARGE_BYTES;
+use super::trial::{Trial, at_seeds};
+use crate::rig::SECOND;
+
+const HEALS_WITHIN: Duration = Duration::from_secs(3);
+const STORAGE_HEALS_WITHIN: Duration = Duration::from_secs(10);
+const LASTS: Duration = Duration::from_secs(20);
+/// A node has to stay well for some seconds before it gets load again.
+const WHOLE_WITHIN: Duration = Duration::from_secs(15);
+
+async fn require_healing(trial: &Trial, lasts: Duration) {
+    trial.world.sleep(lasts).await;
+    trial.require_no_stall(&trial.since(HEALS_WITHIN));
+    require_whole_once_mended(trial).await;
+}
+
+/// Ends the fault, and waits as `anabranch node wait` does.
+async fn require_whole_once_mended(trial: &Trial) {
+    trial.mend().await;
+    let (mended, mut pending) = (trial.world.elapsed(), Vec::new());
+    let whole = trial.rig.client.wait_until_whole(3, |it| pending = it.to_vec());
+    trial.rig.deployment.finish("a whole cluster", whole).await;
+    let took = trial.world.elapsed() - mended;
+    trial.require(took <= WHOLE_WITHIN, || format!("`node wait` took {took:.1?}, last for {pending:?}"));
+}
+
+/// Whether the victim's sending fails, and whether its receiving does. The seeds take turns.
+fn directions(trial: &Trial) -> (bool, bool) {
+    [(true, true), (true, false), (false, true)][trial.world.seed() as usize % 3]
+}
+
+fn cut_off(trial: &Trial, victim: &Node, role: &str) {
+    let (is_mute, is_deaf) = directions(trial);
+    for other in trial.all(role) {
+        is_mute.then(|| trial.world.cut_one_way(victim, &other));
+        is_deaf.then(|| trial.world.cut_one_way(&other, victim));
+    }
+}
+
+#[test]
+fn a_leader_that_reaches_everything_but_the_hosts_is_replaced() {
+    at_seeds(6, async |trial| {
+        cut_off(trial, &trial.rig.leader().await.node, "host");
+        require_healing(trial, LASTS).await;
+    });
+}
+
+#[test]
+fn load_leaves_a_host_that_drops_only_large_packets() {
+    at_seeds(6, async |trial| {
+        let (host, (is_mute, is_deaf)) = (trial.host(trial.victim()).node.clone(), directions(trial));
+        let narrow = Impairment { largest_packet_bytes: Some(LARGE_BYTES * 7 / 10), ..Impairment::default() };
+        is_mute.then(|| trial.impair_sending(&host, narrow));
+        trial
+            .world
+            .nodes()
+            .iter()
+            .filter(|_| is_deaf)
+            .for_each(|from| trial.world.impair(from, &host, narrow));
+        require_healing(trial, LASTS).await;
+    });
+}
+
+#[test]
+fn load_leaves_a_host_that_cannot_reach_the_log_servers() {
+    at_seeds(6, async |trial| {
+        cut_off(trial, &trial.host(trial.victim()).node, "log");
+        require_healing(trial, LASTS).await;
+    });
+}
+
+/// Writers would stall only once the log was full, so this looks at where the containers are, and at the backlog.
+#[test]
+fn load_leaves_a_host_that_alone_cannot_reach_long_term_storage() {
+    at_seeds(6, async |trial| {
+        let host = trial.host(trial.victim());
+        cut_off(trial, &host.node, "files");
+        trial.world.sleep(STORAGE_HEALS_WITHIN).await;
+        let (mut kept_at, mut backlogs) = (Vec::new(), BTreeMap::new());
+        for second in 0..LASTS.as_secs() {
+            for status in trial.status().await.hosts {
+                kept_at
+                    .extend((status.name == host.name() && !status.containers.is_empty()).then_some(second));
+                for report in status.containers {
+                    let (last, has_fallen) = backlogs.entry(report.container).or_insert((0, false));
+                    *has_fallen |= std::mem::replace(last, report.backlog_bytes) > report.backlog_bytes;
+                }
+            }
+            trial.world.sleep(SECOND).await;
+        }
+        trial.require(kept_at.is_empty(), || format!("it had a container {kept_at:?} s after the limit"));
+        backlogs.retain(|_, (_, has_fallen)| !*has_fallen);
+        trial.require(backlogs.is_empty(), || format!("these were not tiered: {backlogs:?}"));
+        trial.require_no_stall(&trial.since(STORAGE_HEALS_WITHIN));
+        require_whole_once_mended(trial).await;
+    });
+}
