@@ -110,11 +110,10 @@ impl Host {
         if hosts.is_empty() {
             return Err(Error::Unavailable("the host has not heard from a controller yet".into()));
         }
-        let boots = hosts.iter().map(|host| host.boot.unwrap_or_default()).filter(|_| self.tickets.is_some());
-        let hosts = hosts
-            .iter()
-            .filter(|host| host.is_listed())
-            .map(|host| (host.address.clone(), host.containers.iter().map(|(id, _)| *id).collect()));
+        let listed = || hosts.iter().filter(|host| host.is_listed());
+        let boots = listed().map(|host| host.boot.unwrap_or_default()).filter(|_| self.tickets.is_some());
+        let hosts =
+            listed().map(|host| (host.address.clone(), host.containers.iter().map(|(id, _)| *id).collect()));
         Ok(Routes {
             version: *version,
             hosts: hosts.collect(),

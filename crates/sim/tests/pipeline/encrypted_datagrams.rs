@@ -8,7 +8,7 @@ use anabranch_sim::Credential;
 use anabranch_sim::pipeline::{TicketHolder, Tuning};
 use anabranch_wire::calls::events::{Outcome, Source};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId};
-use anabranch_world::World;
+use anabranch_world::{Impairment, World};
 use bytes::BytesMut;
 
 use crate::rig::{Rig, SECOND};
@@ -370,5 +370,23 @@ fn an_answer_that_would_be_larger_than_its_request_is_not_sent() {
         *appends = vec![appends[0]; 10];
         let packet = scene.holder.encrypt(&scene.owner, &write.encode(&[]).unwrap());
         scene.require_dropped(&scene.owner, &packet, "datagram_denied").await;
+    });
+}
+
+#[test]
+fn a_sick_host_that_is_left_out_of_the_routes_spoils_no_datagrams_to_the_others() {
+    run(Tuning { hosts: 4, ..Tuning::default() }, async |scene| {
+        let Rig { world, deployment, client, .. } = &scene.rig;
+        client.create_stream("payroll", 4, Default::default()).await.unwrap();
+        let (slow, late) = (world.node("host-0"), Impairment { delay: SECOND / 20, ..Impairment::default() });
+        world.nodes().iter().filter(|to| **to != slow).for_each(|to| world.impair(&slow, to, late));
+        let is_left_out = async || {
+            scene.holder.renew().await.unwrap();
+            (scene.holder.routes.hosts.len() == 3).then_some(()).ok_or("it is in the routes".into())
+        };
+        deployment.require("a verdict", is_left_out).await;
+        let stream = scene.real_client("payroll").await;
+        assert!(scene.trickle(&stream, 50).await.len() > 40);
+        assert_eq!(world.count("datagram_for_earlier_boot"), 0);
     });
 }
