@@ -87,7 +87,7 @@ exactly that case, and a mutant in `make mutants`.
 
 ## The price of a stretched patience
 
-A client that finds one host after another silent [doubles its patience](../crates/client/src/hosts/wariness.rs), up to eight times, until 5 s have passed with no slow call.
+A client that finds one host after another silent doubled its patience, up to eight times, until 5 s have passed with no slow call.
 A relayed append asks for no second opinion, so a home that really freezes in that time is found out late. In the simulator, a terminal was cut off from all three hosts
 for a while, and one of them froze after the healing. These are its longest stalls from the freeze on, over the three choices of host:
 

@@ -37,6 +37,7 @@ mod stream;
 #[cfg(test)]
 mod testing;
 mod transaction;
+mod tuning;
 mod worker;
 mod writer;
 

@@ -50,7 +50,8 @@ pub fn datagrams(mut dice: Dice) {
                 4 => Datagram::Held(id),
                 0 => Datagram::Probe(id),
                 1 => Datagram::Answer(answer.clone()),
-                _ => Datagram::Write { id, cluster, appends },
+                5 => Datagram::WatchRoutes { id, cluster, known_routes: 0 },
+                _ => Datagram::Write { id, cluster, known_routes: 0, appends },
             };
             let bytes = dice.bend(datagram).encode(&vec![events; count]).unwrap_or_default();
             sender.send(&bend_behind_the_checksum(bytes, &mut dice), cluster);
@@ -110,7 +111,8 @@ impl Sender {
         let is_a_writers = |append: &Append| matches!(append.source, Source::Writer(_));
         let answerable = match datagram {
             Ok(Datagram::Probe(id) | Datagram::Enquiry(id)) => Some(id),
-            Ok(Datagram::Write { id, cluster, appends }) => {
+            Ok(Datagram::WatchRoutes { id, cluster, .. }) => (cluster == own_cluster).then_some(id),
+            Ok(Datagram::Write { id, cluster, appends, .. }) => {
                 (cluster == own_cluster && appends.iter().all(is_a_writers)).then_some(id)
             }
             _ => None,
@@ -125,7 +127,7 @@ impl Sender {
         while let Some((bytes, _)) = self.mailbox.take(&mut room) {
             let id = match Datagram::decode(&room[..bytes]) {
                 Ok((Datagram::Answer(answer), [])) => last.insert(answer).id,
-                Ok((Datagram::Held(id), [])) => id,
+                Ok((Datagram::Held(id) | Datagram::NotHeld(id), [])) => id,
                 other => panic!("a host sent {other:?}"),
             };
             let sizes = self.answerable.entry(id.0).or_default();

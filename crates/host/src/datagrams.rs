@@ -11,13 +11,16 @@ use anabranch_model::{Address, ClientId, ClusterId, OwnerEpoch, Result};
 use anabranch_platform::{Env, Mailbox, MailboxFor};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
 use anabranch_wire::datagram::{
-    Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, are_named, is_rejection, suits,
+    Answer, Datagram, DatagramId, MAX_AMPLIFICATION, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, are_named,
+    is_rejection, suits,
 };
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
+use tokio::sync::Semaphore;
 
+use crate::Settings;
 use crate::host::Host;
 use crate::state::Holdings;
 use crate::tickets::Bearer;
@@ -33,6 +36,7 @@ pub(crate) struct Datagrams {
     cluster: ClusterId,
     seen: Mutex<Seen>,
     unanswered: Mutex<Unanswered>,
+    room_for_watches: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -45,6 +49,15 @@ struct Sender {
     address: SocketAddr,
     /// `None` without security.
     bearer: Option<Bearer>,
+    request_bytes: usize,
+}
+
+/// What is needed to answer a write, a probe or a watch.
+struct Request {
+    from: Sender,
+    id: DatagramId,
+    arrived: Instant,
+    known_routes: u64,
 }
 
 impl Sender {
@@ -60,18 +73,27 @@ impl Sender {
 
 impl Datagrams {
     /// `None` if the port cannot be had. Clients then use connections alone.
-    pub fn open(env: &Env, address: &Address, cluster: ClusterId) -> Option<Arc<Self>> {
+    pub fn open(env: &Env, address: &Address, cluster: ClusterId, settings: &Settings) -> Option<Arc<Self>> {
         let mailbox = env.open_mailbox(MailboxFor::Serving(address));
         let mailbox = mailbox.inspect_err(|error| tracing::warn!(%address, %error, "cannot take datagrams"));
         let seen = Seen::new(env.now()).into();
-        Some(Arc::new(Self { mailbox: mailbox.ok()?, cluster, seen, unanswered: Mutex::default() }))
+        let room_for_watches = Semaphore::new((settings.queue_bytes() / HELD_BYTES) as usize).into();
+        Some(Arc::new(Self {
+            mailbox: mailbox.ok()?,
+            cluster,
+            seen,
+            unanswered: Mutex::default(),
+            room_for_watches,
+        }))
     }
 
-    fn send(&self, to: &Sender, datagram: &Datagram) {
-        let Some(bytes) = datagram.encode(&[]) else { return };
+    /// `None` if it is too large an answer for its request.
+    fn send(&self, to: &Sender, datagram: &Datagram) -> Option<()> {
+        let bytes = datagram.encode(&[])?;
         match &to.bearer {
             Some(bearer) => bearer.encrypt(&bytes, |packet| self.mailbox.send(to.address, packet)),
-            None => self.mailbox.send(to.address, &bytes),
+            None => (bytes.len() <= to.request_bytes * MAX_AMPLIFICATION)
+                .then(|| self.mailbox.send(to.address, &bytes)),
         }
     }
 }
@@ -112,24 +134,63 @@ impl Host {
                 },
                 None => (None, &*packet),
             };
-            self.take_datagram(datagrams, Sender { address, bearer }, bytes);
+            self.take_datagram(datagrams, Sender { address, bearer, request_bytes: bytes.len() }, bytes);
         }
         true
     }
 
     fn take_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, from: Sender, bytes: &[u8]) {
+        let request = |from, id, known_routes| Request { from, id, arrived: self.env.now(), known_routes };
         match Datagram::decode(bytes) {
-            Ok((Datagram::Probe(id), events)) => self.write_datagram(datagrams, from, id, Vec::new(), events),
-            Ok((Datagram::Write { id, cluster, appends }, events))
+            Ok((Datagram::Probe(id), events)) => {
+                self.write_datagram(datagrams, request(from, id, u64::MAX), Vec::new(), events)
+            }
+            Ok((Datagram::Write { id, cluster, known_routes, appends }, events))
                 if cluster == datagrams.cluster && appends.iter().all(suits) =>
             {
-                self.write_datagram(datagrams, from, id, appends, events)
+                self.write_datagram(datagrams, request(from, id, known_routes), appends, events)
             }
             Ok((Datagram::Enquiry(id), _)) if datagrams.unanswered.lock().ids.contains(&from.own_id(id)) => {
                 self.env.count("datagram_held");
                 datagrams.send(&from, &Datagram::Held(id));
             }
+            Ok((Datagram::Enquiry(id), _)) => _ = datagrams.send(&from, &Datagram::NotHeld(id)),
+            Ok((Datagram::WatchRoutes { id, cluster, known_routes }, _)) if datagrams.cluster == cluster => {
+                self.watch_routes_by_datagram(datagrams, request(from, id, known_routes))
+            }
             _ => {}
+        }
+    }
+
+    fn watch_routes_by_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, request: Request) {
+        let Ok(room) = datagrams.room_for_watches.clone().try_acquire_owned() else { return };
+        let (host, datagrams) = (self.clone(), datagrams.clone());
+        let watch = async move {
+            if host.routes.watch(&host.env, request.known_routes).await {
+                let stamp = host.env.wall_clock();
+                let nothing = Written { outcomes: Vec::new(), stamp, later_stamps: Vec::new() };
+                host.answer_datagram(&datagrams, &request, nothing);
+            }
+            drop(room);
+        };
+        self.env.spawn(watch).detach();
+    }
+
+    /// Changes to the routes are left out if they do not fit. The client then asks for them.
+    fn answer_datagram(&self, datagrams: &Datagrams, request: &Request, written: Written) {
+        let Request { ref from, id, arrived, known_routes } = *request;
+        let held_ms = (self.env.now() - arrived).as_millis() as u32;
+        let (routes_version, route_changes) = self.routes.changes_since(known_routes);
+        let answer = Datagram::Answer(Answer {
+            id,
+            cluster: datagrams.cluster,
+            held_ms,
+            routes_version,
+            route_changes,
+            written,
+        });
+        if let (None, Datagram::Answer(answer)) = (datagrams.send(from, &answer), answer) {
+            datagrams.send(from, &Datagram::Answer(Answer { route_changes: None, ..answer }));
         }
     }
 
@@ -137,16 +198,15 @@ impl Host {
     fn write_datagram(
         self: &Arc<Self>,
         datagrams: &Arc<Datagrams>,
-        from: Sender,
-        id: DatagramId,
+        request: Request,
         appends: Vec<Append>,
         events: &[u8],
     ) {
+        let Request { ref from, id, arrived, .. } = request;
         let (own_id, client) = (from.own_id(id), from.client());
-        if !self.has_room_for(&datagrams.unanswered.lock().by_client, &from) {
+        if !self.has_room_for(&datagrams.unanswered.lock().by_client, from) {
             return self.env.count("datagram_turned_away");
         }
-        let arrived = self.env.now();
         let novelty = datagrams.seen.lock().note(own_id, arrived);
         let may_reject = match novelty {
             Novelty::First => true,
@@ -158,14 +218,13 @@ impl Host {
         }
         datagrams.unanswered.lock().add(own_id, client);
         let (events, rights) = (Bytes::copy_from_slice(events), from.bearer.as_ref().map(Bearer::rights));
-        let (env, datagrams, routes_version) = (self.env.clone(), datagrams.clone(), self.routes_version());
+        let (host, datagrams) = (self.clone(), datagrams.clone());
         let (count, is_named) = (appends.len(), are_named(&appends));
         let deliver = move |written: Written| {
             datagrams.unanswered.lock().remove(own_id, client);
-            record_latency(&env, &written, arrived);
+            record_latency(&host.env, &written, arrived);
             if may_reject || !written.outcomes.iter().any(|outcome| is_rejection(outcome, is_named)) {
-                let answer = Answer { id, cluster: datagrams.cluster, routes_version, written };
-                datagrams.send(&from, &Datagram::Answer(answer));
+                host.answer_datagram(&datagrams, &request, written);
             }
         };
         let write = move |host: &Arc<Self>, screened: Result<Vec<Append>>| match screened

@@ -30,6 +30,7 @@ use crate::forward::Forwarder;
 use crate::probes::Probes;
 use crate::relay::Relay;
 use crate::rounds::Rounds;
+use crate::routes::RouteTable;
 use crate::state::State;
 use crate::tenancy::Tenancies;
 use crate::tickets::Tickets;
@@ -42,6 +43,7 @@ pub(crate) struct Host {
     pub surroundings: Surroundings,
     pub logs: LogClient,
     pub tenancies: Mutex<Tenancies>,
+    pub routes: RouteTable,
     pub relay: Relay,
     pub datagrams: Option<Arc<Datagrams>>,
     /// Only a secure host has them.
@@ -94,10 +96,11 @@ pub async fn run(
         },
         probes: Probes::new(env, logs.links().clone(), peers),
         logs,
+        datagrams: Datagrams::open(env, &listener.address(), cluster, &settings),
         settings,
         tenancies: Mutex::default(),
+        routes: RouteTable::default(),
         relay: Relay::new(env, peers),
-        datagrams: Datagrams::open(env, &listener.address(), cluster),
         tickets,
         forwarder,
     });
@@ -168,7 +171,8 @@ impl Host {
                     }
                 })
             }
-            EventsCall::GetRoutes(Inbound { responder, .. }) => responder.finish(self.routes()),
+            EventsCall::GetRoutes(Inbound { responder, .. }) => responder.finish(self.routes.get(&self.env)),
+            EventsCall::WatchRoutes(watch) => self.env.spawn(self.clone().watch_routes(watch)).detach(),
             EventsCall::GetTicket(Inbound { request, responder, .. }) => match &self.tickets {
                 Some(tickets) => responder.finish(tickets.issue(request.token)),
                 None => responder

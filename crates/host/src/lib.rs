@@ -19,6 +19,7 @@ mod probes;
 mod pull;
 mod relay;
 mod rounds;
+mod routes;
 mod settings;
 mod state;
 mod subscription;

@@ -46,6 +46,14 @@ impl Host {
         }
     }
 
+    /// Waits while appends to a container would wait in its lobby.
+    pub async fn await_open_lobby(&self, id: ContainerId) {
+        let is_open = || self.tenancies.lock().lobby_if_absent(id).is_some_and(|lobby| !lobby.is_closed);
+        while is_open() {
+            self.env.timeout(self.settings.patience, self.surroundings.report_due.notified()).await;
+        }
+    }
+
     /// Closes a lobby for good. Those in it go to their container if it serves, and otherwise fail.
     pub fn empty_lobby(&self, id: ContainerId, epoch: OwnerEpoch) {
         let waiting = self.tenancies.lock().lobby(id, epoch).map(Lobby::close);

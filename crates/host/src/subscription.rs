@@ -44,6 +44,7 @@ impl Follower {
 impl Host {
     pub async fn subscribe(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Subscribe>) {
         let serve = async {
+            self.await_open_lobby(request.container).await;
             match self.container(request.container) {
                 Ok(container) => self.deliver(&container, &request, &responder).await,
                 Err(_) => relay(&self.owner(request.container, request.relayed)?, &request, &responder).await,

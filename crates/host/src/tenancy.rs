@@ -13,7 +13,6 @@ use std::time::Duration;
 use anabranch_ledger::{Log, Preload, Replicated, Stopped};
 use anabranch_model::{Address, ContainerId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Task, Timing};
-use anabranch_wire::calls::events::Routes;
 use anabranch_wire::calls::orders::{Appended, Assign, ContainerReport, HostReport, Phase, Report};
 use anabranch_wire::rpc::Inbound;
 use rustc_hash::FxHashMap;
@@ -101,33 +100,13 @@ impl Host {
         self.tenancies.lock().assigned.hosts.iter().all(|host| host.host != self.name)
     }
 
-    pub fn routes_version(&self) -> u64 {
-        self.tenancies.lock().assigned.version
-    }
-
-    pub fn routes(&self) -> Result<Routes> {
-        let Assign { version, hosts, master_keys, .. } = &self.tenancies.lock().assigned;
-        if hosts.is_empty() {
-            return Err(Error::Unavailable("the host has not heard from a controller yet".into()));
-        }
-        let listed = || hosts.iter().filter(|host| host.is_listed());
-        let boots = listed().map(|host| host.boot.unwrap_or_default()).filter(|_| self.tickets.is_some());
-        let hosts =
-            listed().map(|host| (host.address.clone(), host.containers.iter().map(|(id, _)| *id).collect()));
-        Ok(Routes {
-            version: *version,
-            hosts: hosts.collect(),
-            stamp: self.env.wall_clock(),
-            boots: boots.collect(),
-            oldest_master_key: master_keys.oldest(),
-        })
-    }
-
     pub fn assign(self: &Arc<Self>, assign: Assign) {
         let mut tenancies = self.tenancies.lock();
         if assign.version <= tenancies.assigned.version {
             return;
         }
+        // First, so that the writes that fail here are answered with their new owner.
+        self.routes.publish(&assign, self.tickets.is_some());
         self.surroundings.voucher_key.send_replace(assign.voucher_key);
         self.tickets.iter().for_each(|tickets| tickets.set_keys(&assign.master_keys));
         let (own, others): (Vec<_>, Vec<_>) = assign.hosts.iter().partition(|host| host.host == self.name);

@@ -216,9 +216,9 @@ impl Bearer {
     }
 
     /// An answer that would be larger than its request is lost, since the request's source address may be false.
-    pub fn encrypt(&self, datagram: &[u8], send: impl FnOnce(&[u8])) {
+    pub fn encrypt(&self, datagram: &[u8], send: impl FnOnce(&[u8])) -> Option<()> {
         let buffer = &mut [0; MAX_DATAGRAM_BYTES][..self.request_bytes];
-        self.key.cipher().encrypt_answer(self.number, &self.answering.nonces, datagram, buffer).map(send);
+        self.key.cipher().encrypt_answer(self.number, &self.answering.nonces, datagram, buffer).map(send)
     }
 }
 

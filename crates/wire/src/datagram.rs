@@ -1,7 +1,7 @@
 //! A small write and its answer, each as one datagram between a client and a container's owner.
 //!
 //! That is two packets for an event, where a connection and a relay take seven or more, and it needs only one socket
-//! however many hosts there are. It is only ever a shortcut: whatever goes unanswered is sent again by a connection.
+//! however many hosts there are. It is only ever a shortcut: where datagrams keep going unanswered, a connection is used.
 //!
 //! ```text
 //! checksum of the rest u32 | protocol version u8 | head | events
@@ -26,10 +26,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::calls::events::{Append, Mark, Outcome, Sequenced, Source, Written};
+use crate::routes::RouteChanges;
 
 /// What nearly every network carries in one piece.
 pub const MAX_DATAGRAM_BYTES: usize = 1400;
 pub const REPEATS_IGNORED_FOR: Duration = Duration::from_secs(1);
+/// No answer is larger than this many times its request, whose sender's address may be forged.
+pub const MAX_AMPLIFICATION: usize = 6;
+/// Sent with a watch in place of events, so that its answer has room for the changes of about a dozen hosts.
+pub const WATCH_PADDING: Bytes = Bytes::from_static(&[0; 400]);
 const CHECKSUM_BYTES: usize = 4;
 
 /// Drawn at random for each datagram, and repeated in its answer.
@@ -44,20 +49,33 @@ pub enum Datagram {
     Write {
         id: DatagramId,
         cluster: ClusterId,
+        /// The version of the sender's routes.
+        known_routes: u64,
         appends: Vec<Append>,
     },
     Answer(Answer),
-    /// Asks after a write that is slow. A host that is still to answer it says [`Datagram::Held`], and any other nothing.
+    /// Asks after a write that is slow. A host that is still to answer it says [`Datagram::Held`].
     Enquiry(DatagramId),
     Held(DatagramId),
+    /// The write or its answer has been lost.
+    NotHeld(DatagramId),
+    /// Answered as an empty write, if the host has or soon gets later routes. See [`crate::calls::events::WatchRoutes`].
+    WatchRoutes {
+        id: DatagramId,
+        cluster: ClusterId,
+        known_routes: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
     pub id: DatagramId,
     pub cluster: ClusterId,
-    /// Nothing else would tell a client that a container has moved.
+    /// How long the host took. The rest of the wait was the round trip.
+    pub held_ms: u32,
     pub routes_version: u64,
+    /// Since the sender's version, if there are any and they fit. So routes spread with no packets of their own.
+    pub route_changes: Option<RouteChanges>,
     pub written: Written,
 }
 

@@ -5,5 +5,6 @@ pub mod calls;
 pub mod datagram;
 pub mod encryption;
 pub mod links;
+pub mod routes;
 pub mod rpc;
 pub mod voucher;

@@ -5,7 +5,7 @@ use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, GetMarks, GetRoutes, GetTicket, Pull, Sequenced, ShadowRange, Source, Subscribe,
-    Write, WriterChange,
+    WatchRoutes, Write, WriterChange,
 };
 use anabranch_wire::calls::tokens::{CreateToken, GetQuotas, ListTokens, RevokeToken, SetQuotas};
 
@@ -149,6 +149,7 @@ impl Scene {
             ),
             (Request::of(GetRoutes), Holder::ALL),
             (Request::of(GetTicket::default()), Holder::ALL),
+            (Request::of(WatchRoutes { known: 0, wait: true }), Holder::ALL),
         ]
     }
 

@@ -1,28 +1,18 @@
 //! Decides when lanes may send.
 //!
-//! While a container fails, its lanes are held, and only *probes* go out: copies of one small append. A probe does
-//! not wait for the last, which may be stuck at a frozen host. But each that is unanswered doubles the pause, since
-//! the trouble may be too much traffic. Once one is taken, the lanes take turns within a window that doubles with each
-//! round trip. So a host that is throttling is not sent the whole backlog for each little that it can take. The lane
-//! that has waited longest goes first, so none starves.
+//! While a container fails, its lanes are held, and only a *probe* goes out: a copy of one small append, and one at a
+//! time. The pause between probes grows with the trouble's age. Once one is taken, or the routes change, the lanes take
+//! turns within a window that doubles with each round trip. So a host that is throttling is not sent the whole backlog
+//! for each little that it can take. The lane that has waited longest goes first, so none starves.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anabranch_model::ContainerId;
 
 use super::Ticket;
-use crate::hosts::Trouble;
+use crate::tuning::{LONGEST_APPEND_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
 
-const FIRST_PROBE_AFTER: Duration = Duration::from_millis(5);
-const SHORTEST_PAUSE: Duration = Duration::from_millis(40);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-/// With more than this unanswered they are not stuck at a frozen host, but held by a slow one, and the pause grows again.
-const PROBES_IN_A_FAILOVER: u32 = 5;
-const MOST_DOUBLINGS: u32 = 8;
-/// Unanswered probes are bounded in bytes, and none counts as less than a 32nd of the bound.
-const MAX_PROBING_BYTES: u32 = 8 << 20;
-const PROBE_WORTH_BYTES: u32 = MAX_PROBING_BYTES / 32;
 const FIRST_WINDOW_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,22 +50,31 @@ impl<L: Copy + Ord> Held<L> {
 }
 
 enum Gate {
-    Shut { trouble: Trouble, probing_bytes: u32, probed_at: Instant },
-    Ajar { since: Instant, window_bytes: u64, flying_bytes: u64 },
+    /// `next_probe` is `None` while one is unanswered.
+    Shut {
+        since: Instant,
+        next_probe: Option<Instant>,
+    },
+    Ajar {
+        since: Instant,
+        window_bytes: u64,
+        flying_bytes: u64,
+    },
 }
 
 impl Gate {
+    fn shut(since: Instant, now: Instant) -> Self {
+        let pause = ((now - since) / 2).clamp(SHORTEST_RETRY_PAUSE, LONGEST_APPEND_RETRY_PAUSE);
+        Self::Shut { since, next_probe: Some(now + pause) }
+    }
+
+    fn ajar(now: Instant) -> Self {
+        Self::Ajar { since: now, window_bytes: FIRST_WINDOW_BYTES, flying_bytes: 0 }
+    }
+
     fn due(&self) -> Option<Instant> {
         match self {
-            Self::Shut { trouble, probing_bytes: 0, .. } => Some(trouble.next_try()),
-            Self::Shut { trouble, probing_bytes, probed_at } => {
-                let doubled = |pause, times: u32| pause * 2_u32.pow(times.min(MOST_DOUBLINGS));
-                let unanswered = probing_bytes / PROBE_WORTH_BYTES;
-                let longest = doubled(LONGEST_PAUSE, unanswered.saturating_sub(PROBES_IN_A_FAILOVER));
-                let due =
-                    trouble.next_try().max(*probed_at + doubled(SHORTEST_PAUSE, unanswered).min(longest));
-                (*probing_bytes < MAX_PROBING_BYTES).then_some(due)
-            }
+            Self::Shut { next_probe, .. } => *next_probe,
             Self::Ajar { since, window_bytes, flying_bytes } => {
                 (flying_bytes < window_bytes).then_some(*since)
             }
@@ -89,13 +88,9 @@ impl Gate {
         }
     }
 
-    fn note_sent(&mut self, bytes: u32, now: Instant) {
+    fn note_sent(&mut self, bytes: u32) {
         match self {
-            Self::Shut { trouble, probing_bytes, probed_at } => {
-                trouble.tried(now, SHORTEST_PAUSE, LONGEST_PAUSE);
-                *probed_at = now;
-                *probing_bytes += bytes.max(PROBE_WORTH_BYTES);
-            }
+            Self::Shut { next_probe, .. } => *next_probe = None,
             Self::Ajar { flying_bytes, .. } => *flying_bytes += u64::from(bytes),
         }
     }
@@ -130,8 +125,7 @@ impl<L: Copy + Ord> Gates<L> {
     }
 
     pub fn shut(&mut self, container: ContainerId, now: Instant) {
-        let trouble = Trouble::new(now, now + FIRST_PROBE_AFTER);
-        let shut = || Gate::Shut { trouble, probing_bytes: 0, probed_at: now };
+        let shut = || Gate::shut(now, now);
         let held = self.held.entry(container).or_insert_with(|| {
             let mut held = Held { lanes: BTreeMap::new(), turns: BTreeSet::new(), gate: shut() };
             let ready = self.ready.extract_if(.., |(other, ..)| *other == container);
@@ -143,17 +137,19 @@ impl<L: Copy + Ord> Gates<L> {
         }
     }
 
+    /// Lets the lanes of every container that has been failing try again.
+    pub fn reopen(&mut self, now: Instant) {
+        let shut = self.held.values_mut().filter(|held| matches!(held.gate, Gate::Shut { .. }));
+        shut.for_each(|held| held.gate = Gate::ajar(now));
+    }
+
     /// Notes an answer. `served` says that it came from a container that is taking appends.
     pub fn answered(&mut self, ticket: Ticket, served: bool, now: Instant) {
         let Some(Held { gate, .. }) = self.held.get_mut(&ticket.append.container) else { return };
         let (bytes, is_probe) = (ticket.append.bytes, ticket.pass.is_none());
         match gate {
-            Gate::Shut { .. } if served => {
-                *gate = Gate::Ajar { since: now, window_bytes: FIRST_WINDOW_BYTES, flying_bytes: 0 };
-            }
-            Gate::Shut { probing_bytes, .. } if is_probe => {
-                *probing_bytes = probing_bytes.saturating_sub(bytes.max(PROBE_WORTH_BYTES));
-            }
+            Gate::Shut { .. } if served => *gate = Gate::ajar(now),
+            Gate::Shut { since, .. } if is_probe => *gate = Gate::shut(*since, now),
             Gate::Ajar { window_bytes, flying_bytes, .. } if !is_probe => {
                 *flying_bytes = flying_bytes.saturating_sub(bytes.into());
                 *window_bytes += if served { bytes.into() } else { 0 };
@@ -179,7 +175,7 @@ impl<L: Copy + Ord> Gates<L> {
                 let dose = held.gate.dose();
                 held.remove(lane);
                 if let bytes @ 1.. = send(lane, dose) {
-                    held.gate.note_sent(bytes, now);
+                    held.gate.note_sent(bytes);
                     held.add(lane, if dose == Dose::Probe { since } else { now });
                 }
             }
@@ -227,7 +223,7 @@ mod tests {
     }
 
     #[test]
-    fn probes_that_go_unanswered_become_rare_and_those_that_are_refused_do_not() {
+    fn a_probe_waits_for_the_last_and_those_that_are_refused_become_rare() {
         let probes_in_a_second = |is_answered| {
             let (mut gates, start, mut probes) = (Gates::new(), some_instant(), 0);
             gates.enqueue(CONTAINER, 'a', start);
@@ -240,7 +236,7 @@ mod tests {
             }
             probes
         };
-        assert_eq!([false, true].map(probes_in_a_second), [4, 18]);
+        assert_eq!([false, true].map(probes_in_a_second), [1, 13]);
     }
 
     #[test]

@@ -36,6 +36,8 @@ pub trait Appender: Send + 'static {
         None
     }
     fn set_clock(&mut self, _container: ContainerId, _clock: StoreClock) {}
+    /// Containers that were failing may have new owners, which are worth trying at once.
+    fn on_routes_changed(&mut self, now: Instant);
     /// Its epoch, if it has learnt that there is a later one.
     fn outdated(&self) -> Option<Epoch>;
     fn adopt(&mut self, now: Instant, layout: Layout);

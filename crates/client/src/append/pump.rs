@@ -40,7 +40,13 @@ struct State<A> {
     last_error: Option<Error>,
 }
 
-type Flight = BoxFuture<'static, (Vec<Ticket>, Instant, Result<Written>)>;
+type Flight = BoxFuture<'static, (Vec<Ticket>, Sent, Result<Written>)>;
+
+#[derive(Clone, Copy)]
+struct Sent {
+    at: Instant,
+    routes_version: u64,
+}
 
 impl<A: Appender> Pump<A> {
     pub fn new(atlas: &Arc<Atlas>, named: Option<Arc<Named>>, appender: A) -> Arc<Self> {
@@ -96,7 +102,7 @@ impl<A: Appender> Pump<A> {
     async fn drive(&self) {
         let hosts = &self.atlas.hosts;
         let mut flights = FuturesUnordered::new();
-        let mut later_layout = Fuse::terminated();
+        let (mut later_layout, mut later_routes) = (Fuse::terminated(), Fuse::terminated());
         let (mut alarm, mut alarm_at) = (Fuse::terminated(), None);
         let next_check = |now| hosts.settings.write_deadline.map(|limit| now + limit / CHECKS_PER_DEADLINE);
         let mut check_at = next_check(hosts.env.now());
@@ -119,7 +125,12 @@ impl<A: Appender> Pump<A> {
             tokio::select! {
                 biased;
                 layout = &mut later_layout => self.adopt(layout),
-                Some((tickets, sent, reply)) = flights.next() => self.answer(tickets, sent, reply),
+                () = &mut later_routes => self.state.lock().appender.on_routes_changed(hosts.env.now()),
+                Some((tickets, sent, reply)) = flights.next() => {
+                    if self.answer(tickets, sent.at, reply) {
+                        later_routes = hosts.routes_after(sent.routes_version).boxed().fuse();
+                    }
+                }
                 () = self.nudge.notified() => {}
                 () = &mut alarm => {}
             }
@@ -161,8 +172,9 @@ impl<A: Appender> Pump<A> {
     /// A named writer's first appends to a container wait until it has been registered there.
     fn fly(&self, now: Instant, tickets: Vec<Ticket>, body: Vec<Bytes>, leisure: Duration) -> Flight {
         let (atlas, Append { container, segment, .. }) = (&self.atlas, tickets[0].append);
+        let sent = Sent { at: now, routes_version: atlas.hosts.routes_version() };
         let Some(named) = self.named.as_ref().filter(|named| !named.is_registered(container)) else {
-            return call(atlas, &tickets, &body, leisure).map(move |reply| (tickets, now, reply)).boxed();
+            return call(atlas, &tickets, &body, leisure).map(move |reply| (tickets, sent, reply)).boxed();
         };
         let (atlas, named) = (atlas.clone(), named.clone());
         Box::pin(async move {
@@ -170,11 +182,12 @@ impl<A: Appender> Pump<A> {
                 .register(container, segment)
                 .and_then(|()| call(&atlas, &tickets, &body, leisure))
                 .await;
-            (tickets, now, reply)
+            (tickets, sent, reply)
         })
     }
 
-    fn answer(&self, tickets: Vec<Ticket>, sent: Instant, reply: Result<Written>) {
+    /// Returns whether any append failed.
+    fn answer(&self, tickets: Vec<Ticket>, sent: Instant, reply: Result<Written>) -> bool {
         let env = &self.atlas.hosts.env;
         let now = env.now();
         // A failure brings no stamp, and the last may be from a clock that has since been put right.
@@ -194,7 +207,9 @@ impl<A: Appender> Pump<A> {
             }
             Err(error) => vec![Outcome::Failed(error); tickets.len()],
         };
-        if let Some(error) = outcomes.iter().find_map(failure) {
+        let error = outcomes.iter().find_map(failure);
+        let has_failed = error.is_some();
+        if let Some(error) = error {
             env.count("client_append_failed");
             state.last_error = Some(error.clone());
         }
@@ -206,6 +221,7 @@ impl<A: Appender> Pump<A> {
         if let Some(errand) = errand {
             errand();
         }
+        has_failed
     }
 
     fn adopt(&self, layout: Result<Layout>) {
@@ -247,6 +263,7 @@ fn call(
     let timer = appends[0]
         .shadow()
         .map(|_| hosts.time_call(appends[0].container, Duration::from_millis(leisure_ms.into())));
+    let sent_at = hosts.env.now();
     let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
         let call = if leisure_ms > 0 { Peer::call_at_leisure } else { Peer::call_with };
         let write = Write { relayed: route.direct, from_relay: false, leisure_ms, appends };
@@ -255,13 +272,13 @@ fn call(
     Either::Right(async move {
         let written = async {
             let (reply, route) = sent?;
-            let wait = if leisure_ms > 0 { Wait::Expected } else { Wait::Suspicious };
+            let wait = if leisure_ms > 0 { Wait::Deferred } else { Wait::Suspicious };
             let (written, _) = hosts.attend(&route, wait, reply).await?;
             written
                 .outcomes
                 .iter()
                 .find_map(failure)
-                .inspect(|error| hosts.note_failed_append(&route, error));
+                .inspect(|error| hosts.on_failed_append(&route, sent_at, error));
             Ok(written)
         };
         let written = written.await;

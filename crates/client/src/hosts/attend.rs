@@ -1,16 +1,18 @@
-//! Waits for a reply, and judges from its delay or its error whether the route is still good.
+//! Waits for a reply that comes by a connection, and learns from its delay or its error.
 //!
-//! A frozen host is noticed by its silence. One that is cut off from the cluster still talks, so whenever a request
-//! fails or is slow, *another* host is asked for its routes.
+//! While a reply is late the routes are watched, and the wait ends as soon as they show that it is in vain.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anabranch_model::{Error, Result};
-use anabranch_wire::rpc::Peer;
 
+use super::health::Circuit;
+use super::refresh::Connect;
+use super::routing::pick;
 use super::{Hosts, Route, State};
+use crate::tuning::{LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
 
 /// What a long wait for a reply means.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -18,99 +20,121 @@ pub enum Wait {
     Suspicious,
     /// It may be waiting for news.
     Expected,
+    /// The host has been told to take its time. A worker has such calls at every host, so they cause no pings.
+    Deferred,
 }
 
 impl Hosts {
-    /// Waits for a reply that comes by `route`, and learns from how that goes.
     pub async fn attend<T>(
         self: &Arc<Self>,
         route: &Route,
         wait: Wait,
         reply: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let sent = self.env.now();
+        let (sent, mut reply) = (self.env.now(), pin!(reply));
         // This is not done with the routing, since a subscription waits many times by one route.
-        route.peer.stretch_patience(self.state.lock().wariness.stretch(sent));
-        let reply = async {
-            let result = reply.await;
-            if wait == Wait::Suspicious || result.is_err() {
-                self.note_delay(&route.peer, sent, result.as_ref().err());
-            }
-            result.inspect_err(|error| self.waits.record_failure(route, error))
+        let timeout_factor = self.state.lock().health.timeout_factor(sent);
+        route.peer.stretch_patience(timeout_factor);
+        let result = match self.env.timeout(LATE_AFTER, &mut reply).await {
+            Some(result) => result,
+            None => tokio::select! {
+                biased;
+                result = reply => result,
+                moved = Box::pin(self.until_moved(route, wait, sent)) => return Err(moved),
+            },
         };
-        // A relaying host notices a lost owner by itself.
-        if route.is_relayed() && wait == Wait::Suspicious {
-            return reply.await.inspect_err(|error| self.note_error(route, error));
-        }
-        let is_doubted = !route.direct && wait == Wait::Suspicious && self.doubts_home(&self.state.lock());
-        let wait = if route.direct || is_doubted { wait } else { Wait::Expected };
-        let mut reply = pin!(reply);
-        let mut pause = self.settings.patience / if is_doubted { 4 } else { 1 };
-        let result = loop {
-            match self.env.timeout(pause, &mut reply).await {
-                Some(result) => break result,
-                None => self.seek_second_opinion(route, wait),
+        match &result {
+            Ok(_) => {
+                let now = self.env.now();
+                self.state.lock().health.record_reply(now - sent, now);
+                // A subscription on a crawling connection is never late, and a long timeout may no longer be needed.
+                if wait == Wait::Expected || (timeout_factor > 1 && !route.direct) {
+                    self.ping_if_due(&route.peer);
+                }
             }
-            if wait == Wait::Suspicious {
-                pause = self.settings.patience / 4;
+            Err(error) => self.on_error(route, sent, error),
+        }
+        result
+    }
+
+    /// Returns once a direct request's container has another owner. A relay looks after its own requests.
+    async fn until_moved(self: &Arc<Self>, route: &Route, wait: Wait, sent: Instant) -> Error {
+        let Route { peer, direct, container } = route;
+        loop {
+            let (version, now) = (self.routes_version(), self.env.now());
+            {
+                let State { routing, health, .. } = &*self.state.lock();
+                if let Some(id) = container.filter(|id| *direct && routing.owner(*id) != Some(peer.address()))
+                {
+                    return Error::Interrupted(format!("container {id} has moved"));
+                }
+                if health.timeout(now) < peer.timeout() {
+                    peer.stretch_patience(health.timeout_factor(now));
+                }
             }
-        };
-        result.inspect_err(|error| self.note_error(route, error))
-    }
-
-    pub(super) fn doubts_home(&self, state: &State) -> bool {
-        state.routing.has_home_erred_within(self.env.now(), 2 * self.settings.patience)
-    }
-
-    pub(super) fn note_delay(&self, peer: &Peer, sent: Instant, error: Option<&Error>) {
-        let now = self.env.now();
-        if peer.is_slow(now - sent) {
-            let mut state = self.state.lock();
-            let is_new =
-                error.is_some_and(|error| peer.is_lost_by(error)) && state.routing.relies_on(peer.address());
-            state.wariness.note_slow_call(sent, now, is_new);
+            let is_worth_a_ping = match wait {
+                Wait::Expected => true,
+                // In a wave of commits, a worker's calls to all its owners are a little late at once.
+                Wait::Suspicious => !direct || now >= sent + SLOW_PING,
+                Wait::Deferred => false,
+            };
+            let ping_at = if is_worth_a_ping { self.ping_if_due(peer) } else { now + PROBE_INTERVAL };
+            let due = self.refresh_routes(peer.address(), route.connect_to_watch()).min(ping_at);
+            self.pause_unless_moved(due - now, version).await;
         }
     }
 
-    /// Notes that an append has failed, in a call that was answered. Being throttled says nothing against a route.
-    pub fn note_failed_append(self: &Arc<Self>, route: &Route, error: &Error) {
-        self.waits.record_failure(route, error);
-        if route.direct || !matches!(error, Error::Unavailable(_) | Error::Throttled | Error::NoRoom { .. }) {
-            self.note_error(route, error);
+    /// For an append that has failed, in a call that was answered. Being throttled says nothing against a route.
+    pub fn on_failed_append(self: &Arc<Self>, route: &Route, sent: Instant, error: &Error) {
+        match error {
+            Error::Unavailable(_) | Error::Throttled | Error::NoRoom { .. } if !route.direct => {
+                self.waits.record_failure(route.container, error, false);
+            }
+            _ => self.on_error(route, sent, error),
         }
     }
 
-    fn note_error(self: &Arc<Self>, route: &Route, error: &Error) {
-        let now = self.env.now();
+    fn on_error(self: &Arc<Self>, route: &Route, sent: Instant, error: &Error) {
+        let (host, is_lost) = (route.peer.address(), route.peer.is_lost_by(error));
+        self.waits.record_failure(route.container, error, is_lost);
         let mut state = self.state.lock();
-        if error.is_refusal() || now < state.offline_until {
+        if error.is_refusal() || !state.is_in_use(&route.peer) {
             return;
         }
-        tracing::debug!(%error, host = %route.peer.address(), "a request failed");
-        match (error, route.container) {
-            _ if route.peer.is_lost_by(error) => {
-                self.env.count("client_lost_host");
-                state.routing.note_failure(route.peer.address(), now);
-            }
-            (Error::NotOwner(_), Some(container)) if route.direct => state.routing.disown(container),
-            _ => {
-                let (host, limit) = (route.peer.address(), 2 * self.settings.patience);
-                if state.routing.note_error_at(host, now, limit, self.env.random()) {
-                    self.env.count("client_left_home");
-                    state.peers.remove(host);
-                }
-                if let Some(failed) = state.routing.next_to_check(now, limit) {
-                    self.ask_for_routes(self.peer(&failed));
-                }
-                // Thousands of terminals get such errors in any takeover, and each would open a connection to ask.
-                if route.is_relayed()
-                    && state.routing.has_just_begun_to_err(host, now, self.settings.patience / 2)
-                {
-                    return;
-                }
-            }
+        tracing::debug!(%error, %host, "a request failed");
+        if is_lost {
+            state.on_connection_lost(&route.peer, sent, &self.env);
+        } else if !route.direct && state.routing.is_gateway(host) {
+            self.on_gateway_error(&mut state, route, sent);
         }
         drop(state);
-        self.seek_second_opinion(route, Wait::Suspicious);
+        self.refresh_routes(host, route.connect_to_watch());
+    }
+
+    /// One that the routes leave out, such as a drained seed, is left at its first error.
+    fn on_gateway_error(self: &Arc<Self>, state: &mut State, route: &Route, sent: Instant) {
+        let (State { routing, health, peers, .. }, now) = (&mut *state, self.env.now());
+        let gateway = route.peer.address();
+        if !routing.on_gateway_error(sent, now, self.settings.patience) && routing.lists(gateway) {
+            return;
+        }
+        let others = || routing.hosts().filter(|host| *host != gateway);
+        let sound = pick(others().filter(|host| !health.has_failed(host)), self.env.random());
+        if let Some(other) = sound {
+            self.env.count("client_left_home");
+            peers.remove(gateway);
+            routing.leave_erring_gateway(other, now);
+            self.connect_to_gateway(state);
+        } else if let Some(failed) = others().min_by_key(|host| health.next_probe(host))
+            && health.connection(failed, now) == Circuit::HalfOpen
+        {
+            self.check_routes(self.peer(failed), routing.version());
+        }
+    }
+}
+
+impl Route {
+    fn connect_to_watch(&self) -> Connect {
+        if self.direct { Connect::ForGood } else { Connect::Never }
     }
 }

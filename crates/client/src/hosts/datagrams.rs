@@ -1,32 +1,26 @@
 //! Sends a small write straight to its owner as a datagram, by the rules in [`anabranch_wire::datagram`].
 //!
-//! It is sent once. If that fails, its lane starts again, soon by a connection, which is how a lost host is noticed.
-//! A slow write is asked after first, ever more seldom. Otherwise a throttled store would be sent everything again.
+//! A write that is slow is not sent again, or a throttled store would be sent everything over and over. The client
+//! asks the host whether it still holds the write, and watches the routes. It gives the write up, to be sent anew,
+//! once it is known to be lost, its container has moved, or the host has been silent for a timeout.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, Error, Result};
-use anabranch_wire::calls::events::{Append, Outcome, Written};
-use anabranch_wire::datagram::{Answer, Datagram, MAX_DATAGRAM_BYTES, are_named, is_reliable, suits};
+use anabranch_model::{Address, ClusterId, ContainerId, Error, Result};
+use anabranch_wire::calls::events::{Append, Outcome, WATCH_LASTS, Written};
+use anabranch_wire::datagram::{
+    Answer, Datagram, MAX_DATAGRAM_BYTES, WATCH_PADDING, are_named, is_reliable, suits,
+};
 use bytes::Bytes;
 
-use super::Hosts;
+use super::enquiry::{Enquiries, Step};
+use super::health::Circuit;
 use super::post::Expected;
-use super::shortcuts::Shortcut;
-
-/// An answer is awaited for this share of the client's patience, and as long again after an enquiry.
-const WAITS_PER_PATIENCE: u32 = 10;
-/// An enquiry comes only after this many times as long as writes have lately taken, up to a limit.
-const WAIT_GROWTH: u32 = 4;
-const LONGEST_WAIT_PATIENCES: u32 = 16;
-/// So many cost little, and a client with few writes unanswered soon finds out that a slow host has died.
-const ENQUIRIES_PER_PATIENCE: u32 = 2;
-/// A host that has said that it holds a write is asked this many times before it counts as silent.
-const ENQUIRIES_ONCE_HELD: u32 = 3;
-/// All terminals hear of new routes at once, and must not all ask for them at once.
-const HINTS_PER_LOOK: u64 = 8;
+use super::refresh::Connect;
+use super::{Hosts, State};
+use crate::append::StoreClock;
+use crate::tuning::{LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
 
 impl Hosts {
     /// Takes appends for one container. `None` means that they must go by a connection.
@@ -45,111 +39,169 @@ impl Hosts {
         }
         let (now, container) = (self.env.now(), appends[0].container);
         let mut state = self.state.lock();
-        let owner = state.routing.supposed_owner(container).filter(|_| now >= state.offline_until)?.clone();
-        let cluster = match state.shortcuts.to(&owner, now) {
-            Shortcut::Open(cluster) => cluster,
-            Shortcut::Closed => return None,
-            Shortcut::WorthProbing => {
-                self.env.spawn(self.clone().probe(self.post.expect(&self.env, &owner)?)).detach();
+        let owner = state.routing.owner(container).filter(|_| now >= state.offline_until)?.clone();
+        let cluster = match state.health.datagrams(&owner, now) {
+            Circuit::Closed(cluster) => cluster,
+            Circuit::Open => return None,
+            Circuit::HalfOpen => {
+                self.spawn(self.clone().probe(self.post.expect(&self.env, &owner, None)?));
                 return None;
             }
         };
-        let expected = self.post.expect(&self.env, &owner)?;
-        let datagram =
-            Datagram::Write { id: expected.id, cluster, appends: appends.to_vec() }.encode(events)?;
+        let (expected, known_routes) =
+            (self.post.expect(&self.env, &owner, Some(container))?, state.routing.version());
+        let datagram = Datagram::Write { id: expected.id, cluster, known_routes, appends: appends.to_vec() }
+            .encode(events)?;
         let datagram = self.post.encryption.fits(&datagram).then_some(datagram)?;
         // A client that sends many datagrams has larger writes too, and those are worth a socket to the owner.
         state.routing.is_heavy_with(container, bytes, now);
         let (hosts, is_named) = (self.clone(), are_named(appends));
         Some(async move {
-            let Some(answer) = hosts.exchange(&datagram, expected).await else {
-                hosts.env.count("datagram_unanswered");
-                hosts.state.lock().shortcuts.note_silence(&owner, now, hosts.env.now());
-                return Err(Error::Interrupted(format!("{owner} did not answer a datagram")));
-            };
-            Ok(hosts.accept(&owner, answer, is_named, now))
+            match hosts.exchange(&datagram, expected).await {
+                Some(answer) => Ok(hosts.accept(&owner, container, answer, is_named, now)),
+                None => Err(hosts.on_unanswered(&owner, container, now)),
+            }
         })
     }
 
     async fn probe(self: Arc<Self>, mut expected: Expected) {
         self.post.look_up_again(&expected.host);
         let probe = Datagram::Probe(expected.id).encode(&[]).expect("a probe is small");
+        let timeout = self.state.lock().health.timeout(self.env.now());
         let exchange = self.post.exchange(&self.env, &probe, &mut expected);
-        if let Some(Some(answer)) = self.env.timeout(self.settings.patience, exchange).await {
-            self.state.lock().shortcuts.note_probe_answered(&expected.host, answer.cluster);
+        if let Some(Some(answer)) = self.env.timeout(timeout, exchange).await {
+            self.state.lock().health.on_probe_answered(&expected.host, answer.cluster);
         }
     }
 
-    async fn exchange(&self, datagram: &[u8], mut expected: Expected) -> Option<Answer> {
-        let Self { env, post, .. } = self;
-        let sent = env.now();
-        if let Some(answer) = self.until_worth_asking(post.exchange(env, datagram, &mut expected)).await {
-            return answer;
-        }
-        let enquiry = Datagram::Enquiry(expected.id).encode(&[]).expect("an enquiry is small");
-        let mut enquiries_left = 1;
-        while enquiries_left > 0 {
-            enquiries_left -= 1;
-            if let Some(answer) = env.timeout(self.wait(), post.exchange(env, &enquiry, &mut expected)).await
+    pub(super) fn watch_by_datagram(self: &Arc<Self>, host: &Address, cluster: ClusterId, known_routes: u64) {
+        let (hosts, Some(mut expected)) = (self.clone(), self.post.expect(&self.env, host, None)) else {
+            return;
+        };
+        self.spawn(async move {
+            let watch = Datagram::WatchRoutes { id: expected.id, cluster, known_routes };
+            let watch = watch.encode(&[WATCH_PADDING]).expect("a watch is small");
+            let exchange = hosts.post.exchange(&hosts.env, &watch, &mut expected);
+            if let Some(Some(mut answer)) = hosts.env.timeout(WATCH_LASTS + SLOW_PING, exchange).await
+                && !hosts.learn_from_answer(&mut answer)
             {
-                return answer;
+                hosts.fetch_later_routes(&expected.host);
             }
-            if expected.take_held() {
-                enquiries_left = ENQUIRIES_ONCE_HELD;
-                self.state.lock().shortcuts.note_held(sent, env.now());
-                if let Some(answer) = self.until_worth_asking(expected.answer()).await {
-                    return answer;
+        });
+    }
+
+    async fn exchange(self: &Arc<Self>, datagram: &[u8], mut expected: Expected) -> Option<Answer> {
+        let sent = self.env.now();
+        match self.env.timeout(LATE_AFTER, self.post.exchange(&self.env, datagram, &mut expected)).await {
+            Some(answer) => answer,
+            None => Box::pin(self.await_late_answer(expected, sent)).await,
+        }
+    }
+
+    async fn await_late_answer(self: &Arc<Self>, mut expected: Expected, sent: Instant) -> Option<Answer> {
+        let Self { env, post, .. } = &**self;
+        let enquiry = Datagram::Enquiry(expected.id).encode(&[]).expect("an enquiry is small");
+        let mut enquiries = Enquiries::new(sent);
+        loop {
+            let (version, now, is_held) = (self.routes_version(), env.now(), expected.take_held());
+            let step = {
+                let State { health, enquiry_budget, .. } = &mut *self.state.lock();
+                enquiries.step(is_held, health, enquiry_budget, now)
+            };
+            match step {
+                Step::Ask => _ = env.timeout(LATE_AFTER, post.send(env, &enquiry, &expected)).await,
+                Step::GiveUp => {
+                    let health = &mut self.state.lock().health;
+                    health.record_round_trip(health.timeout(now), now);
+                    health.stop_datagrams(&expected.host, now);
+                    post.abandon(|host, _| *host == expected.host);
+                    return None;
+                }
+                Step::WaitUntil(due) => {
+                    // The round trip may be found to be shorter meanwhile.
+                    let due = self
+                        .refresh_routes(&expected.host, Connect::Never)
+                        .min(due)
+                        .min(now + PROBE_INTERVAL);
+                    tokio::select! {
+                        biased;
+                        answer = expected.answer() => {
+                            if answer.is_none() {
+                                enquiries.refund(&mut self.state.lock().enquiry_budget);
+                            }
+                            return answer;
+                        }
+                        _ = self.pause_unless_moved(due - now, version) => {}
+                    }
                 }
             }
         }
-        None
     }
 
-    /// The wait is thought over again and again, since many answers are lost just when a slow store recovers.
-    async fn until_worth_asking<T>(&self, answer: impl Future<Output = T>) -> Option<T> {
-        let (began, patience, mut answer) = (self.env.now(), self.settings.patience, pin!(answer));
-        loop {
-            let likely = self.state.lock().shortcuts.recent_wait(began) * WAIT_GROWTH;
-            let patiences =
-                (self.post.unanswered() / ENQUIRIES_PER_PATIENCE).clamp(1, LONGEST_WAIT_PATIENCES);
-            let due = began + likely.clamp(self.wait(), patience * patiences);
-            let left = due.checked_duration_since(self.env.now()).filter(|left| !left.is_zero())?;
-            if let Some(answer) = self.env.timeout(left.min(patience), &mut answer).await {
-                return Some(answer);
-            }
+    fn on_unanswered(&self, owner: &Address, container: ContainerId, sent: Instant) -> Error {
+        self.env.count("datagram_unanswered");
+        let (mut state, now) = (self.state.lock(), self.env.now());
+        if state.routing.owner(container) == Some(owner) && now >= state.offline_until {
+            state.health.on_datagram_lost(owner, sent, now);
         }
+        Error::Interrupted(format!("{owner} did not answer a datagram"))
     }
 
-    fn wait(&self) -> Duration {
-        self.usual_wait() * self.state.lock().shortcuts.stretch(self.env.now())
-    }
-
-    fn usual_wait(&self) -> Duration {
-        self.settings.patience / WAITS_PER_PATIENCE
-    }
-
-    fn accept(self: &Arc<Self>, owner: &Address, answer: Answer, is_named: bool, sent: Instant) -> Written {
-        let (Answer { routes_version, mut written, .. }, now) = (answer, self.env.now());
-        let mut has_failed = false;
+    fn accept(
+        self: &Arc<Self>,
+        owner: &Address,
+        container: ContainerId,
+        mut answer: Answer,
+        is_named: bool,
+        sent: Instant,
+    ) -> Written {
+        let is_up_to_date = self.learn_from_answer(&mut answer);
+        let (Answer { held_ms, mut written, .. }, now) = (answer, self.env.now());
+        let (mut has_failed, mut needs_connection) = (false, false);
         for outcome in
             written.outcomes.iter_mut().filter(|outcome| !is_reliable(outcome, is_named, now - sent))
         {
-            *outcome = Outcome::Failed(Error::Interrupted(format!("{owner} turned a datagram down")));
-            has_failed = true;
+            let mut message = format!("{owner} turned a datagram down");
+            if let Outcome::Failed(error) = outcome {
+                self.waits.record_failure(Some(container), error, false);
+                message += &format!(" ({})", error.reason());
+            }
+            // Anything else may be a refusal, which only a connection can tell for certain.
+            needs_connection |= !matches!(
+                outcome,
+                Outcome::Failed(Error::NotOwner(_) | Error::Throttled | Error::NoRoom { .. })
+            );
+            (*outcome, has_failed) = (Outcome::Failed(Error::Interrupted(message)), true);
         }
         let mut state = self.state.lock();
-        match has_failed {
-            true => state.shortcuts.note_write_failed(owner, now),
-            false => state.shortcuts.note_write_served(owner),
+        match needs_connection {
+            true => state.health.on_datagram_lost(owner, sent, now),
+            false => state.health.on_datagram_answered(owner),
         }
-        state.shortcuts.note_answer(sent, now, now - sent > self.usual_wait());
-        let is_news = routes_version > state.routing.version();
-        // One that is wary would wait long for a host that has gone.
-        let is_urgent = has_failed || state.shortcuts.stretch(now) > 1;
+        let held = Duration::from_millis(held_ms.into());
+        state.health.record_round_trip((now - sent).saturating_sub(held), now);
+        state.enquiry_budget.on_answer();
+        if has_failed {
+            state.clock = StoreClock::new(written.stamp, sent);
+        }
+        let is_misrouted = has_failed && state.routing.owner(container) == Some(owner);
         drop(state);
-        if is_news && (is_urgent || self.env.random().is_multiple_of(HINTS_PER_LOOK)) {
-            self.follow_hint(owner, routes_version);
+        if is_misrouted || !is_up_to_date {
+            self.refresh_routes(owner, Connect::Never);
         }
         written
+    }
+
+    /// Returns whether the client's routes are now as late as the host's.
+    fn learn_from_answer(self: &Arc<Self>, answer: &mut Answer) -> bool {
+        let state = self.state.lock();
+        if answer.routes_version <= state.routing.version() {
+            return true;
+        }
+        let known = state.routing.routes();
+        let later = answer.route_changes.take().and_then(|it| known.with_changes(answer.routes_version, it));
+        drop(state);
+        self.env.count("datagram_told_of_new_routes");
+        later.map(|routes| self.learn(routes)).is_some()
     }
 }

@@ -1,217 +1,335 @@
-//! How quickly each container answers this client's transactions, and so which is late and which can stand in for it.
+//! What a client knows of each host's health: how long to wait for it, and whether to use it at all.
 //!
-//! A container is *late* once it has owed an answer for a floor plus twice what the others take. That is their median,
-//! and a call that is still unanswered counts as what it has taken so far. So when most are slow, failing or throttled,
-//! the limit keeps ahead of them all, and nothing is sent twice to a cluster that is overloaded already.
+//! There is one estimate of the round trip, and every timeout follows from it. It is shared by all hosts, because the
+//! link that is congested is nearly always the client's own, and a low-rate writer hears from each of 80 hosts only
+//! once in ten seconds. It rises at once and halves with each prompt answer, so a bad spell leaves no long timeouts.
+//!
+//! Each host has a circuit breaker for its connection and another for datagrams. While one is open, only probes go
+//! that way. So nothing waits twice for the same frozen host, and no event is risked on a network that drops datagrams.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anabranch_model::ContainerId;
+use anabranch_model::{Address, ClusterId};
+use rustc_hash::FxHashMap;
 
-/// Nothing is late sooner than this. A healthy container's answers vary by about as much.
-pub const LATE_FLOOR: Duration = Duration::from_millis(25);
-/// What an append is taken to need before any has been timed.
-const ASSUMED_LATENCY: Duration = Duration::from_millis(50);
-/// A median of fewer could not tell two slow containers from a slow cluster.
-const FEWEST_COMPARED: usize = 3;
-/// Those that answered this close to the latest answer have *just answered*.
-const JUST: Duration = Duration::from_millis(100);
-const MEMORY: Duration = Duration::from_secs(30);
-/// A container that was throttled or failing is sent no detours, so nothing but time may tell that it has recovered.
-const TROUBLE_MEMORY: Duration = Duration::from_secs(5);
+use crate::tuning::{
+    DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LONGEST_DATAGRAM_PROBE_PAUSE, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL,
+    SLOWNESS_MEMORY,
+};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Answer {
-    Served,
-    Throttled,
-    Failed,
+pub struct Health {
+    /// The timeout on a quick network.
+    base_timeout: Duration,
+    round_trip: Duration,
+    round_trip_expires: Option<Instant>,
+    hosts: FxHashMap<Address, HostHealth>,
+    /// Known from the first datagram that is answered. Until then, all hosts share one breaker.
+    cluster: Option<ClusterId>,
+    first_datagrams: Breaker,
 }
 
 #[derive(Default)]
-pub struct Health(BTreeMap<ContainerId, Record>);
-
-#[derive(Default)]
-struct Record {
-    /// For each unanswered call, when it was sent, or when its leisure ends.
-    owed: Vec<Instant>,
-    last: Option<(Instant, Answer)>,
-    /// Of the last call that was served, and had no leisure.
-    latency: Option<Duration>,
+struct HostHealth {
+    connection: Breaker,
+    datagrams: Breaker,
+    /// Writes in a row that were lost, each sent after the last loss was noticed, and when that was.
+    losses: (u32, Option<Instant>),
+    is_pinged: bool,
+    next_ping: Option<Instant>,
+    /// How many fresh connections have been tried against one that is slow, and when it was last found slow.
+    races: (u32, Option<Instant>),
 }
 
-impl Record {
-    fn answer(&self) -> Option<Answer> {
-        self.last.map(|(_, answer)| answer)
+#[derive(Default)]
+struct Breaker {
+    /// `None` while it is closed.
+    next_probe: Option<Instant>,
+    pause: Duration,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Circuit<T = ()> {
+    Closed(T),
+    /// The caller must send a probe.
+    HalfOpen,
+    Open,
+}
+
+impl Breaker {
+    fn open(&mut self, now: Instant, longest_pause: Duration) {
+        self.pause = (2 * self.pause).max(PROBE_INTERVAL).min(longest_pause);
+        self.next_probe = Some(now + self.pause);
     }
 
-    fn takes(&self, now: Instant) -> Duration {
-        let waited = self.owed.iter().map(|&since| now.saturating_duration_since(since)).max();
-        match self.answer() {
-            None | Some(Answer::Served) => waited.max(self.latency).unwrap_or_default(),
-            Some(Answer::Throttled | Answer::Failed) => Duration::MAX,
+    fn is_closed(&self) -> bool {
+        self.next_probe.is_none()
+    }
+
+    fn admit_probe<T>(&mut self, now: Instant, longest_pause: Duration) -> Circuit<T> {
+        if self.next_probe > Some(now) {
+            return Circuit::Open;
         }
+        self.open(now, longest_pause);
+        Circuit::HalfOpen
     }
 }
 
 impl Health {
-    pub fn note_sent(&mut self, container: ContainerId, sent: Instant, leisure: Duration) {
-        self.0.entry(container).or_default().owed.push(sent + leisure);
-    }
-
-    pub fn note_answer(
-        &mut self,
-        container: ContainerId,
-        (sent, leisure): (Instant, Duration),
-        answer: Answer,
-        now: Instant,
-    ) {
-        let record = self.0.entry(container).or_default();
-        record.owed.iter().position(|&since| since == sent + leisure).map(|it| record.owed.swap_remove(it));
-        record.last = Some((now, answer));
-        if answer == Answer::Served && leisure.is_zero() {
-            record.latency = Some(now - sent);
+    pub fn new(base_timeout: Duration) -> Self {
+        Self {
+            base_timeout,
+            round_trip: Duration::ZERO,
+            round_trip_expires: None,
+            hosts: FxHashMap::default(),
+            cluster: None,
+            first_datagrams: Breaker::default(),
         }
     }
 
-    /// How long any host may take over something no harder than an append.
-    pub fn limit(&self, now: Instant) -> Duration {
-        let latencies = self.records(now).filter_map(|(_, record)| record.latency);
-        limit_for(median(latencies.collect()).unwrap_or(ASSUMED_LATENCY))
-    }
-
-    /// Those that have just answered, and are no slower than most.
-    pub fn prompt(&self, now: Instant) -> Vec<ContainerId> {
-        let takes = self.records(now).map(|(_, record)| record.takes(now));
-        self.within(median(takes.collect()).unwrap_or_default(), |_| true, now)
-    }
-
-    /// The containers that could take the appends of `slow`, if it is late after `waited`. Only those `elsewhere`, on
-    /// other hosts, are considered.
-    pub fn stand_ins(
-        &self,
-        slow: ContainerId,
-        waited: Duration,
-        elsewhere: &[ContainerId],
-        now: Instant,
-    ) -> Vec<ContainerId> {
-        let records = BTreeMap::from_iter(self.records(now));
-        if records.get(&slow).is_some_and(|record| record.answer() == Some(Answer::Throttled)) {
-            return Vec::new();
+    /// How long any answer may be on its way.
+    pub fn round_trip_limit(&self, now: Instant) -> Duration {
+        match self.round_trip_expires > Some(now) {
+            true => (2 * self.round_trip).min(self.base_timeout * MAX_TIMEOUT_FACTOR),
+            false => Duration::ZERO,
         }
-        let untried = Vec::from_iter(elsewhere.iter().copied().filter(|it| !records.contains_key(it)));
-        let quickest = records.values().filter_map(|record| record.latency).min().unwrap_or(ASSUMED_LATENCY);
-        let mut takes = Vec::from_iter(elsewhere.iter().filter_map(|it| Some(records.get(it)?.takes(now))));
-        takes.extend(untried.iter().map(|_| quickest).take(FEWEST_COMPARED.saturating_sub(takes.len())));
-        let Some(usual) = median(takes).filter(|&usual| waited >= limit_for(usual)) else {
-            return Vec::new();
-        };
-        let prompt = self.within(usual, |it| elsewhere.contains(&it), now);
-        if prompt.is_empty() { untried } else { prompt }
     }
 
-    /// Differences within the floor are ignored, or a crowd would all choose the same few.
-    fn within(
-        &self,
-        usual: Duration,
-        wanted: impl Fn(ContainerId) -> bool,
-        now: Instant,
-    ) -> Vec<ContainerId> {
-        let most = usual.max(LATE_FLOOR);
-        let quick = self.records(now).filter(|&(id, record)| wanted(id) && record.takes(now) <= most);
-        let served = quick.filter_map(|(id, it)| Some((id, it.last.filter(|it| it.1 == Answer::Served)?.0)));
-        let served = Vec::from_iter(served);
-        let latest = served.iter().map(|&(_, at)| at).max();
-        served.into_iter().filter(|&(_, at)| Some(at + JUST) >= latest).map(|(id, _)| id).collect()
+    /// How long a host that owes an answer may be silent.
+    pub fn timeout(&self, now: Instant) -> Duration {
+        self.round_trip_limit(now).max(self.base_timeout)
     }
 
-    fn records(&self, now: Instant) -> impl Iterator<Item = (ContainerId, &Record)> {
-        let memory = |answer| if answer == Answer::Served { MEMORY } else { TROUBLE_MEMORY };
-        let is_fresh = move |it: &Record| {
-            !it.owed.is_empty() || it.last.is_some_and(|(at, answer)| now < at + memory(answer))
-        };
-        self.0.iter().map(|(&id, record)| (id, record)).filter(move |(_, record)| is_fresh(record))
+    /// How long an answer to a datagram may take before the packet may have been lost.
+    pub fn loss_timeout(&self, now: Instant) -> Duration {
+        self.round_trip_limit(now).max(self.base_timeout / ENQUIRIES_PER_TIMEOUT)
     }
-}
 
-fn limit_for(usual: Duration) -> Duration {
-    usual.saturating_mul(2).saturating_add(LATE_FLOOR)
-}
+    pub fn timeout_factor(&self, now: Instant) -> u32 {
+        self.timeout(now).div_duration_f32(self.base_timeout) as u32
+    }
 
-fn median(mut spans: Vec<Duration>) -> Option<Duration> {
-    spans.sort_unstable();
-    spans.get(spans.len() / 2).copied()
+    /// A timeout counts as a round trip of that length, so each one in a row doubles the next.
+    pub fn record_round_trip(&mut self, took: Duration, now: Instant) {
+        self.set_round_trip(took.max(self.round_trip_limit(now) / 4), now);
+    }
+
+    /// A reply may have waited at the host, so it can show only that the round trip has become shorter.
+    pub fn record_reply(&mut self, took: Duration, now: Instant) {
+        if took < self.round_trip {
+            self.record_round_trip(took, now);
+        }
+    }
+
+    pub fn set_round_trip(&mut self, took: Duration, now: Instant) {
+        self.round_trip = took.min(self.base_timeout * MAX_TIMEOUT_FACTOR);
+        self.round_trip_expires = Some(now + self.round_trip + SLOWNESS_MEMORY);
+    }
+
+    /// A host that joins the routes starts afresh.
+    pub fn forget(&mut self, host: &Address) {
+        self.hosts.remove(host);
+    }
+
+    pub fn has_failed(&self, host: &Address) -> bool {
+        self.next_probe(host).is_some()
+    }
+
+    /// `None` for a host that has not failed.
+    pub fn next_probe(&self, host: &Address) -> Option<Instant> {
+        self.hosts.get(host)?.connection.next_probe
+    }
+
+    pub fn connection(&mut self, host: &Address, now: Instant) -> Circuit {
+        match self.hosts.get_mut(host).filter(|it| !it.connection.is_closed()) {
+            Some(failed) => failed.connection.admit_probe(now, self.base_timeout),
+            None => Circuit::Closed(()),
+        }
+    }
+
+    pub fn on_connection_lost(&mut self, host: &Address, now: Instant) {
+        let pause = self.base_timeout;
+        self.host(host).connection.open(now, pause);
+    }
+
+    pub fn on_connection_answered(&mut self, host: &Address) {
+        self.host(host).connection = Breaker::default();
+    }
+
+    /// Returns whether a ping is due, in which case [`Health::end_ping`] must follow, and when the next may be.
+    pub fn begin_ping(&mut self, host: &Address, now: Instant) -> (bool, Instant) {
+        let host = self.host(host);
+        match host.next_ping.filter(|at| *at > now) {
+            Some(later) => (false, later),
+            None => {
+                (!std::mem::replace(&mut host.is_pinged, true), *host.next_ping.insert(now + PROBE_INTERVAL))
+            }
+        }
+    }
+
+    pub fn end_ping(&mut self, host: &Address) {
+        self.host(host).is_pinged = false;
+    }
+
+    pub fn end_pings(&mut self) {
+        self.hosts.values_mut().for_each(|host| host.is_pinged = false);
+    }
+
+    /// How long a ping may take before a fresh connection is tried. It doubles for as long as that is no lasting
+    /// cure, since the link may simply be narrow, and a large message must be let through in the end.
+    pub fn crawl_limit(&mut self, host: &Address, now: Instant) -> Duration {
+        let (base_timeout, (races, slow_at)) = (self.base_timeout, &mut self.host(host).races);
+        if slow_at.is_some_and(|at| now > at + SLOWNESS_MEMORY) {
+            *races = 0;
+        }
+        base_timeout.saturating_mul(2_u32.saturating_pow(*races))
+    }
+
+    pub fn on_slow_ping(&mut self, host: &Address, has_raced: bool, now: Instant) {
+        let (races, slow_at) = &mut self.host(host).races;
+        (*races, *slow_at) = (*races + u32::from(has_raced), Some(now));
+    }
+
+    pub fn datagrams(&mut self, host: &Address, now: Instant) -> Circuit<ClusterId> {
+        match self.cluster_by_datagram(host) {
+            Some(cluster) => Circuit::Closed(cluster),
+            None if self.cluster.is_none() => {
+                self.first_datagrams.admit_probe(now, LONGEST_DATAGRAM_PROBE_PAUSE)
+            }
+            None => self.host(host).datagrams.admit_probe(now, LONGEST_DATAGRAM_PROBE_PAUSE),
+        }
+    }
+
+    /// `None` until a datagram has been answered.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
+    /// `None` unless datagrams are believed to reach the host.
+    pub fn cluster_by_datagram(&self, host: &Address) -> Option<ClusterId> {
+        self.cluster.filter(|_| self.hosts.get(host).is_none_or(|it| it.datagrams.is_closed()))
+    }
+
+    /// The pause stays as long as it was, since the network may carry probes and yet drop writes.
+    pub fn on_probe_answered(&mut self, host: &Address, cluster: ClusterId) {
+        if *self.cluster.get_or_insert(cluster) == cluster {
+            self.host(host).datagrams.next_probe = None;
+        }
+    }
+
+    pub fn on_datagram_answered(&mut self, host: &Address) {
+        if let Some(host) = self.hosts.get_mut(host).filter(|it| it.datagrams.is_closed()) {
+            (host.datagrams.pause, host.losses.0) = (Duration::ZERO, 0);
+        }
+    }
+
+    pub fn on_datagram_lost(&mut self, host: &Address, sent: Instant, now: Instant) {
+        let (losses, noticed_at) = &mut self.host(host).losses;
+        if *noticed_at <= Some(sent) {
+            (*losses, *noticed_at) = (*losses + 1, Some(now));
+        }
+        if *losses >= DATAGRAM_TRIES {
+            self.stop_datagrams(host, now);
+        }
+    }
+
+    pub fn stop_datagrams(&mut self, host: &Address, now: Instant) {
+        let breaker = &mut self.host(host).datagrams;
+        if breaker.is_closed() {
+            breaker.open(now, LONGEST_DATAGRAM_PROBE_PAUSE);
+        }
+    }
+
+    fn host(&mut self, host: &Address) -> &mut HostHealth {
+        self.hosts.entry(host.clone()).or_default()
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::some_instant;
+    use crate::testing::{SECOND, some_instant};
 
-    const SLOW: ContainerId = ContainerId(0);
-    const SILENT: (u64, Answer) = (u64::MAX, Answer::Served);
+    const CLUSTER: ClusterId = ClusterId(7);
 
-    fn served(ms: u64) -> (u64, Answer) {
-        (ms, Answer::Served)
+    fn start() -> (Health, Instant, [Address; 2]) {
+        (Health::new(SECOND), some_instant(), ["a:1", "b:1"].map(|address| address.parse().unwrap()))
     }
 
-    /// Of ten containers, the first few are each sent a call, and answer so. Container 0 is then sent another, and
-    /// never answers. Gives how many ms after the first calls it is late, if within 5 s, and the stand-ins.
-    fn late_after(answers: &[(u64, Answer)]) -> Option<(u64, Vec<u32>)> {
-        let (mut health, start, elsewhere) =
-            (Health::default(), some_instant(), Vec::from_iter((1..10).map(ContainerId)));
-        (0..answers.len() as u32)
-            .chain([0])
-            .for_each(|id| health.note_sent(ContainerId(id), start, Duration::ZERO));
-        (0..5000).find_map(|ms| {
-            let now = start + Duration::from_millis(ms);
-            for (id, &(_, answer)) in (0..).zip(answers).filter(|(_, (at, _))| *at == ms) {
-                health.note_answer(ContainerId(id), (start, Duration::ZERO), answer, now);
+    #[test]
+    fn timeouts_in_a_row_double_up_to_a_limit_and_prompt_answers_or_time_undo_that() {
+        let (mut health, now, _) = start();
+        let mut after = |took: Option<Duration>| {
+            health.record_round_trip(took.unwrap_or(health.timeout(now)), now);
+            health.timeout_factor(now)
+        };
+        let prompt = Some(SECOND / 100);
+        let factors = [None, None, None, None, prompt, prompt, prompt, prompt, None].map(&mut after);
+        assert_eq!(factors, [2, 4, 8, 8, 4, 2, 1, 1, 2]);
+        assert_eq!(health.timeout_factor(now + SECOND * 5), 1);
+    }
+
+    #[test]
+    fn a_reply_that_was_held_long_does_not_lengthen_the_timeout() {
+        let (mut health, now, _) = start();
+        health.record_reply(SECOND * 30, now);
+        assert_eq!(health.timeout(now), SECOND);
+    }
+
+    #[test]
+    fn a_host_that_failed_is_not_used_until_it_has_answered() {
+        let (mut health, now, [host, _]) = start();
+        health.on_connection_lost(&host, now);
+        let circuits = [0, 1, 1, 2].map(|at| health.connection(&host, now + SECOND * at));
+        assert_eq!(circuits, [Circuit::Open, Circuit::HalfOpen, Circuit::Open, Circuit::HalfOpen]);
+        health.on_connection_answered(&host);
+        assert_eq!(health.connection(&host, now), Circuit::Closed(()));
+    }
+
+    #[test]
+    fn a_connection_that_stays_slow_is_raced_ever_more_seldom() {
+        let (mut health, now, [host, _]) = start();
+        let limits = [0, 1, 2, 60].map(|at| {
+            let limit = health.crawl_limit(&host, now + SECOND * at);
+            health.on_slow_ping(&host, true, now + SECOND * at);
+            limit.as_secs()
+        });
+        assert_eq!(limits, [1, 2, 4, 1]);
+    }
+
+    #[test]
+    fn a_network_that_drops_datagrams_is_probed_ever_more_seldom_and_never_given_an_event() {
+        let (mut health, start, hosts) = start();
+        let tries = (0..200).map(|at| (at, health.datagrams(&hosts[at as usize % 2], start + SECOND * at)));
+        let tries: Vec<_> = tries.filter(|(_, circuit)| *circuit != Circuit::Open).collect();
+        assert_eq!(tries, [0, 1, 3, 7, 15, 31, 63, 127, 191].map(|at| (at, Circuit::HalfOpen)));
+    }
+
+    #[test]
+    fn a_host_that_answers_probes_but_no_writes_is_tried_ever_more_seldom_and_others_as_before() {
+        let (mut health, start, [bad, good]) = start();
+        health.on_probe_answered(&good, CLUSTER);
+        let mut risked = Vec::new();
+        for (at, now) in (0..120).map(|at| (at, start + SECOND * at)) {
+            match health.datagrams(&bad, now) {
+                Circuit::Closed(_) => {
+                    risked.push(at);
+                    // Several that were in flight together count once.
+                    (0..5).for_each(|_| health.on_datagram_lost(&bad, now, now + SECOND / 10));
+                }
+                Circuit::HalfOpen => health.on_probe_answered(&bad, CLUSTER),
+                Circuit::Open => {}
             }
-            let stand_ins = health.stand_ins(SLOW, now - start, &elsewhere, now);
-            (!stand_ins.is_empty()).then(|| (ms, stand_ins.iter().map(|id| id.0).collect()))
-        })
-    }
-
-    #[test]
-    fn a_container_is_late_after_the_floor_and_twice_what_the_others_take() {
-        assert_eq!(late_after(&[SILENT, served(5), served(10), served(20)]), Some((45, vec![1, 2, 3])));
-        assert_eq!(late_after(&[SILENT, served(350), served(400), served(900)]), Some((825, vec![1, 2])));
-    }
-
-    #[test]
-    fn none_is_late_while_most_are_silent_failing_or_throttled() {
-        for trouble in [SILENT, (1, Answer::Failed), (1, Answer::Throttled)] {
-            assert_eq!(late_after(&[SILENT, served(5), trouble, trouble]), None);
-            assert_eq!(late_after(&[SILENT, served(5), served(5), trouble]), Some((35, vec![1, 2])));
+            assert_eq!(health.datagrams(&good, now), Circuit::Closed(CLUSTER));
         }
+        assert_eq!(risked, [0, 1, 2, 5, 11, 29, 95]);
     }
 
     #[test]
-    fn a_throttled_container_is_never_late_and_a_failing_one_is() {
-        let others = [served(5); 3];
-        assert_eq!(late_after(&[&[(1, Answer::Throttled)], &others[..]].concat()), None);
-        assert_eq!(late_after(&[&[(1, Answer::Failed)], &others[..]].concat()), Some((35, vec![1, 2, 3])));
-    }
-
-    #[test]
-    fn only_those_that_have_just_answered_stand_in() {
-        assert_eq!(late_after(&[SILENT, served(5), served(400), served(400)]), Some((825, vec![2, 3])));
-    }
-
-    #[test]
-    fn a_client_that_knows_few_containers_tries_others_but_only_two() {
-        assert_eq!(late_after(&[served(10)]), Some((45, Vec::from_iter(1..10))));
-        assert_eq!(late_after(&[served(10), SILENT]), Some((45, Vec::from_iter(2..10))));
-        assert_eq!(late_after(&[served(10), SILENT, SILENT]), None);
-    }
-
-    #[test]
-    fn a_call_at_leisure_says_nothing_of_how_long_calls_take() {
-        let (mut health, start, leisure) = (Health::default(), some_instant(), Duration::from_secs(2));
-        let before = health.limit(start);
-        health.note_sent(SLOW, start, leisure);
-        health.note_answer(SLOW, (start, leisure), Answer::Served, start + leisure);
-        assert_eq!(health.limit(start + leisure), before);
+    fn a_host_of_another_cluster_gets_no_datagrams() {
+        let (mut health, now, [ours, stranger]) = start();
+        health.on_probe_answered(&ours, CLUSTER);
+        health.stop_datagrams(&stranger, now);
+        health.on_probe_answered(&stranger, ClusterId(8));
+        assert_eq!(health.datagrams(&stranger, now), Circuit::Open);
     }
 }

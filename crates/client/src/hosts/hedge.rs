@@ -13,8 +13,9 @@ use anabranch_wire::rpc::Call;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::health::LATE_FLOOR;
+use super::lateness::LATE_FLOOR;
 use super::{Awaited, Hosts, Need, Route, Wait, retry};
+use crate::tuning::SLOW_PING;
 
 const MOST_COPIES: usize = 3;
 
@@ -47,7 +48,7 @@ impl Hosts {
         let send = |route: Route| async move {
             let reply = self.attend(&route, Wait::Suspicious, route.peer.call(request)).await;
             if reply.as_ref().is_err_and(|error| !error.is_refusal()) {
-                self.state.lock().avoid_unless_home(route.peer.address());
+                self.state.lock().avoid_unless_gateway(route.peer.address());
             }
             reply
         };
@@ -70,13 +71,12 @@ impl Hosts {
     }
 
     async fn find_quicker(self: &Arc<Self>, gateway: &Route, probe: Probe) -> Route {
-        let longest_pause = self.settings.patience / 4;
-        let mut pause = self.state.lock().health.limit(self.env.now()).min(longest_pause);
+        let mut pause = self.state.lock().lateness.limit(self.env.now()).min(SLOW_PING);
         loop {
             self.env.sleep(pause).await;
             tokio::select! {
                 biased;
-                _ = self.probe_through(gateway, probe) => pause = longest_pause.min(pause * 2),
+                _ = self.probe_through(gateway, probe) => pause = SLOW_PING.min(pause * 2),
                 other = Box::pin(self.find_other(gateway.peer.address(), probe)) => return other,
             }
         }

@@ -1,26 +1,27 @@
 //! The client's connections, and its requests through them. Nothing here runs while no request is waiting.
 //!
 //! A request is given a [`Route`] here, and `attend` waits for its reply. A small write may go by `datagrams` instead.
-//! Either has `lookout` ask for newer routes when there is cause. Those four files share [`State`], under one lock.
-//! What is in it does no I/O: `routing`, `shortcuts`, `wariness` and `adviser`. The datagram socket is in `post`.
-//! A long wait is logged by `waits`. Transactions avoid slow hosts, which `health` finds, with detours and by `hedge`.
+//! While either is late, `refresh` watches for later routes, and `ping` checks the connection. Those files share
+//! [`State`], under one lock. What is in it does no I/O: `routing`, `health` and `lateness`. The datagram socket is in `post`.
+//! A long wait is logged by `waits`. Transactions avoid slow hosts, which `lateness` finds, with detours and by `hedge`.
 
-mod adviser;
 mod attend;
 mod changes;
 mod datagrams;
 mod encryption;
+mod enquiry;
 mod health;
 mod hedge;
-mod lookout;
+mod lateness;
+mod ping;
 mod post;
+mod refresh;
 mod retry;
 mod routing;
-mod shortcuts;
 mod waits;
-mod wariness;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ContainerId, Error, Result};
@@ -30,25 +31,23 @@ use anabranch_wire::calls::events::{GetRoutes, Routes};
 use anabranch_wire::rpc::{Call, Peer, PeerSettings};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, watch};
 
 use crate::Settings;
 use crate::append::StoreClock;
-use adviser::Adviser;
+use crate::tuning::RELAYED_CALLS_PER_REFRESH;
 pub use attend::Wait;
-use health::Health;
-pub use health::{Answer, LATE_FLOOR};
+use enquiry::EnquiryBudget;
+use health::{Circuit, Health};
 pub use hedge::Probe;
-use lookout::FollowedHint;
+use lateness::Lateness;
+pub use lateness::{Answer, LATE_FLOOR};
 use post::Post;
-pub use retry::{Trouble, retry, retry_query};
-use routing::{Owner, Routing};
-use shortcuts::Shortcuts;
+use refresh::{Connect, Watches};
+pub use retry::{retry, retry_query};
+use routing::Routing;
 pub use waits::Awaited;
 use waits::Waits;
-use wariness::Wariness;
-
-/// Nothing else would tell a terminal of a new host.
-const RELAYED_CALLS_PER_LOOK: u64 = 128;
 
 pub struct Hosts {
     pub env: Env,
@@ -56,6 +55,11 @@ pub struct Hosts {
     pub waits: Waits,
     state: Mutex<State>,
     post: Post,
+    routes_version: AtomicU64,
+    /// Unlike a `watch` channel, it wakes those that wait in a fixed order, so a simulation repeats exactly.
+    routes_changed: Notify,
+    /// Ends the tasks in the background when the client is told to stay off the network.
+    disconnected: watch::Sender<()>,
 }
 
 struct State {
@@ -63,36 +67,58 @@ struct State {
     peers: FxHashMap<Address, Peer>,
     clock: StoreClock,
     offline_until: Instant,
-    asked_at: Instant,
-    trouble: Option<Trouble>,
-    adviser: Adviser,
-    wariness: Wariness,
-    shortcuts: Shortcuts,
-    followed_hint: Option<FollowedHint>,
     health: Health,
+    watches: Watches,
+    enquiry_budget: EnquiryBudget,
+    lateness: Lateness,
     /// The last that was slow or failed with a call on a commit's path.
     slow_gateway: Option<Address>,
 }
 
 impl State {
-    /// A host that has just answered a transaction, and the home if that is one. Failing that, any that is sound.
-    fn gateway(&mut self, except: Option<&Address>, env: &Env) -> Address {
-        let (home, dice) = (self.routing.home(|| env.random()), env.random());
+    fn gateway(&mut self, env: &Env) -> Address {
+        self.routing.gateway(&self.health, || env.random())
+    }
+
+    /// A host that has just answered a transaction, and the usual gateway if that is one. Failing that, any that is sound.
+    fn prompt_gateway(&mut self, except: Option<&Address>, env: &Env) -> Address {
+        let (usual, dice) = (self.gateway(env), env.random());
         let wanted = |host: &Address| Some(host) != except && Some(host) != self.slow_gateway.as_ref();
-        let owners =
-            self.health.prompt(env.now()).into_iter().filter_map(|it| self.routing.supposed_owner(it));
-        let prompt = Vec::from_iter(owners.filter(|host| wanted(host) && !self.routing.has_failed(host)));
+        let owners = self.lateness.prompt(env.now()).into_iter().filter_map(|it| self.routing.owner(it));
+        let prompt = Vec::from_iter(owners.filter(|host| wanted(host) && !self.health.has_failed(host)));
+        let is_other = |host: &Address| Some(host) != except && *host != usual;
         match prompt.get(dice as usize % prompt.len().max(1)) {
-            Some(&host) if !prompt.contains(&&home) => host.clone(),
-            _ if wanted(&home) => home,
-            _ => self.routing.choose(|host| Some(host) != except && *host != home, dice).unwrap_or(home),
+            Some(&host) if !prompt.contains(&&usual) => host.clone(),
+            _ if wanted(&usual) => usual,
+            _ => self.routing.choose(&self.health, is_other, dice).unwrap_or(usual),
         }
     }
 
-    /// Routing has its own rule for leaving a home that gives errors.
-    fn avoid_unless_home(&mut self, gateway: &Address) {
-        if !self.routing.is_home(gateway) {
-            self.slow_gateway = Some(gateway.clone());
+    /// Routing has its own rule for leaving the usual gateway when that gives errors.
+    fn avoid_unless_gateway(&mut self, host: &Address) {
+        if !self.routing.is_gateway(host) {
+            self.slow_gateway = Some(host.clone());
+        }
+    }
+
+    fn is_in_use(&self, peer: &Peer) -> bool {
+        self.peers.get(peer.address()).is_some_and(|open| open.shares_connection_with(peer))
+    }
+
+    /// The loss of a connection that the client has itself given up says nothing of its host.
+    fn on_connection_lost(&mut self, peer: &Peer, sent: Instant, env: &Env) {
+        let (host, now) = (peer.address(), env.now());
+        // The gateway may have failed before, if all have.
+        if !self.is_in_use(peer) || (self.health.has_failed(host) && !self.routing.is_gateway(host)) {
+            return;
+        }
+        env.count("client_lost_host");
+        if peer.is_slow(now - sent) {
+            self.health.record_round_trip(peer.timeout(), now);
+        }
+        self.health.on_connection_lost(host, now);
+        if self.routing.is_gateway(host) {
+            self.routing.replace_gateway(None);
         }
     }
 }
@@ -119,12 +145,6 @@ pub struct Route {
     container: Option<ContainerId>,
 }
 
-impl Route {
-    fn is_relayed(&self) -> bool {
-        self.container.is_some() && !self.direct
-    }
-}
-
 impl Hosts {
     pub async fn connect(env: &Env, seeds: &[Address], settings: Settings) -> Result<Arc<Self>> {
         if seeds.is_empty() || settings.patience.is_zero() {
@@ -136,23 +156,29 @@ impl Hosts {
             peers: FxHashMap::default(),
             clock: StoreClock::new(env.wall_clock(), now),
             offline_until: now,
-            asked_at: now,
-            trouble: None,
-            adviser: Adviser::default(),
-            wariness: Wariness::default(),
-            shortcuts: Shortcuts::default(),
-            followed_hint: None,
-            health: Health::default(),
+            health: Health::new(settings.patience),
+            watches: Watches::default(),
+            enquiry_budget: EnquiryBudget::default(),
+            lateness: Lateness::default(),
             slow_gateway: None,
         };
         let (state, waits) = (Mutex::new(state), Waits::new(env));
-        let hosts = Arc::new(Self { env: env.clone(), settings, waits, state, post: Post::new(env) });
+        let hosts = Arc::new(Self {
+            env: env.clone(),
+            settings,
+            waits,
+            state,
+            post: Post::new(env),
+            routes_version: AtomicU64::new(0),
+            routes_changed: Notify::new(),
+            disconnected: watch::Sender::new(()),
+        });
         hosts.fetch_routes().await?;
-        // Every client may have been given the same seed, so each now picks its home at random.
+        // Every client may have been given the same seed, so each now picks its gateway at random.
         let mut state = hosts.state.lock();
-        state.routing.leave_home();
-        let home = state.routing.home(|| env.random());
-        state.peers.retain(|address, _| *address == home);
+        state.routing.replace_gateway(None);
+        let gateway = state.gateway(env);
+        state.peers.retain(|address, _| *address == gateway);
         drop(state);
         Ok(hosts)
     }
@@ -168,7 +194,9 @@ impl Hosts {
     pub fn disconnect_for(&self, span: Duration) {
         let mut state = self.state.lock();
         state.offline_until = state.offline_until.max(self.env.now() + span);
-        state.adviser.dismiss(self.env.now());
+        state.watches = Watches::default();
+        state.health.end_pings();
+        self.disconnected.send_replace(());
         state.peers.drain().for_each(|(_, peer)| peer.disconnect());
         self.post.close();
     }
@@ -178,7 +206,8 @@ impl Hosts {
         let routes = self.query(&GetRoutes).await?;
         // Only the last try counts, and that took no longer than this.
         let took = (self.env.now() - began).min(self.settings.patience);
-        self.learn(&routes, self.env.now() - took);
+        self.state.lock().clock = StoreClock::new(routes.stamp, self.env.now() - took);
+        self.learn(routes.clone());
         Ok(routes)
     }
 
@@ -233,33 +262,30 @@ impl Hosts {
             Need::Traffic(id, bytes) => (Some(id), state.routing.is_heavy_with(id, bytes, now)),
             Need::Owner(id) => (Some(id), true),
         };
-        let owner =
-            container.filter(|_| heavy).map(|id| state.routing.owner(id, now, self.settings.patience));
-        let direct = matches!(owner, Some(Owner::At(_)));
-        let address = match (&owner, need) {
-            (Some(Owner::At(owner)), _) => owner.clone(),
-            (_, Need::Gateway(except)) => state.gateway(except, &self.env),
-            _ => state.routing.home(|| self.env.random()),
-        };
-        let peer = state.peers.entry(address).or_insert_with_key(|address| self.peer(address)).clone();
-        match owner {
-            Some(Owner::WorthChecking(owner)) => {
-                self.ask_for_routes(self.peer(&owner));
-                self.ask_for_routes(peer.clone());
+        let known = state.routing.version();
+        let owner = container.and_then(|id| state.routing.owner(id)).cloned();
+        let is_unknown = container.is_some() && owner.is_none();
+        let owner = owner.filter(|_| heavy).filter(|owner| {
+            let circuit = state.health.connection(owner, now);
+            if circuit == Circuit::HalfOpen {
+                self.check_routes(self.peer(owner), known);
             }
-            // A home in doubt may have old routes, and asking it would take the place of a second opinion.
-            Some(Owner::Unknown)
-                if !self.doubts_home(&state) && self.may_ask(&mut state, Wait::Suspicious) =>
-            {
-                self.ask_for_routes(peer.clone());
-            }
-            None if container.is_some()
-                && self.env.random().is_multiple_of(RELAYED_CALLS_PER_LOOK)
-                && self.may_ask(&mut state, Wait::Expected) =>
-            {
-                self.ask_for_routes(peer.clone());
-            }
-            _ => {}
+            circuit == Circuit::Closed(())
+        });
+        let direct = owner.is_some();
+        let address = owner.unwrap_or_else(|| match need {
+            Need::Gateway(except) => state.prompt_gateway(except, &self.env),
+            _ => state.gateway(&self.env),
+        });
+        let peer = self.open_peer(&mut state, address);
+        drop(state);
+        if is_unknown {
+            self.refresh_routes(peer.address(), Connect::Never);
+        } else if container.is_some()
+            && !direct
+            && self.env.random().is_multiple_of(RELAYED_CALLS_PER_REFRESH)
+        {
+            self.check_routes(peer.clone(), known);
         }
         Ok(Route { peer, direct, container })
     }
@@ -267,19 +293,42 @@ impl Hosts {
     /// Times a call with a transaction's appends. What it gives must be called with the answer.
     pub fn time_call(&self, container: ContainerId, leisure: Duration) -> impl FnOnce(&Self, Answer) + use<> {
         let sent = self.env.now();
-        self.state.lock().health.note_sent(container, sent, leisure);
+        self.state.lock().lateness.note_sent(container, sent, leisure);
         move |hosts, answer| {
-            hosts.state.lock().health.note_answer(container, (sent, leisure), answer, hosts.env.now());
+            hosts.state.lock().lateness.note_answer(container, (sent, leisure), answer, hosts.env.now());
         }
     }
 
     /// A container to hold the appends that `slow` has kept waiting, if it is late.
     pub fn holder_instead_of(&self, slow: ContainerId, waited: Duration) -> Option<ContainerId> {
         let state = self.state.lock();
-        let holders = state.health.stand_ins(slow, waited, &state.routing.apart_from(slow), self.env.now());
+        let holders = state.lateness.stand_ins(
+            slow,
+            waited,
+            &state.routing.apart_from(slow, &state.health),
+            self.env.now(),
+        );
         (!holders.is_empty()).then(|| holders[self.env.random() as usize % holders.len()])
     }
 
+    /// Does `work` in the background, unless the client is told to stay off the network meanwhile.
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let mut disconnected = self.disconnected.subscribe();
+        let work = async move {
+            tokio::select! {
+                biased;
+                _ = disconnected.changed() => {}
+                () = work => {}
+            }
+        };
+        self.env.spawn(work).detach();
+    }
+
+    fn open_peer(&self, state: &mut State, address: Address) -> Peer {
+        state.peers.entry(address).or_insert_with_key(|address| self.peer(address)).clone()
+    }
+
+    /// A connection of its own, which closes when it is dropped.
     fn peer(&self, address: &Address) -> Peer {
         Peer::new(
             &self.env,

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anabranch_model::Address;
+use anabranch_model::{Address, ContainerId};
 use anabranch_platform::{Env, Mailbox, MailboxFor, Task};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES};
 use futures::StreamExt;
@@ -12,14 +12,14 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::encryption::Encryption;
-
-/// Nothing else holds back a client that sends datagrams faster than they are answered.
-const MOST_UNANSWERED: usize = 256;
+use crate::tuning::MAX_UNANSWERED_DATAGRAMS;
 
 type Awaited = Arc<Mutex<FxHashMap<DatagramId, Waiter>>>;
 
 struct Waiter {
     host: Address,
+    /// `None` unless it is a write.
+    container: Option<ContainerId>,
     answer: oneshot::Sender<Answer>,
     is_held: bool,
 }
@@ -58,28 +58,30 @@ impl Post {
         Self { encryption: Encryption::new(env), awaited, endpoints, mailbox }
     }
 
-    /// `None` if too many are unanswered.
-    pub fn expect(&self, env: &Env, host: &Address) -> Option<Expected> {
+    /// `None` for a write if too many are unanswered.
+    pub fn expect(&self, env: &Env, host: &Address, container: Option<ContainerId>) -> Option<Expected> {
         let (id, (sender, answer)) = (DatagramId(env.random()), oneshot::channel());
         let mut awaited = self.awaited.lock();
-        (awaited.len() < MOST_UNANSWERED).then(|| {
-            awaited.insert(id, Waiter { host: host.clone(), answer: sender, is_held: false });
+        (container.is_none() || awaited.len() < MAX_UNANSWERED_DATAGRAMS).then(|| {
+            awaited.insert(id, Waiter { host: host.clone(), container, answer: sender, is_held: false });
             Expected { id, host: host.clone(), answer, awaited: self.awaited.clone() }
         })
     }
 
-    pub fn unanswered(&self) -> u32 {
-        self.awaited.lock().len() as u32
-    }
-
     /// Sends a datagram, and waits for the answer as [`Expected::answer`] does.
     pub async fn exchange(&self, env: &Env, datagram: &[u8], expected: &mut Expected) -> Option<Answer> {
+        self.send(env, datagram, expected).await?;
+        expected.answer().await
+    }
+
+    /// `None` if it cannot be sent.
+    pub async fn send(&self, env: &Env, datagram: &[u8], expected: &Expected) -> Option<()> {
         let to = self.endpoint(env, &expected.host).await?;
         if self.awaited.lock().contains_key(&expected.id) {
             let buffer = &mut [0; MAX_DATAGRAM_BYTES];
             self.open(env, to)?.send(to, self.encryption.encrypt(&expected.host, datagram, buffer)?);
         }
-        expected.answer().await
+        Some(())
     }
 
     async fn endpoint(&self, env: &Env, host: &Address) -> Option<SocketAddr> {
@@ -89,9 +91,11 @@ impl Post {
         env.resolve(host).await.ok().inspect(|&found| _ = self.endpoints.lock().insert(host.clone(), found))
     }
 
-    /// Stops waiting for a host that is down.
-    pub fn abandon(&self, host: &Address) {
-        self.awaited.lock().retain(|_, waiter| waiter.host != *host);
+    /// Stops waiting for those writes whose answers are no longer expected.
+    pub fn abandon(&self, is_in_vain: impl Fn(&Address, ContainerId) -> bool) {
+        self.awaited
+            .lock()
+            .retain(|_, it| !it.container.is_some_and(|container| is_in_vain(&it.host, container)));
     }
 
     /// A host that has been silent may have another IP address by now.
@@ -129,6 +133,7 @@ async fn hand_out_answers(mailbox: Arc<dyn Mailbox>, encryption: Encryption, awa
                 Some(Ok((Datagram::Held(id), _))) => {
                     _ = awaited.lock().entry(id).and_modify(|it| it.is_held = true)
                 }
+                Some(Ok((Datagram::NotHeld(id), _))) => drop(awaited.lock().remove(&id)),
                 _ => {}
             }
             // Anyone can send to this port, and must not be able to keep the application's thread here.

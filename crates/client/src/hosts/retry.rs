@@ -1,12 +1,13 @@
 //! Trying again: how often, for how long, and what can truthfully be said on giving up.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_model::{Error, Result};
 use anabranch_platform::{Backoff, Env};
 use futures::TryFutureExt;
 
 use crate::doubt::Doubt;
+use crate::tuning::{LONGEST_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
 
 /// Repeats a request until it succeeds, is refused, or has taken `deadline`. An error is true of all the tries.
 pub async fn retry<T, F: Future<Output = Result<T>>>(
@@ -16,7 +17,7 @@ pub async fn retry<T, F: Future<Output = Result<T>>>(
 ) -> Result<T> {
     let (doubt, mut last) = (Doubt::default(), None);
     let tries = async {
-        let mut backoff = Backoff::default();
+        let mut backoff = Backoff::new(SHORTEST_RETRY_PAUSE, LONGEST_RETRY_PAUSE);
         loop {
             match doubt.count(request()).await {
                 Err(error) if !error.is_refusal() => last = Some(error),
@@ -42,38 +43,6 @@ pub async fn retry_query<T, F: Future<Output = Result<T>>>(
     mut request: impl FnMut() -> F,
 ) -> Result<T> {
     retry(env, deadline, || request().map_err(Error::without_effect)).await.map_err(Error::without_effect)
-}
-
-/// Paces tries by how long things have been wrong: often during a failover, seldom during an outage.
-#[derive(Clone, Copy, Debug)]
-pub struct Trouble {
-    since: Instant,
-    next_try: Instant,
-}
-
-impl Trouble {
-    pub fn new(now: Instant, first_try: Instant) -> Self {
-        Self { since: now, next_try: first_try }
-    }
-
-    pub fn next_try(&self) -> Instant {
-        self.next_try
-    }
-
-    pub fn tried(&mut self, now: Instant, shortest: Duration, longest: Duration) {
-        self.next_try = now + ((now - self.since) / 8).clamp(shortest, longest);
-    }
-
-    /// Whether to try now. Trouble that has not been heard of for a while is over, and this is new.
-    pub fn admits_try(slot: &mut Option<Self>, now: Instant, shortest: Duration, longest: Duration) -> bool {
-        slot.take_if(|trouble| now > trouble.next_try + longest);
-        let trouble = slot.get_or_insert(Self::new(now, now));
-        let due = now >= trouble.next_try;
-        if due {
-            trouble.tried(now, shortest, longest);
-        }
-        due
-    }
 }
 
 #[cfg(test)]

@@ -7,11 +7,9 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anabranch_model::Error;
+use anabranch_model::{ContainerId, Error};
 use anabranch_platform::Env;
 use parking_lot::Mutex;
-
-use super::Route;
 
 /// A failover takes less.
 const LONG_WAIT: Duration = Duration::from_secs(5);
@@ -77,10 +75,10 @@ impl Waits {
         }
     }
 
-    pub fn record_failure(&self, route: &Route, error: &Error) {
-        let failure =
-            Failure { at: self.env.now(), error: error.clone(), is_host_lost: route.peer.is_lost_by(error) };
-        match route.container {
+    /// `container` is `None` for a call to the controller.
+    pub fn record_failure(&self, container: Option<ContainerId>, error: &Error, is_host_lost: bool) {
+        let failure = Failure { at: self.env.now(), error: error.clone(), is_host_lost };
+        match container {
             _ if error.is_refusal() => {}
             Some(_) => self.state.lock().container_failure = Some(failure),
             None => self.state.lock().controller_failure = Some(failure),

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use super::StoredEvent;
 use super::cursor::Leg;
 use crate::hosts::{Awaited, Hosts, Need, Route, Wait};
+use crate::tuning::{LONGEST_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
 use crate::worker::TickClock;
 
 /// A delivery that has been checked.
@@ -51,9 +52,10 @@ impl Subscription {
     }
 
     async fn follow_to_the_end(mut self, failing_since: &Mutex<Option<Instant>>) {
-        let (hosts, mut backoff) = (self.hosts.clone(), Backoff::default());
+        let (hosts, mut backoff) =
+            (self.hosts.clone(), Backoff::new(SHORTEST_RETRY_PAUSE, LONGEST_RETRY_PAUSE));
         loop {
-            let from = self.leg.from;
+            let (from, version) = (self.leg.from, hosts.routes_version());
             let followed = tokio::select! {
                 biased;
                 followed = self.follow() => followed,
@@ -68,7 +70,9 @@ impl Subscription {
                 Err(_) => _ = failing_since.lock().get_or_insert(hosts.env.now()),
             }
             hosts.env.count("client_resubscribed");
-            backoff.wait(&hosts.env).await;
+            if hosts.pause_unless_moved(backoff.next_pause(&hosts.env), version).await {
+                backoff.reset();
+            }
         }
     }
 

@@ -19,7 +19,8 @@ use bytes::Bytes;
 use super::lane::{Lane, MOST_DETOURS, Part};
 use super::pacing::{Pacing, SCOUTING_TIME};
 use crate::append::{Appender, Dose, FindHolder, Gates, Layout, Parcel, Ticket, smaller_append_bytes};
-use crate::hosts::{LATE_FLOOR, Trouble};
+use crate::hosts::LATE_FLOOR;
+use crate::tuning::{LONGEST_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
 
 /// Beyond this, the fuller half of what is being gathered is sent.
 const MAX_GATHERED_BYTES: usize = 4 << 20;
@@ -36,9 +37,6 @@ const MOST_EXTENSIONS: u8 = 15;
 const MOST_EXTENDED_IN_CROWD_BYTES: usize = 128 << 10;
 /// A write that waits for room is this many times as patient as a flush, since all that follows it would be pulled too.
 const WRITE_PATIENCE: u32 = 4;
-/// The pauses between looks for a late container.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 const LANES_STAY: &str = "a lane that has had an append stays";
 
@@ -69,7 +67,7 @@ pub struct Shadows {
     hurried_since: Option<Instant>,
     is_flushing: bool,
     /// When to look for a late container, for as long as somebody waits.
-    late_check: Option<Trouble>,
+    late_check: Option<Instant>,
     hurry_at: Option<Instant>,
     scout_at: Option<Instant>,
     halt: Option<Halt>,
@@ -282,7 +280,7 @@ impl Shadows {
     }
 
     fn late_check_at(&self) -> Option<Instant> {
-        self.awaited_since().map(|since| self.late_check.map_or(since + LATE_FLOOR, |it| it.next_try()))
+        self.awaited_since().map(|since| self.late_check.unwrap_or(since + LATE_FLOOR))
     }
 
     fn begin_part(&mut self, now: Instant, segment: SegmentId, number: ShadowPart, holder: ContainerId) {
@@ -319,7 +317,8 @@ impl Appender for Shadows {
         if self.late_check_at() > Some(now) {
             return;
         }
-        self.late_check.get_or_insert(Trouble::new(now, now)).tried(now, SHORTEST_PAUSE, LONGEST_PAUSE);
+        self.late_check =
+            Some(now + ((now - awaited_since) / 8).clamp(SHORTEST_RETRY_PAUSE, LONGEST_RETRY_PAUSE));
         let patience = if self.is_flushing { 1 } else { WRITE_PATIENCE };
         let movable = self.lanes.values().filter(|lane| lane.part.number < MOST_DETOURS);
         let mut waits = BTreeMap::<_, Duration>::new();
@@ -395,6 +394,10 @@ impl Appender for Shadows {
                 self.stop(Halt::Failed(Error::Malformed("a writer's outcome for a shadow".into())));
             }
         }
+    }
+
+    fn on_routes_changed(&mut self, now: Instant) {
+        self.gates.reopen(now);
     }
 
     fn outdated(&self) -> Option<Epoch> {

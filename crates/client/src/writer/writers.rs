@@ -178,6 +178,10 @@ impl Appender for Writers {
         self.clocks.insert(container, clock);
     }
 
+    fn on_routes_changed(&mut self, now: Instant) {
+        self.gates.reopen(now);
+    }
+
     fn outdated(&self) -> Option<Epoch> {
         (!self.terrain.sealed.is_empty() && !self.is_idle()).then_some(self.terrain.layout.map.epoch)
     }

@@ -48,7 +48,11 @@ fn appends_resume_in_time_among(hosts: usize, fault: impl Fn(&Cluster)) {
         let (stalls, ()) = futures::join!(join_all(loads), strike);
         println!("{stalls:.2?}");
         assert!(stalls.iter().all(|stall| *stall < STALL_LIMIT), "{stalls:?}");
-        assert!(cluster.world.count("client_append_failed") > 0);
+        // After a crash, every client may hear of the move before it next writes to that host.
+        assert!(
+            cluster.world.count("client_append_failed") + cluster.world.count("datagram_told_of_new_routes")
+                > 0
+        );
     });
 }
 
@@ -258,10 +262,12 @@ fn a_terminal_on_a_congested_network_grows_patient_enough_to_connect_and_is_impa
 
         meter.slow_connecting_by(Duration::ZERO);
         env.sleep(SECOND * 15).await;
-        let lost = cluster.world.count("client_lost_host");
+        let timeouts =
+            || cluster.world.count("client_lost_host") + cluster.world.count("datagram_unanswered");
+        let before = timeouts();
         cluster.hosts.iter().for_each(|host| host.pause());
         assert!(env.timeout(SECOND * 3 / 2, write(&stream, 20..21)).await.is_none());
-        assert!(cluster.world.count("client_lost_host") > lost);
+        assert!(timeouts() > before);
     });
 }
 
@@ -282,7 +288,7 @@ fn terminals_leave_a_home_that_is_cut_off_within_two_seconds() {
         };
         let longest = futures::join!(join_all(terminals), strike).0.into_iter().max().unwrap();
         println!("{longest:.2?}");
-        assert!(SECOND < longest && longest < SECOND * 2, "{longest:?}");
+        assert!(SECOND / 10 < longest && longest < SECOND * 2, "{longest:?}");
     });
 }
 

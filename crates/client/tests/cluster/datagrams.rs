@@ -87,13 +87,12 @@ fn a_terminal_on_a_slow_network_soon_waits_long_enough_and_keeps_to_datagrams() 
         trickle(&cluster, &stream, 0..10).await;
         cluster.world.set_conditions(Conditions { latency: 100 * MILLISECOND, ..Conditions::default() });
         trickle(&cluster, &stream, 10..50).await;
-        let unanswered = cluster.world.count("datagram_unanswered");
         let waits = trickle(&cluster, &stream, 50..100).await;
         assert!(waits.iter().all(|wait| *wait > 200 * MILLISECOND), "{waits:?}");
         let received_bytes = meter.received_bytes();
         trickle(&cluster, &stream, 100..150).await;
         assert_eq!(meter.received_bytes(), received_bytes);
-        assert!(unanswered > 0 && cluster.world.count("datagram_unanswered") <= unanswered + 1);
+        assert_eq!(cluster.world.count("datagram_unanswered"), 0);
     });
 }
 

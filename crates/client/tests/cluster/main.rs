@@ -1,6 +1,7 @@
 //! The client against real hosts, controllers and log servers, in a simulated world.
 
 mod cluster;
+mod collapses;
 mod connections;
 mod datagrams;
 mod eighty_hosts;
@@ -11,6 +12,7 @@ mod large_events;
 mod log;
 mod maintenance;
 mod meter;
+mod moves;
 mod readers;
 mod slow_hosts;
 mod slow_stages;

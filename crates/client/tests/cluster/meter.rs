@@ -5,15 +5,24 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use anabranch_client::{Address, Timestamp};
 use anabranch_platform::{Env, Listener, Mailbox, MailboxFor, Platform, Socket};
 use async_trait::async_trait;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
+
+/// What an event costs a network by a connection, for each packet that it costs as a datagram.
+const CONNECTION_PACKETS: u32 = 3;
+/// A datagram that would queue for longer is dropped.
+const LONGEST_QUEUE: Duration = Duration::from_secs(3);
+const CRAWL_BYTES: usize = 512;
+const CRAWL_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Meter {
@@ -23,6 +32,11 @@ pub struct Meter {
     received_bytes: AtomicUsize,
     connect_ms: AtomicUsize,
     drops_datagrams: AtomicBool,
+    datagrams: AtomicUsize,
+    answers_to_lose: AtomicUsize,
+    crawling_connections: AtomicUsize,
+    /// How long each packet occupies the machine's link, and when that is next free.
+    link: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl Meter {
@@ -54,6 +68,36 @@ impl Meter {
     /// As a firewall would.
     pub fn drop_datagrams(&self) {
         self.drops_datagrams.store(true, Relaxed);
+    }
+
+    /// Ever sent.
+    pub fn datagrams(&self) -> usize {
+        self.datagrams.load(Relaxed)
+    }
+
+    /// Loses the next datagrams that arrive, as a full socket buffer would.
+    pub fn lose_answers(&self, count: usize) {
+        self.answers_to_lose.store(count, Relaxed);
+    }
+
+    /// The connections made so far deliver a trickle from now on, as after TCP has backed off. New ones are sound.
+    pub fn make_connections_crawl(&self) {
+        self.crawling_connections.store(self.connections(), Relaxed);
+    }
+
+    /// Datagrams that are sent, and what connections deliver, then share one queue.
+    pub fn limit_packets(&self, per_second: u32, now: Instant) {
+        let mut link = self.link.lock();
+        *link = Some((Duration::from_secs(1) / per_second, link.map_or(now, |(_, free_at)| free_at)));
+    }
+
+    /// When these packets are through, if the link is limited. A connection's are never dropped for good.
+    fn queue(&self, packets: u32, now: Instant) -> Option<Instant> {
+        let mut link = self.link.lock();
+        let (cost, free_at) = link.as_mut()?;
+        let through = now.max(*free_at) + *cost * packets;
+        *free_at = through.min(now + LONGEST_QUEUE);
+        Some(through)
     }
 
     /// By connections.
@@ -96,11 +140,12 @@ impl Platform for Metered {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        self.1.connections.fetch_add(1, Relaxed);
+        let number = self.1.connections.fetch_add(1, Relaxed);
         self.0.sleep(Duration::from_millis(self.1.connect_ms.load(Relaxed) as u64)).await;
         let Socket { reader, writer, .. } = self.0.connect(address).await?;
         self.1.sockets.fetch_add(1, Relaxed);
-        Ok(Socket::new(Incoming(reader, self.1.clone()), writer))
+        let (env, meter) = (self.0.clone(), self.1.clone());
+        Ok(Socket::new(Incoming { reader, env, meter, number, delayed: Vec::new(), delay: None }, writer))
     }
 
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
@@ -112,21 +157,30 @@ impl Platform for Metered {
     }
 
     fn open_mailbox(&self, purpose: MailboxFor<'_>) -> io::Result<Box<dyn Mailbox>> {
-        Ok(Box::new(Filtered(self.0.open_mailbox(purpose)?, self.1.clone())))
+        Ok(Box::new(Filtered(self.0.open_mailbox(purpose)?.into(), self.1.clone(), self.0.clone())))
     }
 }
 
-struct Filtered(Box<dyn Mailbox>, Arc<Meter>);
+struct Filtered(Arc<dyn Mailbox>, Arc<Meter>, Env);
 
 impl Mailbox for Filtered {
     fn send(&self, to: SocketAddr, datagram: &[u8]) {
-        if !self.1.drops_datagrams.load(Relaxed) {
-            self.0.send(to, datagram);
+        let Self(mailbox, meter, env) = self;
+        meter.datagrams.fetch_add(1, Relaxed);
+        match meter.queue(1, env.now()) {
+            _ if meter.drops_datagrams.load(Relaxed) => {}
+            Some(through) if through > env.now() + LONGEST_QUEUE => {}
+            Some(through) => {
+                let (mailbox, datagram) = (mailbox.clone(), datagram.to_vec());
+                env.spawn(env.sleep_until(through).map(move |()| mailbox.send(to, &datagram))).detach();
+            }
+            None => mailbox.send(to, datagram),
         }
     }
 
     fn take(&self, room: &mut [u8]) -> Option<(usize, SocketAddr)> {
-        self.0.take(room)
+        let is_lost = || self.1.answers_to_lose.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
+        std::iter::from_fn(|| self.0.take(room)).find(|_| is_lost().is_err())
     }
 
     fn arrivals(&self) -> io::Result<BoxStream<'static, ()>> {
@@ -134,7 +188,15 @@ impl Mailbox for Filtered {
     }
 }
 
-struct Incoming(Box<dyn AsyncRead + Send + Unpin>, Arc<Meter>);
+struct Incoming {
+    reader: Box<dyn AsyncRead + Send + Unpin>,
+    env: Env,
+    meter: Arc<Meter>,
+    /// How many connections were tried before it.
+    number: usize,
+    delayed: Vec<u8>,
+    delay: Option<BoxFuture<'static, ()>>,
+}
 
 impl AsyncRead for Incoming {
     fn poll_read(
@@ -142,15 +204,29 @@ impl AsyncRead for Incoming {
         cx: &mut Context<'_>,
         out: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let before = out.filled().len();
-        let poll = Pin::new(&mut self.0).poll_read(cx, out);
-        self.1.received_bytes.fetch_add(out.filled().len() - before, Relaxed);
-        poll
+        if self.delayed.is_empty() {
+            let before = out.filled().len();
+            ready!(Pin::new(&mut self.reader).poll_read(cx, out))?;
+            self.meter.received_bytes.fetch_add(out.filled().len() - before, Relaxed);
+            self.delayed = out.filled()[before..].to_vec();
+            out.set_filled(before);
+            self.delay =
+                self.meter.queue(CONNECTION_PACKETS, self.env.now()).map(|at| self.env.sleep_until(at));
+        }
+        if let Some(delay) = &mut self.delay {
+            ready!(delay.poll_unpin(cx));
+        }
+        let crawls = self.number < self.meter.crawling_connections.load(Relaxed);
+        self.delay = crawls.then(|| self.env.sleep(CRAWL_PAUSE));
+        let bytes =
+            self.delayed.len().min(out.remaining()).min(if crawls { CRAWL_BYTES } else { usize::MAX });
+        out.put_slice(self.delayed.drain(..bytes).as_slice());
+        Poll::Ready(Ok(()))
     }
 }
 
 impl Drop for Incoming {
     fn drop(&mut self) {
-        self.1.sockets.fetch_sub(1, Relaxed);
+        self.meter.sockets.fetch_sub(1, Relaxed);
     }
 }

@@ -17,7 +17,7 @@ use anabranch_registry::{QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, EventsCall, GetMarks, GetRoutes, GetTicket, MAX_CALL_ITEMS, Source, Subscribe,
-    Write,
+    WatchRoutes, Write,
 };
 use anabranch_wire::calls::tokens::TokensCall;
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
@@ -162,7 +162,7 @@ impl Gate for Access {
                 let name = principal.own_writer_name(request.name);
                 call.amend(&ChangeWriter { client: caller.client, name, ..request });
             }
-            GetRoutes::METHOD => {}
+            GetRoutes::METHOD | WatchRoutes::METHOD => {}
             GetTicket::METHOD => call.amend(&GetTicket { token: caller.token }),
             // The forwarder may answer this without the controller.
             GetMap::METHOD => {

@@ -83,7 +83,12 @@ impl TicketHolder {
         });
         let append =
             Append { container, segment, bytes: event.len() as u32, source, caller: Default::default() };
-        Datagram::Write { id: DatagramId(self.env.random()), cluster: self.cluster, appends: vec![append] }
+        Datagram::Write {
+            id: DatagramId(self.env.random()),
+            cluster: self.cluster,
+            known_routes: self.routes.version,
+            appends: vec![append],
+        }
     }
 
     /// For the process that the routes have at that address.

@@ -1,13 +1,16 @@
 //! Writing and reading events. Any host takes any of these, and relays what is not its own.
 
+use std::time::Duration;
+
 use anabranch_model::{
-    Address, BootId, CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, OrderNumber,
-    Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, Timestamp, TokenId, TxnId,
+    CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, OrderNumber, Participant,
+    Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, Timestamp, TokenId, TxnId,
     WriterGeneration, WriterId, WriterName, WritersRevision,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::encryption::{IssuedTicket, KeyNumber};
+use crate::encryption::IssuedTicket;
+pub use crate::routes::Routes;
 use crate::voucher::Voucher;
 
 crate::service! {
@@ -19,6 +22,7 @@ crate::service! {
         5: GetRoutes -> Routes,
         6: Pull -> Vec<Pulled>,
         7: GetTicket -> IssuedTicket,
+        8: WatchRoutes -> RouteRefresh,
     }
 }
 
@@ -285,17 +289,22 @@ pub enum Pulled {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRoutes;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Routes {
-    /// Later routes have higher versions.
-    pub version: u64,
-    /// The hosts that are up, each with its containers.
-    pub hosts: Vec<(Address, Vec<ContainerId>)>,
+/// How long a host keeps a client's watch for later routes.
+pub const WATCH_LASTS: Duration = Duration::from_secs(2);
+
+/// Asks for routes later than the version that the caller has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchRoutes {
+    pub known: u64,
+    /// If there are none, the host waits up to [`WATCH_LASTS`] for some. Without this, the call serves as a ping.
+    pub wait: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteRefresh {
+    pub routes: Option<Routes>,
+    /// The store's time when the call arrived.
     pub stamp: Timestamp,
-    /// In a secure cluster, the boot of each of `hosts`, which an encrypted datagram must name.
-    pub boots: Vec<BootId>,
-    /// A ticket of an older one is of no more use.
-    pub oldest_master_key: KeyNumber,
 }
 
 /// A new ticket, with which the bearer of a token can send encrypted datagrams to every host.

@@ -57,6 +57,10 @@ impl Peer {
         self.0.settings.patience * self.0.stretch.load(Relaxed)
     }
 
+    pub fn shares_connection_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     pub fn address(&self) -> &Address {
         &self.0.address
     }

@@ -74,7 +74,8 @@ fn appends_in_flight_on_both_sides_of_a_merge_then_a_second_seal() {
     let [merged] = story.send(&[]);
     story.deliver_but_lose_the_reply(&merged);
     story.store.epochs.scale(&[2]);
-    let [_probe] = story.send(&[(0, 4)]);
+    let [probe] = story.send(&[(0, 4)]);
+    story.answer(&probe, lost());
     assert_eq!(story.end(), (vec![1, 2, 3, 4], vec![Ok(()); 4]));
 }
 
@@ -232,9 +233,10 @@ fn a_failing_container_gets_only_probes_and_the_backlog_goes_when_one_is_answere
     let mut story = Story::new(&[]);
     let [first] = story.send(&[(0, 1), (0, 2)]);
     story.answer(&first, lost());
-    let [stuck] = story.send(&[(0, 3)]);
+    let [failed] = story.send(&[(0, 3)]);
+    story.answer(&failed, lost());
     let [answered] = story.send(&[(0, 4)]);
-    assert_eq!((stuck.body.len(), answered.body.len()), (1, 1));
+    assert_eq!((failed.body.len(), answered.body.len()), (1, 1));
     story.deliver(&answered);
     assert_eq!(story.life.writers.take(story.now)[0].body.len(), 3);
 }
@@ -245,7 +247,7 @@ fn unanswered_probes_are_bounded() {
     let [first] = story.send(&[(0, 1)]);
     story.answer(&first, lost());
     let probes = (1..1000).flat_map(|turn| story.life.writers.take(story.now + SECOND * turn));
-    assert_eq!(probes.count(), 32);
+    assert_eq!(probes.count(), 1);
 }
 
 #[test]

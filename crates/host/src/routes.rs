@@ -1,0 +1,136 @@
+//! Tells clients where containers are, and tells those that are waiting as soon as that changes.
+//!
+//! A client whose request is late or has failed leaves a *watch* at a few hosts. So thousands of clients hear of a
+//! move within a round trip, at the cost of a packet or two each, and none of them polls.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anabranch_model::{Address, Error, Result};
+use anabranch_platform::Env;
+use anabranch_wire::calls::events::{RouteRefresh, WATCH_LASTS, WatchRoutes};
+use anabranch_wire::calls::orders::Assign;
+use anabranch_wire::routes::{HostRoute, RouteChanges, Routes};
+use anabranch_wire::rpc::Inbound;
+use tokio::sync::watch;
+
+use crate::host::Host;
+
+/// It has a lock of its own, since writes are answered while the host's assignments are locked.
+#[derive(Default)]
+pub(crate) struct RouteTable(watch::Sender<Table>);
+
+#[derive(Default)]
+struct Table {
+    routes: Routes,
+    digest: u32,
+    /// Every host that has ever been in the routes, with the version in which its entry last changed.
+    entries: BTreeMap<Address, (u64, Option<HostRoute>)>,
+}
+
+impl RouteTable {
+    pub fn publish(&self, Assign { version, hosts, master_keys, .. }: &Assign, is_secure: bool) {
+        let listed = || hosts.iter().filter(|host| host.is_listed());
+        let boots = listed().map(|host| host.boot.unwrap_or_default()).filter(|_| is_secure).collect();
+        let hosts =
+            listed().map(|it| (it.address.clone(), it.containers.iter().map(|(id, _)| *id).collect()));
+        let (hosts, oldest_master_key) = (hosts.collect(), master_keys.oldest());
+        self.replace(Routes { version: *version, hosts, boots, oldest_master_key, ..Routes::default() });
+    }
+
+    fn replace(&self, routes: Routes) {
+        self.0.send_modify(|table| {
+            let mut latest = BTreeMap::from_iter(table.entries.keys().map(|host| (host.clone(), None)));
+            latest.extend(routes.by_host().into_iter().map(|(host, route)| (host, Some(route))));
+            for (host, route) in latest {
+                if table.entries.get(&host).is_none_or(|(_, known)| *known != route) {
+                    table.entries.insert(host, (routes.version, route));
+                }
+            }
+            (table.digest, table.routes) = (routes.digest(), routes);
+        });
+    }
+
+    pub fn get(&self, env: &Env) -> Result<Routes> {
+        let routes = Routes { stamp: env.wall_clock(), ..self.0.borrow().routes.clone() };
+        match routes.hosts.is_empty() {
+            true => Err(Error::Unavailable("the host has not heard from a controller yet".into())),
+            false => Ok(routes),
+        }
+    }
+
+    /// Returns the latest version, and what has changed if that is later than `known`.
+    pub fn changes_since(&self, known: u64) -> (u64, Option<RouteChanges>) {
+        let Table { routes, digest, entries } = &*self.0.borrow();
+        let changes = (routes.version > known).then(|| {
+            let changed = entries.iter().filter(|(_, (version, _))| *version > known);
+            let hosts = changed.map(|(host, (_, route))| (host.clone(), route.clone())).collect();
+            RouteChanges { hosts, oldest_master_key: routes.oldest_master_key, digest: *digest }
+        });
+        (routes.version, changes)
+    }
+
+    /// Returns whether there were routes later than `known` before a watch would end.
+    pub async fn watch(&self, env: &Env, known: u64) -> bool {
+        let mut table = self.0.subscribe();
+        let later = async { table.wait_for(|table| table.routes.version > known).await.is_ok() };
+        env.timeout(WATCH_LASTS, later).await == Some(true)
+    }
+}
+
+impl Host {
+    pub async fn watch_routes(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<WatchRoutes>) {
+        let stamp = self.env.wall_clock();
+        if request.wait {
+            self.routes.watch(&self.env, request.known).await;
+        }
+        let is_later = self.routes.0.borrow().routes.version > request.known;
+        let routes = is_later.then(|| self.routes.get(&self.env).ok()).flatten();
+        responder.reply(&RouteRefresh { routes, stamp });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::ContainerId;
+
+    use super::*;
+
+    fn routes(version: u64, hosts: &[(&str, &[u32])]) -> Routes {
+        let entry = |(name, owned): &(&str, &[u32])| {
+            (format!("{name}:1").parse().unwrap(), owned.iter().copied().map(ContainerId).collect())
+        };
+        Routes { version, hosts: hosts.iter().map(entry).collect(), ..Routes::default() }
+    }
+
+    fn history() -> [Routes; 3] {
+        [
+            routes(1, &[("a", &[0]), ("b", &[1]), ("c", &[2])]),
+            routes(2, &[("b", &[0, 1]), ("c", &[2])]),
+            routes(3, &[("a", &[0]), ("b", &[1]), ("c", &[2])]),
+        ]
+    }
+
+    #[test]
+    fn changes_name_only_the_hosts_concerned_and_lead_from_any_earlier_version_to_the_latest() {
+        let (table, history) = (RouteTable::default(), history());
+        for (index, latest) in history.iter().enumerate() {
+            table.replace(latest.clone());
+            assert_eq!(table.changes_since(latest.version), (latest.version, None));
+            for known in &history[..index] {
+                let (version, changes) = table.changes_since(known.version);
+                assert_eq!(changes.as_ref().unwrap().hosts.len(), 2);
+                assert_eq!(known.with_changes(version, changes.unwrap()).as_ref(), Some(latest));
+            }
+        }
+    }
+
+    #[test]
+    fn changes_from_a_host_that_skipped_the_clients_version_are_not_taken_for_the_whole_truth() {
+        let (table, [first, skipped, last]) = (RouteTable::default(), history());
+        table.replace(first);
+        table.replace(last);
+        let (version, changes) = table.changes_since(skipped.version);
+        assert_eq!(skipped.with_changes(version, changes.unwrap()), None);
+    }
+}
