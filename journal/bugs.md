@@ -264,6 +264,15 @@ A second independent check asked what a pull that takes long, because it is huge
   `a_terminal_that_fell_back_on_a_drained_host_returns_to_the_one_that_had_failed` and `a_terminal_whose_home_is_cut_off_returns_to_the_only_other_host_though_it_had_failed`.
   The tests of drains and of failures each left a sound host to turn to, and the simulator's drains and partitions all end, which ends the wait.
 
+## An address that has outlived its node
+
+`anabranch up` once failed to start with "this node does not serve call 5.60". Its nodes get new ports at each start, and a log server had been given that of the controller that last led.
+The host passed the log server's refusal on to its client. The tests in `controller/tests/cluster/reused_addresses.rs` put each kind of stranger at the address of a leader, a host and a log server.
+
+- Another kind of node, a node of another cluster and another program all gave refusals, which end a writer or a transaction for good. Each now counts as a closed port, and the error still says what was found.
+  Our tests of strangers asked only that no call was carried out, and every simulated node kept its address for ever.
+- A host that had been given the old leader's address forwarded each call to itself, again and again, until there was a new leader. It now answers that no controller leads.
+
 ## Still open
 
 These failed while the commit protocol that pulls was being checked. None of them showed a lost, repeated or reordered event. `anabranch-sim SCENARIO --seed N` repeats a simulated run, on the commit that is named.
@@ -276,5 +285,3 @@ These failed while the commit protocol that pulls was being checked. None of the
 | `redelivery` 5003107 | A named writer is refused at a limit of eight, which the scenario does not expect. |
 
 The audit has never made a client take a detour, so detours on real processes have been checked only by the benchmark.
-
-Once, in a test, `anabranch up` failed to start with "this node does not serve call 5.60". A guess is that after a restart another kind of node had taken the port of the controller that last led.

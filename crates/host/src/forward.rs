@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anabranch_model::{Epoch, Error, LogId, Result, StreamId, StreamMap};
+use anabranch_model::{Address, Epoch, Error, LogId, Result, StreamId, StreamMap};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogRecord;
@@ -25,8 +25,15 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    /// The leader is whoever owns the controller's log.
-    pub async fn follow_leader(&self, env: &Env, registry: &Registry, settings: PeerSettings) -> Infallible {
+    /// The leader is whoever owns the controller's log. If this host has since been given that owner's address, there is
+    /// none, and calls would otherwise be forwarded in a circle.
+    pub async fn follow_leader(
+        &self,
+        env: &Env,
+        registry: &Registry,
+        own_address: &Address,
+        settings: PeerSettings,
+    ) -> Infallible {
         let mut backoff = Backoff::default();
         loop {
             let follow = async {
@@ -34,7 +41,8 @@ impl Forwarder {
                 let found = found.ok_or(Error::NotLeader)?;
                 let address = found.value.owner.address;
                 if self.leader.borrow().as_ref().is_none_or(|leader| *leader.address() != address) {
-                    let former = self.leader.send_replace(Some(Peer::new(env, address, settings)));
+                    let leader = (address != *own_address).then(|| Peer::new(env, address, settings));
+                    let former = self.leader.send_replace(leader);
                     former.iter().for_each(Peer::disconnect);
                 }
                 registry.watch_one::<LogRecord>(&LogId::Controller, found.revision).await

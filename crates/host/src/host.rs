@@ -132,7 +132,7 @@ pub async fn run(
         Err(error) = badge_found => Err(error),
         never = server.run(listener) => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),
-        never = host.forwarder.follow_leader(env, &registry, peers) => Ok(never),
+        never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
     }
 }
 

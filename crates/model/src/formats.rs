@@ -6,7 +6,7 @@
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("the protocol", 10, 0xfd4764d6e60be5c9);
+pub const PROTOCOL: Format = Format::new("the protocol", 11, 0x197945e46f3630cb);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
 pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 6, 0x8e530df3c6d52770);

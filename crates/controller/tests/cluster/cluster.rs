@@ -14,7 +14,7 @@ use anabranch_wire::calls::orders::Phase;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Node, World};
 
-const PORT: u16 = 7400;
+pub const PORT: u16 = 7400;
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const HOSTS: [&str; 3] = ["host-0", "host-1", "host-2"];
 pub const LOG_SERVERS: [&str; 3] = ["log-0", "log-1", "log-2"];
@@ -44,23 +44,30 @@ pub fn run(seed: u64, controllers: usize, scenario: impl AsyncFnOnce(&Cluster)) 
 
 /// Starts the role that the name begins with.
 pub fn start(world: &World, name: &str) {
-    start_with(world, name, Limits::default());
+    start_as(world, &world.node(name), name, Limits::default());
 }
 
 /// The limits are a controller's.
-fn start_with(world: &World, name: &str, limits: Limits) {
-    let (world, node) = (world.clone(), world.node(name));
+pub fn start_as(world: &World, node: &Node, name: &str, limits: Limits) {
+    let (world, node, name) = (world.clone(), node.clone(), name.to_owned());
     node.clone().start(move |env| async move {
         let listener = env.listen(&node.address(PORT)).await.unwrap();
-        panic!("{node} stopped: {}", serve(&world, &node, &env, listener, limits).await);
+        panic!("{node} stopped: {}", serve(&world, &node, &name, &env, listener, limits).await);
     });
 }
 
-async fn serve(world: &World, node: &Node, env: &Env, listener: Box<dyn Listener>, limits: Limits) -> String {
-    let (name, machine, address) =
-        (node.name().parse().unwrap(), node.name().parse().unwrap(), node.address(PORT));
+async fn serve(
+    world: &World,
+    node: &Node,
+    name: &str,
+    env: &Env,
+    listener: Box<dyn Listener>,
+    limits: Limits,
+) -> String {
+    let role = name.split('-').next().unwrap();
+    let (name, machine, address) = (name.parse().unwrap(), node.name().parse().unwrap(), node.address(PORT));
     let registry = registry(world, env);
-    match node.name().split('-').next().unwrap() {
+    match role {
         "registry" => {
             format!("{:?}", embedded::serve(env, embedded::MemoryStore::default().open(env), listener).await)
         }
@@ -114,7 +121,12 @@ impl Cluster {
     pub async fn allow_one_merge_at_a_time(&self) {
         for name in &CONTROLLERS[..2] {
             self.world.node(name).crash();
-            start_with(&self.world, name, Limits { unmerged_bytes: 1, ..Limits::default() });
+            start_as(
+                &self.world,
+                &self.world.node(name),
+                name,
+                Limits { unmerged_bytes: 1, ..Limits::default() },
+            );
         }
         self.world.sleep(10 * SECOND).await;
     }

@@ -10,5 +10,6 @@ mod late_calls;
 mod leadership;
 mod members;
 mod quotas;
+mod reused_addresses;
 mod rights;
 mod tills;

@@ -1,4 +1,8 @@
 //! A caller's side of one connection. Every call on it gets its reply, or the reason why the connection closed.
+//!
+//! An address can outlive its node, and then belong to another kind of node, to another cluster or to another program.
+//! The node that was wanted is then unreachable, just as if the port were closed. It would be false to call that a
+//! refusal, since the same call will succeed once the node is back or its new address is known.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -112,6 +116,9 @@ impl Connection {
             biased;
             Err(broken) = self.converse(&env, &address, settings, &connected) => match broken {
                 Broken::Io(error) => error.to_string(),
+                Broken::Protocol(error) if Hello::is_from_a_stranger(&error) => {
+                    return self.close(&Error::Unreachable { address, reason: error.to_string() });
+                }
                 Broken::Protocol(error) => {
                     // Nodes go on calling each other whatever the error, and only an operator can mend this one.
                     if matches!(error, Error::WrongVersion { .. }) {
@@ -142,7 +149,7 @@ impl Connection {
         let mut inbox = Inbox::new(socket.reader, None);
         let read = async {
             Hello::accept(&inbox.take(Hello::BYTES).await?, address, settings.cluster)?;
-            self.read_replies(&mut inbox).await.map_err(|broken| match broken {
+            self.read_replies(address, &mut inbox).await.map_err(|broken| match broken {
                 Broken::Protocol(error) => Broken::Io(std::io::Error::other(error)),
                 io @ Broken::Io(_) => io,
             })
@@ -154,7 +161,7 @@ impl Connection {
         }
     }
 
-    async fn read_replies(&self, inbox: &mut Inbox) -> Result<Infallible, Broken> {
+    async fn read_replies(&self, address: &Address, inbox: &mut Inbox) -> Result<Infallible, Broken> {
         loop {
             let frame = inbox.next(|| self.heard.store(true, Relaxed)).await?;
             let Header { kind, id, .. } = frame.header;
@@ -167,6 +174,10 @@ impl Connection {
                 }
                 (Kind::Reply | Kind::End, _) => Ok(frame),
                 (Kind::Failure, _) => Err(codec::decode(&frame.head)?),
+                (Kind::Unserved, _) => Err(Error::Unreachable {
+                    address: address.clone(),
+                    reason: "another kind of node is listening there".into(),
+                }),
                 (Kind::Goodbye, _) => return Err(codec::decode::<Error>(&frame.head)?.into()),
                 (Kind::Request | Kind::Credit | Kind::Cancel, _) => {
                     return Err(Error::Malformed(format!("a {kind:?} frame from a server")).into());

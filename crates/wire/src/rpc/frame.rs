@@ -39,10 +39,12 @@ pub(super) enum Kind {
     Heartbeat,
     /// The server is closing the connection. The head is an [`Error`].
     Goodbye,
+    /// The server is not the kind of node that serves the call.
+    Unserved,
 }
 
 impl Kind {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Request,
         Self::Credit,
         Self::Cancel,
@@ -51,6 +53,7 @@ impl Kind {
         Self::Failure,
         Self::Heartbeat,
         Self::Goodbye,
+        Self::Unserved,
     ];
 }
 

@@ -68,6 +68,12 @@ impl Hello {
         bytes
     }
 
+    /// Whether [`Hello::accept`] failed because the other side is not the node that was wanted.
+    pub fn is_from_a_stranger(error: &Error) -> bool {
+        matches!(error, Error::Malformed(_) | Error::WrongCluster { .. })
+            || *error == Denial::NodesOnly.error()
+    }
+
     /// Decodes the other side's hello, and checks that a node of `our_cluster` may talk to it.
     pub fn accept(bytes: &[u8], sender: &dyn Display, our_cluster: Option<ClusterId>) -> Result<Self> {
         if let Some(denial) = Denial::ALL.into_iter().find(|denial| denial.encode() == bytes) {

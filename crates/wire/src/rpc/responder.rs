@@ -109,7 +109,7 @@ impl<C: Call> Responder<C> {
 
     /// Ends a stream without an error.
     pub fn end(self) {
-        self.debt.end();
+        self.debt.end_with(Kind::End);
     }
 
     async fn credit_when(&self, enough: impl Fn(i64) -> bool) -> Option<i64> {
@@ -172,8 +172,13 @@ impl Unparsed {
 
     pub fn refuse_as_unknown(self) {
         let Method { service, call } = self.method();
-        let advice = "check that the address is of the right kind of node, and that the releases match";
-        self.fail(&Error::Invalid(format!("this node does not serve call {service}.{call}; {advice}")));
+        self.fail(&Error::Invalid(format!(
+            "there is no call {service}.{call}; check that the releases match"
+        )));
+    }
+
+    pub(super) fn turn_away_as_unserved(self) {
+        self.debt.end_with(Kind::Unserved);
     }
 
     /// Passes a call with one reply on to `peer`, and the reply back. An error is left for the caller to act
@@ -202,14 +207,14 @@ struct Debt {
 impl Debt {
     fn settle(mut self, head: impl Head, body: &[Bytes]) {
         match self.session.outbox.push(Header::new(Kind::Reply, self.id), head, body) {
-            Ok(_) if self.credit.is_some() => self.end(),
+            Ok(_) if self.credit.is_some() => self.end_with(Kind::End),
             Ok(_) => self.settled = true,
             Err(error) => self.fail(&Error::Interrupted(format!("the reply could not be sent ({error})"))),
         }
     }
 
-    fn end(mut self) {
-        self.session.outbox.push_signal(Header::new(Kind::End, self.id));
+    fn end_with(mut self, kind: Kind) {
+        self.session.outbox.push_signal(Header::new(kind, self.id));
         self.settled = true;
     }
 

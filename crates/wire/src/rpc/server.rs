@@ -263,13 +263,18 @@ impl Server {
                     session.note_heard();
                     match (self.screen(session, guest, &mut call).await, self.handlers.get(&method.service)) {
                         (Ok(()), Some(handle)) => handle(call),
-                        (Ok(()), None) => call.refuse_as_unknown(),
+                        (Ok(()), None) => call.turn_away_as_unserved(),
                         (Err(error), _) => call.fail(&error),
                     }
                 }
                 Kind::Credit => session.add_credit(id, credit_bytes.into()),
                 Kind::Cancel => session.cancel(id),
-                Kind::Reply | Kind::End | Kind::Failure | Kind::Heartbeat | Kind::Goodbye => {
+                Kind::Reply
+                | Kind::End
+                | Kind::Failure
+                | Kind::Heartbeat
+                | Kind::Goodbye
+                | Kind::Unserved => {
                     return Err(Error::Malformed(format!("a {kind:?} frame from a caller")).into());
                 }
             }

@@ -84,9 +84,11 @@ impl<const SERVICE: u8, const CALL: u8> Call for Foreign<SERVICE, CALL> {
 fn an_unknown_or_malformed_request_fails_only_its_own_call() {
     Rig::run(async |rig| {
         let waiting = rig.peer.call(&Ask(1));
-        let unknown = |reply, name| matches!(reply, Err(Error::Invalid(text)) if text.contains(name));
-        assert!(unknown(rig.peer.call(&Foreign::<201, 1>).await, "does not serve call 201.1"));
-        assert!(unknown(rig.peer.call(&Foreign::<200, 9>).await, "does not serve call 200.9"));
+        let unserved = rig.peer.call(&Foreign::<201, 1>).await.unwrap_err();
+        assert!(matches!(unserved, Error::Unreachable { .. }) && rig.peer.is_lost_by(&unserved));
+        assert!(unserved.to_string().contains("another kind of node"));
+        let unknown = rig.peer.call(&Foreign::<200, 9>).await;
+        assert!(matches!(unknown, Err(Error::Invalid(text)) if text.contains("there is no call 200.9")));
         assert!(matches!(rig.peer.call(&Foreign::<200, 2>).await, Err(Error::Malformed(_))));
         rig.next_asked().await.responder.reply(&1);
         assert_eq!(waiting.await, Ok(1));

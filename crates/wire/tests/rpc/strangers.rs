@@ -55,11 +55,11 @@ async fn call_impostor(rig: &Rig, bytes: Vec<u8>) -> Result<u32> {
 fn a_stranger_is_told_that_it_speaks_another_protocol() {
     Rig::run(async |rig| {
         let http = b"GET / HTTP/1.1\r\nHost: server\r\n\r\n";
-        for error in [offend_server(rig, http).await, call_impostor(rig, http.into()).await.unwrap_err()] {
-            assert!(
-                error.is_refusal() && error.to_string().contains("does not speak Anabranch's"),
-                "{error}"
-            );
+        let (told, found) =
+            (offend_server(rig, http).await, call_impostor(rig, http.into()).await.unwrap_err());
+        assert!(told.is_refusal() && matches!(found, Error::Unreachable { .. }), "{told}, {found}");
+        for error in [told, found] {
+            assert!(error.to_string().contains("does not speak Anabranch's"), "{error}");
         }
     });
 }
@@ -83,7 +83,8 @@ fn another_cluster_is_refused_before_any_call_is_carried_out() {
             |cluster| Peer::new(&rig.caller.env(), rig.address.clone(), PeerSettings { cluster, ..SETTINGS });
         let (foreign, undecided) = (of(Some(ClusterId(8))), of(None));
         let refused = foreign.call(&Ask(1)).await;
-        assert!(matches!(refused, Err(Error::WrongCluster { found: CLUSTER, expected: ClusterId(8), .. })));
+        let clusters = format!("belongs to cluster {CLUSTER}, not to cluster {}", ClusterId(8));
+        assert!(matches!(refused, Err(Error::Unreachable { reason, .. }) if reason.contains(&clusters)));
         rig.world.sleep(AGES).await;
         drop(undecided.call(&Ask(2)));
         assert_eq!(rig.next_asked().await.request.0, 2);
