@@ -56,6 +56,14 @@ pub fn smaller_append_bytes(outcome: &Outcome) -> Option<usize> {
     }
 }
 
+/// Whether the container is short of room, whether or not it took the append.
+pub fn is_throttled(outcome: &Outcome) -> bool {
+    match outcome {
+        Outcome::Shadow { throttled, .. } => *throttled,
+        _ => matches!(outcome, Outcome::Failed(Error::Throttled | Error::NoRoom { .. })),
+    }
+}
+
 pub struct Parcel {
     pub ticket: Ticket,
     pub body: Vec<Bytes>,

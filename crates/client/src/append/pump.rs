@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Ticket};
+use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Ticket, is_throttled};
 use crate::hosts::{Answer, Awaited, Need, Wait};
 
 /// A backlog goes in several calls, so that the first is being stored while the next travels.
@@ -290,10 +290,6 @@ fn call(
 }
 
 fn judge(reply: &Result<Written>) -> Answer {
-    let is_throttled = |outcome: &Outcome| match outcome {
-        Outcome::Shadow { throttled, .. } => *throttled,
-        _ => matches!(failure(outcome), Some(Error::Throttled | Error::NoRoom { .. })),
-    };
     match reply {
         Ok(written) if written.outcomes.iter().any(is_throttled) => Answer::Throttled,
         Ok(written) if written.outcomes.iter().all(|outcome| failure(outcome).is_none()) => Answer::Served,

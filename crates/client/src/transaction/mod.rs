@@ -200,6 +200,11 @@ impl Transaction {
             || self.streams.values().any(|pump| pump.look(|shadows| shadows.halt().is_some()))
     }
 
+    /// Whether any container has said that it is short of room.
+    pub(crate) fn was_throttled(&self) -> bool {
+        self.streams.values().any(|pump| pump.look(Shadows::was_throttled))
+    }
+
     async fn receipt(&mut self) -> Result<(Receipt, Voucher)> {
         if let Phase::Final(receipt, voucher) = &self.phase {
             return Ok((receipt.clone(), *voucher));

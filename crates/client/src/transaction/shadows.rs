@@ -18,7 +18,9 @@ use bytes::Bytes;
 
 use super::lane::{Lane, MOST_DETOURS, Part};
 use super::pacing::{Pacing, SCOUTING_TIME};
-use crate::append::{Appender, Dose, FindHolder, Gates, Layout, Parcel, Ticket, smaller_append_bytes};
+use crate::append::{
+    Appender, Dose, FindHolder, Gates, Layout, Parcel, Ticket, is_throttled, smaller_append_bytes,
+};
 use crate::hosts::LATE_FLOOR;
 use crate::tuning::{LONGEST_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
 
@@ -66,6 +68,7 @@ pub struct Shadows {
     /// From then, nothing is at leisure until all that is queued has been acknowledged.
     hurried_since: Option<Instant>,
     is_flushing: bool,
+    was_throttled: bool,
     /// When to look for a late container, for as long as somebody waits.
     late_check: Option<Instant>,
     hurry_at: Option<Instant>,
@@ -91,6 +94,7 @@ impl Shadows {
             moved_at: None,
             hurried_since: None,
             is_flushing: false,
+            was_throttled: false,
             late_check: None,
             hurry_at: None,
             scout_at: None,
@@ -104,6 +108,10 @@ impl Shadows {
 
     pub fn is_flushed(&self) -> bool {
         self.unacknowledged_bytes == 0
+    }
+
+    pub fn was_throttled(&self) -> bool {
+        self.was_throttled
     }
 
     pub fn halt(&self) -> Option<&Halt> {
@@ -193,7 +201,12 @@ impl Shadows {
         let mut lanes = std::mem::take(&mut self.lanes);
         lanes.values_mut().for_each(Lane::abandon);
         let halt = self.halt.take().or(Some(halt));
-        *self = Self { lanes, halt, ..Self::new(self.who, self.map.clone(), self.pacing) };
+        *self = Self {
+            lanes,
+            halt,
+            was_throttled: self.was_throttled,
+            ..Self::new(self.who, self.map.clone(), self.pacing)
+        };
     }
 
     /// Sends what has been gathered, unless that is spread thinly and can wait.
@@ -363,6 +376,7 @@ impl Appender for Shadows {
         let Append { container, segment, bytes, .. } = ticket.append;
         let (shadow, offset) = ticket.append.shadow().expect("only shadows' appends are sent");
         self.gates.answered(ticket, matches!(outcome, Outcome::Shadow { .. }), now);
+        self.was_throttled |= is_throttled(&outcome);
         let Some(lane) = self.lanes.get_mut(&segment).filter(|_| self.halt.is_none()) else { return };
         if shadow.part != lane.part.number {
             return;

@@ -198,6 +198,9 @@ impl Worker {
             if self.follow_share().await? {
                 continue;
             }
+            if self.is_throttled() {
+                self.trial.on_throttled();
+            }
             if self.trial.wants_flush(env.now()) {
                 // Whatever has gone wrong, the commit will tell.
                 self.flush().await.ok();
@@ -257,10 +260,14 @@ impl Worker {
                  never get past it"
             );
         }
+        if self.is_throttled() {
+            self.trial.on_throttled();
+        } else if outcome.is_ok() {
+            self.trial.end();
+        }
         match &outcome {
             Ok(_) => {
                 self.budget.on_commit();
-                self.trial.end();
                 self.committed = self.committed.take().map(|_| self.reader.position());
                 self.end_work();
             }
@@ -311,6 +318,10 @@ impl Worker {
             }
             outcome => outcome.map(drop),
         }
+    }
+
+    fn is_throttled(&self) -> bool {
+        self.transaction().is_some_and(Transaction::was_throttled)
     }
 
     fn finish_batch(&mut self) {

@@ -1,9 +1,13 @@
-//! How much a new worker reads before it has seen the store take its output.
+//! How much a worker reads before it has seen the store take its output.
 //!
-//! A worker with a backlog could take in tens of megabytes at once, and need many seconds to flush them to a throttled
-//! store. One that keeps being killed sooner than that would never commit. So at first it flushes after each portion,
-//! and the next portion is what the store would take in a second. One quick flush ends the trial, and so does the first
-//! commit: a store that is wide, or far away, is slow to take even a little, and more flushes would only slow it further.
+//! A worker with a backlog could take in tens of megabytes at once, and need a minute to flush them to a throttled
+//! store. Its transaction would time out, or a worker that keeps being killed would never commit. So a worker is on
+//! *trial* when it is new, and whenever the store is throttling it. It then flushes after each portion, and the next
+//! portion is what the store would take in a second.
+//!
+//! A commit that met no throttling ends the trial: a store that is wide, or far away, is slow to take even a little, and
+//! more flushes would only slow it further. One quick flush ends a new worker's too. After throttling it proves only
+//! that the log has a little room again, so there a portion is at most twice the last.
 
 use std::time::{Duration, Instant};
 
@@ -11,16 +15,28 @@ const LEAST_PORTION_BYTES: usize = 512 << 10;
 const PORTION_TAKES: Duration = Duration::from_secs(1);
 const PASSING_PORTION_BYTES: usize = 8 << 20;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Reason {
+    New,
+    Throttled,
+}
+
 pub struct Trial {
-    /// `None` once the trial is over.
-    portion_bytes: Option<usize>,
+    /// `None` while there is no trial.
+    reason: Option<Reason>,
+    portion_bytes: usize,
     taken_bytes: usize,
     flushing_since: Option<Instant>,
 }
 
 impl Trial {
     pub fn new() -> Self {
-        Self { portion_bytes: Some(LEAST_PORTION_BYTES), taken_bytes: 0, flushing_since: None }
+        Self {
+            reason: Some(Reason::New),
+            portion_bytes: LEAST_PORTION_BYTES,
+            taken_bytes: 0,
+            flushing_since: None,
+        }
     }
 
     pub fn take(&mut self, bytes: usize) {
@@ -28,7 +44,7 @@ impl Trial {
     }
 
     pub fn wants_flush(&mut self, now: Instant) -> bool {
-        if self.portion_bytes.is_some_and(|bytes| self.taken_bytes >= bytes) {
+        if self.reason.is_some() && self.taken_bytes >= self.portion_bytes {
             self.flushing_since.get_or_insert(now);
         }
         self.flushing_since.is_some()
@@ -37,12 +53,20 @@ impl Trial {
     pub fn note_flushed(&mut self, now: Instant) {
         let took = now - self.flushing_since.expect("a flush was wanted");
         let bytes = (self.taken_bytes as f64 * PORTION_TAKES.div_duration_f64(took)) as usize;
-        self.portion_bytes = (bytes < PASSING_PORTION_BYTES).then(|| bytes.max(LEAST_PORTION_BYTES));
+        match self.reason {
+            Some(Reason::New) if bytes >= PASSING_PORTION_BYTES => self.end(),
+            Some(Reason::New) => self.portion_bytes = bytes.max(LEAST_PORTION_BYTES),
+            _ => self.portion_bytes = bytes.clamp(LEAST_PORTION_BYTES, self.portion_bytes.saturating_mul(2)),
+        }
         self.start_again();
     }
 
+    pub fn on_throttled(&mut self) {
+        self.reason = Some(Reason::Throttled);
+    }
+
     pub fn end(&mut self) {
-        self.portion_bytes = None;
+        (self.reason, self.portion_bytes) = (None, LEAST_PORTION_BYTES);
     }
 
     pub fn start_again(&mut self) {
