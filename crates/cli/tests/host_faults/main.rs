@@ -7,5 +7,6 @@ mod partial_failures;
 mod shared_folder;
 mod stale_registry;
 mod throttling;
+mod unmerged;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");

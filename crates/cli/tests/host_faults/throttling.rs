@@ -4,25 +4,27 @@ use std::iter::zip;
 
 use anabranch_client::{Client, Status, Stream, StreamSettings};
 use anabranch_drills::{Load, Shape, Site};
-use anabranch_processes::{Role, wait_for};
+use anabranch_processes::{Plan, Role, wait_for};
 use anabranch_storage::file_store::Conditions;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 
 use crate::BINARY;
 
-const LOG_BYTES: u64 = 256_000_000;
-const MEMORY_BYTES: u64 = 200_000_000;
+pub const LOG_BYTES: u64 = 256_000_000;
+pub const MEMORY_BYTES: u64 = 200_000_000;
 const PAYLOAD_BYTES: u64 = 4000;
 
-fn start() -> Result<Site> {
-    Site::start(BINARY, |plan| {
-        plan.flag(Role::LogServer, format!("--budget={LOG_BYTES}"))
-            .flag(Role::Host, format!("--memory={MEMORY_BYTES}"))
-    })
+pub fn with_budgets(plan: Plan) -> Plan {
+    plan.flag(Role::LogServer, format!("--budget={LOG_BYTES}"))
+        .flag(Role::Host, format!("--memory={MEMORY_BYTES}"))
 }
 
-fn require_within_budgets(site: &Site) -> Result<()> {
+fn start() -> Result<Site> {
+    Site::start(BINARY, with_budgets)
+}
+
+pub fn require_within_budgets(site: &Site) -> Result<()> {
     for server in site.nodes(Role::LogServer) {
         let bytes: u64 = Site::files(&server.folder)?.iter().map(|(_, bytes)| bytes).sum();
         ensure!(bytes <= LOG_BYTES, "{} holds {bytes} bytes", server.name);
