@@ -44,6 +44,7 @@ async fn require_nothing_held(cluster: &Cluster, stream: &Stream) {
 
 /// Runs a story for each host and each number of steps that it may take, until the story says that it took fewer.
 fn at_every_step(story: impl AsyncFn(&Cluster, &Node, u64) -> bool) {
+    let mut steps_reached = 0;
     for host in 0..3 {
         let (mut steps, was_reached) = (0, Cell::new(true));
         while was_reached.get() {
@@ -52,8 +53,10 @@ fn at_every_step(story: impl AsyncFn(&Cluster, &Node, u64) -> bool) {
             run_with(false, 3, 1, async |cluster| {
                 was_reached.set(story(&cluster, &cluster.hosts[host], steps).await)
             });
+            steps_reached += u32::from(was_reached.get());
         }
     }
+    assert!(steps_reached > 0, "no host was paused at any step");
 }
 
 /// The client goes on by another host. The paused one wakes after the writer is forgotten, or in the name's next use.

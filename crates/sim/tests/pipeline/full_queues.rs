@@ -71,8 +71,10 @@ fn retention_reaches_the_last_stream_though_the_first_ones_fill_the_queues() {
 #[test]
 fn a_leader_that_has_time_for_only_one_thing_in_each_turn_gets_everything_done() {
     // Only an open stream's commits wait for its scales, and are taken up again.
-    for is_open in [false, true] {
-        World::run(0, async |world| {
+    for (is_open, seed) in [false, true].into_iter().flat_map(|it| (0..8).map(move |seed| (it, seed))) {
+        // On some seeds' networks every pull ends before the next scale is ready, however long they run.
+        let must_hold_one = is_open && seed == 0;
+        World::run(seed, async |world| {
             let mut tuning = Tuning::default();
             tuning.controller.time_slice = Duration::ZERO;
             let rig = Rig::start(&world, tuning, 2).await;
@@ -81,7 +83,7 @@ fn a_leader_that_has_time_for_only_one_thing_in_each_turn_gets_everything_done()
             let events = std::cell::Cell::new(plain_keys);
             let commits = join_all((0..10).map(async |_| {
                 let mut made = 0;
-                while made < 5 || (is_open && world.count("commit_awaited_seals") == 0) {
+                while made < 5 || (must_hold_one && world.count("commit_awaited_seals") == 0) {
                     rig.commit(&mut rig.begin_filled(AGES, 10).await).await.unwrap();
                     made += 1;
                     events.set(events.get() + 10);
@@ -95,7 +97,7 @@ fn a_leader_that_has_time_for_only_one_thing_in_each_turn_gets_everything_done()
             let (commits, scales) = (pin!(commits), pin!(scales));
             rig.deployment.finish("the commits", select(commits, scales).map(Ok)).await;
             assert!(world.count("turn_ran_out_of_time") > 100 && world.count("pieces_pulled") > 0);
-            assert_eq!(world.count("commit_awaited_seals") > 0, is_open);
+            assert!(if world.count("commit_awaited_seals") > 0 { is_open } else { !must_hold_one });
             assert_eq!(rig.audit().await as u32, events.get());
         });
     }
