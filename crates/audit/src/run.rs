@@ -25,7 +25,7 @@ const AIMED_AT: [&str; 9] = [
     "append_too_large_for_the_room",
     "throttle_engaged",
     "append_awaited_takeover",
-    "shadow_detoured",
+    "detour_pulled",
 ];
 
 #[derive(clap::Args)]

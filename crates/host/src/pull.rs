@@ -8,7 +8,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Address, CallerId, ContainerId, Error, LOSS_MARKER, Result, SegmentId, StreamId};
+use anabranch_model::{
+    Address, CallerId, ContainerId, Error, LOSS_MARKER, Result, SegmentId, ShadowPart, StreamId,
+};
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::events::{Append, Outcome, PieceId, Pull, Pulled, ShadowRange, Source};
 use anabranch_wire::rpc::Inbound;
@@ -102,6 +104,9 @@ impl Host {
                     (range.to, Bytes::from_static(LOSS_MARKER))
                 }
             };
+            if range.shadow.part > ShadowPart(0) && to == range.to {
+                self.env.count("detour_pulled");
+            }
             let (source, bytes) = (Source::Pulled { piece, from: range.from, to }, events.len() as u32);
             let append =
                 Append { container: container.id, segment, bytes, source, caller: CallerId::default() };
