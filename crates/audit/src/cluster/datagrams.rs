@@ -27,8 +27,11 @@ const DELAYS_MS: [u64; 4] = [5, 300, 2500, 15_000];
 
 const EVERY_PROTOCOL: u16 = 3;
 const RAW_IP: i32 = 255;
+const PLAIN_IPV4: u8 = 0x45;
+const UDP: u8 = 17;
 // Places in an IPv4 packet that has no options, and holds UDP.
 const TTL: usize = 8;
+const PROTOCOL: usize = 9;
 const DESTINATION: usize = 16;
 const UDP_CHECKSUM: usize = 26;
 
@@ -90,7 +93,7 @@ impl Tap {
 /// Classic BPF. Without it the tap would be handed all of TCP too.
 fn only_udp() -> [SockFilter; 6] {
     let (load_byte, skip_unless_equal, keep_bytes) = (0x30, 0x15, 0x06);
-    let (plain_ipv4, protocol, udp) = (0x45, 9, 17);
+    let (plain_ipv4, protocol, udp) = (PLAIN_IPV4.into(), PROTOCOL as u32, UDP.into());
     [
         SockFilter::new(load_byte, 0, 0, 0),
         SockFilter::new(skip_unless_equal, 0, 3, plain_ipv4),
@@ -130,8 +133,11 @@ fn echo(mut listener: &Socket, sender: &Socket, shared: &Weak<Mutex<Shared>>, mu
     Ok(())
 }
 
-/// `None` for a copy, or for less than a datagram.
+/// `None` for a copy, or for anything but a datagram. The socket takes in all packets until its filter is attached.
 fn copy_of(packet: &[u8]) -> Option<Vec<u8>> {
+    if (packet.first(), packet.get(PROTOCOL)) != (Some(&PLAIN_IPV4), Some(&UDP)) {
+        return None;
+    }
     let mut copy = packet.to_vec();
     // A virtual link leaves the checksum unfinished, and zero means that there is none.
     copy.get_mut(UDP_CHECKSUM..UDP_CHECKSUM + 2)?.fill(0);
@@ -140,4 +146,20 @@ fn copy_of(packet: &[u8]) -> Option<Vec<u8>> {
 
 fn destination(packet: &[u8]) -> Ipv4Addr {
     Ipv4Addr::from(std::array::from_fn::<u8, 4, _>(|index| packet[DESTINATION + index]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tcp_packet_that_came_before_the_filter_is_not_taken_for_a_datagram() {
+        const TCP: u8 = 6;
+        let is_counted = |protocol| {
+            let mut packet = [0; 40];
+            (packet[0], packet[PROTOCOL]) = (PLAIN_IPV4, protocol);
+            copy_of(&packet).is_some()
+        };
+        assert_eq!([UDP, TCP].map(is_counted), [true, false]);
+    }
 }
