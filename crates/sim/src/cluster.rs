@@ -1,12 +1,14 @@
 //! The real registry and the real log servers, on simulated machines. A scenario adds the rest.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_log_server::Settings;
 use anabranch_model::{Address, ClusterId};
 use anabranch_platform::Env;
 use anabranch_registry::embedded::{self, MemoryStore};
+use anabranch_registry::records::LogRecord;
 use anabranch_registry::{Location, Registry};
 use anabranch_world::{Conditions, Node, World};
 use fastrand::Rng;
@@ -16,6 +18,8 @@ use crate::flaky_registry::FlakyRegistry;
 use crate::{Chance, Process};
 
 const PORT: u16 = 7400;
+/// What the guarantees ask of a budget, for each byte of the snapshots.
+const BUDGET_PER_SNAPSHOT: u64 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -51,6 +55,8 @@ pub struct Cluster {
     pub registry_store: MemoryStore,
     pub(crate) registry: FlakyRegistry,
     processes: Mutex<Vec<Arc<Process>>>,
+    /// The shape's, unless it has been raised.
+    budget_bytes: Arc<AtomicU64>,
 }
 
 impl Cluster {
@@ -72,13 +78,25 @@ impl Cluster {
         let mut processes = vec![Process::new(world, "registry", move |env| {
             serve_registry(env, store.clone(), address.clone())
         })];
-        let log_servers: Vec<_> =
-            (0..shape.log_servers).map(|number| log_server(world, number, &shape, &registry)).collect();
+        let budget_bytes = Arc::new(AtomicU64::new(shape.budget_bytes));
+        let log_servers: Vec<_> = (0..shape.log_servers)
+            .map(|number| log_server(world, number, &shape, &budget_bytes, &registry))
+            .collect();
         processes.extend_from_slice(&log_servers);
         processes.iter().for_each(Process::start);
         let id = registry.connect(&world.env()).cluster().await.expect("the registry is new");
         let (world, processes) = (world.clone(), processes.into());
-        Arc::new(Self { world, shape, id, log_servers, conditions, registry_store, registry, processes })
+        Arc::new(Self {
+            world,
+            shape,
+            id,
+            log_servers,
+            conditions,
+            registry_store,
+            registry,
+            processes,
+            budget_bytes,
+        })
     }
 
     /// Starts `program` on a node of its own, and again after each crash. Storms strike it like any other.
@@ -109,13 +127,32 @@ impl Cluster {
         self.world.counts().keys().any(|event| event.starts_with("loss_by_"))
     }
 
+    pub fn budget_bytes(&self) -> u64 {
+        self.budget_bytes.load(Relaxed)
+    }
+
+    /// Progress is not promised if a budget is too small for the logs' snapshots. This then does as the guarantees
+    /// advise, and restarts the log servers with a larger one. Tells whether it did.
+    pub async fn raise_budgets_if_outgrown(&self) -> bool {
+        let registry = Registry::new(&self.world.env(), self.registry.sound_path());
+        let Ok(logs) = registry.list::<LogRecord>().await else { return false };
+        let snapshot_bytes: u64 = logs.entries.iter().map(|(_, log)| log.value.snapshot_bytes).sum();
+        let is_outgrown = self.budget_bytes() < BUDGET_PER_SNAPSHOT * snapshot_bytes;
+        if is_outgrown {
+            self.world.env().count("budgets_raised");
+            self.budget_bytes.store(2 * BUDGET_PER_SNAPSHOT * snapshot_bytes, Relaxed);
+            for server in &self.log_servers {
+                server.crash();
+                server.start();
+            }
+        }
+        is_outgrown
+    }
+
     pub fn check_disk_budgets(&self) {
         for Process { node, .. } in self.log_servers.iter().map(Arc::as_ref) {
             let used_bytes = node.disk().used_bytes();
-            assert!(
-                used_bytes <= self.shape.budget_bytes,
-                "{node} is over its budget, at {used_bytes} bytes"
-            );
+            assert!(used_bytes <= self.budget_bytes(), "{node} is over its budget, at {used_bytes} bytes");
         }
     }
 }
@@ -130,8 +167,14 @@ async fn serve_registry(env: Env, store: MemoryStore, address: Address) {
     panic!("the registry stopped: {error}");
 }
 
-fn log_server(world: &World, number: usize, shape: &Shape, registry: &FlakyRegistry) -> Arc<Process> {
-    let (name, registry) = (format!("log-{number}"), registry.clone());
+fn log_server(
+    world: &World,
+    number: usize,
+    shape: &Shape,
+    budget_bytes: &Arc<AtomicU64>,
+    registry: &FlakyRegistry,
+) -> Arc<Process> {
+    let (name, budget_bytes, registry) = (format!("log-{number}"), budget_bytes.clone(), registry.clone());
     let node = world.node(&name);
     let (own_name, machine) = (name.parse().expect("it is valid"), name.parse().expect("it is valid"));
     let settings = Settings {
@@ -139,7 +182,8 @@ fn log_server(world: &World, number: usize, shape: &Shape, registry: &FlakyRegis
         ..Settings::new(own_name, machine, address_of(&node), shape.budget_bytes)
     };
     Process::new(world, &name, move |env| {
-        let (disk, registry, settings) = (Arc::new(node.disk()), registry.connect(&env), settings.clone());
+        let (disk, registry) = (Arc::new(node.disk()), registry.connect(&env));
+        let settings = Settings { budget_bytes: budget_bytes.load(Relaxed), ..settings.clone() };
         async move {
             let listener = env.listen(&settings.address).await.expect("the port is free");
             let error = anabranch_log_server::run(&env, disk, registry, listener, settings).await;

@@ -94,8 +94,10 @@ async fn add_host(deployment: &Deployment, within: Duration, mut rng: Rng) {
 impl Trial {
     async fn start(world: &World, has_administrators: bool, rng: &mut Rng) -> Self {
         let mut tuning = Tuning::draw(rng);
-        // Administrators double the number of named writers.
+        // Administrators double the number of named writers. One with marks in many segments counts twice, and a secure
+        // cluster allows that only while more are free than the two that its client holds.
         tuning.host.max_writers *= if has_administrators { 2 } else { 1 };
+        tuning.host.max_writers += usize::from(world.env().is_shielded());
         let deployment = Deployment::start(world, tuning).await;
         let workload = Workload::draw(&deployment.tuning.shape, has_administrators, rng);
         tracing::info!(?workload);
@@ -147,7 +149,24 @@ impl Trial {
 
     async fn await_actors(&self) {
         self.play.calm_down();
-        self.deployment.require("a round by every actor", async || self.play.all_finished()).await;
+        self.require_under_load("a round by every actor", async || self.play.all_finished()).await;
+    }
+
+    /// The actors scale and commit without limit, so the snapshots may outgrow the smallest budgets. Only then, and only
+    /// once the time is up, does the cluster get a larger budget and a second try.
+    async fn require_under_load<T>(
+        &self,
+        what: &str,
+        mut check: impl AsyncFnMut() -> Result<T, String>,
+    ) -> T {
+        let deployment = &self.deployment;
+        match deployment.await_progress(&mut check).await {
+            Ok(found) => found,
+            Err(_) if deployment.cluster.raise_budgets_if_outgrown().await => {
+                deployment.require(what, check).await
+            }
+            Err(why) => deployment.fail(what, &why).await,
+        }
     }
 
     fn trimmed(&self) -> &Stream {
@@ -185,7 +204,7 @@ impl Trial {
                 None => Ok(cut),
             }
         };
-        deployment.require("the end of the pipeline", caught_up).await
+        self.require_under_load("the end of the pipeline", caught_up).await
     }
 
     /// Gives each new owner time to delete what it takes for garbage.
