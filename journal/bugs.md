@@ -273,15 +273,35 @@ The host passed the log server's refusal on to its client. The tests in `control
   Our tests of strangers asked only that no call was carried out, and every simulated node kept its address for ever.
 - A host that had been given the old leader's address forwarded each call to itself, again and again, until there was a new leader. It now answers that no controller leads.
 
+## Failures that the commit protocol's checks left open
+
+None of them showed a lost, repeated or reordered event. `anabranch-sim SCENARIO --seed N` repeats a simulated run, on the commit that is named.
+
+- **A worker with a backlog hardly ever committed to a throttled store.** The audit's seed 7051, at 7fdca16, stalled after full disks and a crash of every process. We had written that writes stayed throttled for 120 s,
+  but its logs show that every wait ended within 10 s, and that only the patient worker of the archiving stage made no progress, without any error. Its record was not kept, so the rest is inferred, and shown in the simulator.
+  A worker can have 38 MB unacknowledged, and with a backlog it reads that in a moment. The store could not take it within the transaction's 20 s. The worker read less only after two such failures in a row, and each success doubled the amount again.
+  With 40 MB of backlog and storage that takes 400 KB/s, 8 transactions timed out, and commits that were due every 4 s came 12 to 54 s apart.
+  [The trial](audit.md), in which a worker flushes after what the store takes in a second, now begins again whenever a container says that it is throttling. One transaction times out, and commits then come at most 5 s apart.
+  Our first try let one quick flush end that trial, as it does a new worker's. Four transactions still timed out, because the log drains while a transaction fails, and room was taken for speed.
+  `a_worker_that_falls_behind_on_a_throttled_log_soon_commits_on_time_again`. The tests of backlogs all had new workers, and asked only whether they finished.
+- **Snapshots outgrew the simulator's smallest budget**, in `redelivery` 10000214 and 6000513, both at de37c48. They took 157 and 141 KB of 512 KB, and the guarantees promise progress only up to about a quarter.
+  In the first, the controller's snapshot and a few small entries after it held 10 of a server's 15 files, so no data was ever let in again. In the second, writing snapshots again used nearly all the room that tiering freed.
+  The controller would have refused to grow so far, but its limit is never under 512 KB, which matters only for budgets under 6 MB. So the scenario was asking for what is not promised.
+  When its time is up, and only if the snapshots that the registry lists are over a quarter of the budget, it now raises the budgets as the guarantees advise, and requires progress after that.
+  With that change alone, both seeds pass at de37c48. Seed 30352 of `pipeline`, above, has the same figures, but was not run again.
+- **The scenario left no room for a named writer to count twice**, in `redelivery` 5003107. Three clients had two each, of eight. One with marks in more than eight segments counts as two, and a secure cluster
+  gives a client no more once it holds as many as are free. The refusal was as [documented](../docs/security.md#what-a-container-holds). Secure runs now have nine, which is the same margin as the others have.
+- **The audit could not see detours.** It looked for `shadow_detoured` in the nodes' metrics, but that is counted by clients. Hosts now count `detour_pulled`, and the audit looks for that.
+- **The audit once found two datagrams in a secure cluster**, on an overloaded machine. Its tap counted whatever the socket had taken in before the filter for UDP was attached, which is the likely cause. It now checks each packet itself.
+  `a_tcp_packet_that_came_before_the_filter_is_not_taken_for_a_datagram`.
+
+The bound on unmerged bytes was also measured on real processes, with one host frozen, and showed no fault. With 400 MB committed and unmerged, and 80 MB more waiting for a decision, hosts that were given 200 MB
+took at most 101 MB, controllers took 24 MB, and log servers stayed within their 256 MB of disk. `at_the_bound_on_unmerged_bytes_commits_wait_and_memory_and_logs_stay_within_their_budgets`.
+
 ## Still open
 
-These failed while the commit protocol that pulls was being checked. None of them showed a lost, repeated or reordered event. `anabranch-sim SCENARIO --seed N` repeats a simulated run, on the commit that is named.
-
-| where | what happened |
+| where | what happens |
 | --- | --- |
-| the audit, seed 7051 with TLS, at 7fdca16 | After full disks and a crash of every process, writes stayed throttled for 120 s. It is not diagnosed, and the run was stopped before its record was judged. |
-| `redelivery` 10000214, at de37c48 | The logs stay full for good. Snapshots take 165 KB of a 512 KB budget, which the guarantees exclude. Asking for nearly empty files too only put that off by 4 s. |
-| `redelivery` 6000513 at d75d49f, and `pipeline` 5000872 at de37c48 | They are too slow for the scenario's limit. Given longer, both end with every promise kept. |
-| `redelivery` 5003107 | A named writer is refused at a limit of eight, which the scenario does not expect. |
-
-The audit has never made a client take a detour, so detours on real processes have been checked only by the benchmark.
+| `pipeline` 5000872, at de37c48 | The last reading takes longer than the scenario allows, and given longer it ends with every promise kept. Hosts have 256 KB of memory and objects of 1 MB, so the cache keeps no block, and 2,420 are fetched in 140 s. The `anabranch` command never makes objects larger than a 48th of the memory. |
+| a worker that falls behind | The first transaction of its backlog can still grow too large before any container has said that it is throttling, and time out. |
+| a client of an insecure cluster | Its connections name no cluster. If a host of another cluster is given the address of one of its own, nothing tells it so. Nodes and datagrams do check. |
