@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use anabranch_client::NodeRole;
+
 use super::trial::{Trial, at_seeds, ms};
 use super::waits::WRITES;
 use crate::rig::SECOND;
@@ -17,6 +19,21 @@ async fn require_painless(trial: &Trial, moving: impl Future<Output = anabranch_
     world.sleep(3 * SECOND).await;
     trial.require_waits_under(&WRITES, LONGEST_WRITE, &(began..world.elapsed()));
     trial.require(trial.takeovers().await > before, || "nothing moved".into());
+}
+
+#[test]
+fn no_write_waits_over_50_ms_while_a_host_is_drained_stopped_and_brought_back() {
+    at_seeds(6, async |trial| {
+        let (host, client) = (trial.host(trial.victim()), &trial.rig.client);
+        let drain = async {
+            client.drain_node(NodeRole::Host, host.node.name(), |_| {}).await?;
+            host.crash();
+            Ok(())
+        };
+        require_painless(trial, drain).await;
+        host.start();
+        require_painless(trial, client.undrain_node(NodeRole::Host, host.node.name())).await;
+    });
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anabranch_world::{Impairment, Node};
+use futures::future::join;
 
 use super::trial::{Trial, at_seeds, ms};
 use super::waits::{Kind, WRITES};
@@ -27,6 +28,27 @@ fn with_each_stutter(fault: impl AsyncFn(&Trial)) {
     at_seeds(STUTTERS.len() as u64, async |trial| {
         fault(trial).await;
         trial.require_normal(&trial.since(NORMAL_WITHIN));
+    });
+}
+
+#[test]
+fn load_leaves_a_host_that_stutters() {
+    with_each_stutter(async |trial| stutter(trial, &machine(trial, trial.victim())[..1]).await);
+}
+
+#[test]
+fn load_leaves_a_host_and_a_log_server_that_stutter_together() {
+    with_each_stutter(async |trial| stutter(trial, &machine(trial, trial.victim())).await);
+}
+
+#[test]
+fn load_leaves_two_machines_that_stutter_out_of_step() {
+    with_each_stutter(async |trial| {
+        let second = async {
+            trial.world.sleep(ms(trial.world.rng().u64(..100))).await;
+            stutter(trial, &machine(trial, trial.victim() + 2 + trial.victim() % 2)).await;
+        };
+        join(stutter(trial, &machine(trial, trial.victim())), second).await;
     });
 }
 
@@ -74,6 +96,30 @@ fn a_host_that_flaps_stalls_writers_only_the_first_few_times() {
             trial.world.sleep(PERIOD - 2 * SECOND).await;
         }
         trial.require_normal(&trial.since(3 * PERIOD));
+    });
+}
+
+fn with_frozen(nodes: impl Fn(&Trial) -> Vec<Node>) {
+    at_seeds(6, async |trial| {
+        nodes(trial).iter().for_each(Node::pause);
+        trial.world.sleep(8 * SECOND).await;
+        trial.require_no_stall(&trial.since(NETWORK_NORMAL_WITHIN));
+        trial.mend().await;
+        trial.world.sleep(10 * SECOND).await;
+        trial.require_waits_under(&WRITES, ms(700), &trial.since(Duration::ZERO));
+        trial.require_waits_under(&[Kind::Commit], SECOND, &trial.since(Duration::ZERO));
+    });
+}
+
+#[test]
+fn a_frozen_host_stalls_writes_for_under_700_ms() {
+    with_frozen(|trial| machine(trial, trial.victim())[..1 + trial.victim() % 2].to_vec());
+}
+
+#[test]
+fn two_frozen_hosts_stall_writes_for_under_700_ms() {
+    with_frozen(|trial| {
+        [0, 1 + trial.victim() % 3].map(|next| trial.host(trial.victim() + next).node.clone()).into()
     });
 }
 
