@@ -3,15 +3,12 @@
 //! The calls that wait do so for as long as it takes, and tell `progress` what for, whenever that changes.
 //! Dropping one stops only the waiting.
 
-use std::time::Duration;
-
 use anabranch_model::{Error, NodeName, Result};
 use anabranch_wire::calls::control::{ChangeNode, GetPending, NodeChange, NodeRole, Pending, RotateKey};
 
 use crate::Client;
 use crate::doubt::Doubt;
-
-const ASK_EVERY: Duration = Duration::from_millis(250);
+use crate::tuning::PROGRESS_POLL_INTERVAL;
 
 impl Client {
     /// Moves a node's work elsewhere, and waits until it is safe to stop. Refused if too few would remain.
@@ -80,7 +77,7 @@ impl Client {
                 progress(&pending);
                 told = pending;
             }
-            self.hosts.env.sleep(ASK_EVERY).await;
+            self.hosts.env.sleep(PROGRESS_POLL_INTERVAL).await;
         }
     }
 }

@@ -13,12 +13,14 @@ pub const ENQUIRIES_PER_TIMEOUT: u32 = 10;
 pub const SLOW_PING: Duration = Duration::from_millis(250);
 /// The usual pause between pings, probes and enquiries that go on for as long as some trouble does.
 pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// Slowness that has not been seen again for this long is over. It spans two pings.
-pub const SLOWNESS_MEMORY: Duration = Duration::from_secs(3);
+/// Slowness or throttling that has not been seen again for this long is over. A host that is avoided sends no news of that.
+pub const TROUBLE_MEMORY: Duration = Duration::from_secs(5);
+/// Latencies and routes older than this are checked again before they are relied on.
+pub const STALE_AFTER: Duration = Duration::from_secs(30);
 /// A congested network stretches the timeout by at most this, since reconnecting would only add to the congestion.
 pub const MAX_TIMEOUT_FACTOR: u32 = 8;
-/// With this many, one is at a sound host even if two hosts have frozen at once.
-pub const ROUTE_WATCHES: usize = 3;
+/// Two hosts may be sick at once. So this many get a watch or a copy of a commit request, or are compared for lateness.
+pub const HOSTS_CONSULTED: usize = 3;
 /// So many writes or enquiries in a row must be lost before a host's datagrams go by a connection, at three times the packets.
 pub const DATAGRAM_TRIES: u32 = 3;
 /// A firewall that drops datagrams will do so for good, so probing it must cost next to nothing.
@@ -33,8 +35,6 @@ pub const MAX_UNANSWERED_DATAGRAMS: usize = 256;
 pub const HEAVY_BYTES_PER_SECOND: usize = 256 << 10;
 /// Relaying a call costs about as much as relaying this many bytes, so 16 calls a second are heavy too.
 pub const CALL_WORTH_BYTES: usize = 16 << 10;
-/// A client without datagrams asks for the routes once in so many relayed calls. Nothing else would tell it of a new host.
-pub const RELAYED_CALLS_PER_REFRESH: u64 = 128;
 
 // Retries.
 
@@ -45,3 +45,103 @@ pub const SHORTEST_RETRY_PAUSE: Duration = Duration::from_millis(4);
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The same for appends to a failing container. Tens of thousands of clients may be sending those.
 pub const LONGEST_APPEND_RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How often an operator's call asks how a drain is getting on. Each question has the controller survey the logs.
+pub const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A write's deadline is checked this often, since each check looks at every writer.
+pub const CHECKS_PER_DEADLINE: u32 = 8;
+
+// Warnings about long waits.
+
+/// A failover takes less.
+pub const LONG_WAIT: Duration = Duration::from_secs(5);
+/// Often enough to show that the wait goes on, without filling the log.
+pub const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+/// Longer than a request to a frozen host can take to fail.
+pub const FAILURE_EXPLAINS_FOR: Duration = Duration::from_secs(10);
+
+// Encrypted datagrams.
+
+/// A ticket is used for this share of its lifetime, so that hosts' clocks may differ by the rest.
+pub const TICKET_USED_FOR: f64 = 0.9;
+/// The next is fetched at a random point in this stretch of it, since many clients start together.
+pub const TICKET_RENEWED_BETWEEN: (f64, f64) = (0.6, 0.8);
+
+// Writers.
+
+/// Hosts batch too, so lingering pays only if this many events come in each linger, and have for as many lingers.
+pub const BUSY_WRITER_FACTOR: u32 = 4;
+/// Roughly what keeping an event costs beyond its own bytes.
+pub const EVENT_OVERHEAD_BYTES: usize = 256;
+/// A backlog goes in several calls, so that the first is being stored while the next travels.
+pub const FULL_CALL_BYTES: usize = 1 << 20;
+/// Some tens of microseconds, which is as long as the sending task holds its lock.
+pub const SPINS_BEFORE_SLEEP: usize = 1000;
+
+// Detours and repeated commit requests.
+
+/// No container is late for a transaction sooner than this. A healthy one's answers vary by about as much.
+pub const LATE_FLOOR: Duration = Duration::from_millis(25);
+/// Only containers that answered this close to the latest answer take detours, since the others may have frozen since.
+pub const JUST_ANSWERED: Duration = Duration::from_millis(100);
+/// A write that waits for room waits this many times as long as a flush for a detour, since all that follows is pulled too.
+pub const WRITE_DETOUR_FACTOR: u32 = 4;
+/// A gateway has this long to answer a probe before another is probed. A busy one reads its sockets every 10 ms.
+pub const GATEWAY_HEAD_START: Duration = Duration::from_millis(12);
+
+// When a transaction sends.
+
+/// A transaction that begins with an older map asks for the latest. Otherwise it might batch megabytes for segments
+/// that are sealed already, all of which would have to be pulled.
+pub const OLDEST_MAP: Duration = Duration::from_secs(2);
+/// A scout's answer, and the stream's new map, take no longer than this.
+pub const SCOUTING_TIME: Duration = Duration::from_millis(150);
+/// A stream that scales itself at a crowd's commit has done so by this long after it.
+pub const FIRST_SCOUT_AFTER: Duration = Duration::from_millis(250);
+/// So little is batched in this time that it can wait for the flush.
+pub const LAST_STRETCH: Duration = Duration::from_millis(300);
+/// What is sent this long before the flush still has time to go straight into an object, with others' events.
+pub const LAST_CALL_BEFORE: Duration = Duration::from_millis(1100);
+/// Hosts stop deferring appends this long before the flush, which leaves time for the log.
+pub const LEISURE_ENDS_BEFORE: Duration = Duration::from_millis(100);
+/// Deferred appends delay no one, but are long in flight, so they may fill this many windows.
+pub const WINDOWS_AT_LEISURE: usize = 16;
+/// Hosts are told to hurry once appends have waited this long for deferred ones to leave the window.
+pub const MAX_HELD_UP: Duration = Duration::from_millis(100);
+/// Beyond this, the fuller half of what is being batched is sent, so that a flush never has much to send.
+pub const MAX_GATHERED_BYTES: usize = 4 << 20;
+/// With more than this outside the window, writes wait. It bounds a transaction's memory.
+pub const MAX_UNSENT_BYTES: usize = 6 << 20;
+/// Every append costs the store about the same, so more than this many small ones go on batching when their time is up.
+pub const FEW_APPENDS: usize = 4;
+/// Below this size, an append's fixed cost outweighs that of its bytes.
+pub const SMALL_APPEND_BYTES: usize = 32 << 10;
+/// Batching is extended only so often, so that even a thin trickle is sent in the end.
+pub const MOST_EXTENSIONS: u8 = 15;
+/// What goes on batching may be left for the flush, and a crowd's flushes add up. Over many containers it is more,
+/// since calls then cost more than bytes do.
+pub const MOST_EXTENDED_IN_CROWD_BYTES: usize = 128 << 10;
+
+// Readers and workers.
+
+/// Keeps a batch quick to process, so that a caller with a deadline can look at the clock between batches.
+pub const FULL_BATCH_BYTES: usize = 256 << 10;
+/// A host may overshoot a subscription's window by about twice this.
+pub const MIN_READ_WINDOW_BYTES: u32 = 8 << 10;
+/// Enough to keep one connection full.
+pub const MAX_READ_WINDOW_BYTES: u32 = 4 << 20;
+/// Long enough for a runtime to look at its sockets, and to run what they wake.
+pub const PAUSE_FOR_HEARTBEATS: Duration = Duration::from_millis(1);
+/// A stage may be blocking the thread that sends its heartbeats, so this many batches fit in the member's timeout.
+pub const BATCHES_PER_MEMBER_TIMEOUT: u32 = 10;
+/// A transaction is renewed only between batches, so a batch must be well short of the time between renewals.
+pub const BATCHES_PER_TRANSACTION_TIMEOUT: u32 = 4;
+/// A renewal is due when the transaction still has as long to live as it has lived.
+pub const RENEWALS_PER_TIMEOUT: u32 = 2;
+/// A worker whose transactions keep failing reads one part in this many, so that it soon finds a size that commits.
+pub const READ_BUDGET_CUT: usize = 4;
+/// On trial, a worker's first flush comes after this much input, which even a throttled store takes soon.
+pub const LEAST_PORTION_BYTES: usize = 512 << 10;
+/// Its next portion is what the store would take in this time, so that little is lost if it is killed.
+pub const PORTION_TIME: Duration = Duration::from_secs(1);
+/// A store that takes this much in that time is not throttling, and needs no more trial flushes.
+pub const PASSING_PORTION_BYTES: usize = 8 << 20;

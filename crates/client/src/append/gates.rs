@@ -9,11 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use anabranch_model::ContainerId;
+use anabranch_wire::calls::events::MAX_APPEND_BYTES;
 
 use super::Ticket;
 use crate::tuning::{LONGEST_APPEND_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
-
-const FIRST_WINDOW_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Dose {
@@ -69,7 +68,7 @@ impl Gate {
     }
 
     fn ajar(now: Instant) -> Self {
-        Self::Ajar { since: now, window_bytes: FIRST_WINDOW_BYTES, flying_bytes: 0 }
+        Self::Ajar { since: now, window_bytes: MAX_APPEND_BYTES as u64, flying_bytes: 0 }
     }
 
     fn due(&self) -> Option<Instant> {
@@ -194,7 +193,7 @@ mod tests {
     use crate::testing::{SECOND, some_instant};
 
     const CONTAINER: ContainerId = ContainerId(0);
-    const APPEND_BYTES: u32 = FIRST_WINDOW_BYTES as u32 / 2;
+    const APPEND_BYTES: u32 = MAX_APPEND_BYTES as u32 / 2;
 
     fn ticket(pass: Option<Pass>) -> Ticket {
         let source =

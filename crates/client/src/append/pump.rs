@@ -19,12 +19,7 @@ use tokio::sync::Notify;
 
 use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Ticket, is_throttled};
 use crate::hosts::{Answer, Awaited, Need, Wait};
-
-/// A backlog goes in several calls, so that the first is being stored while the next travels.
-const FULL_CALL_BYTES: usize = 1 << 20;
-const CHECKS_PER_DEADLINE: u32 = 8;
-/// Some tens of microseconds.
-const SPINS_BEFORE_SLEEP: usize = 1000;
+use crate::tuning::{CHECKS_PER_DEADLINE, FULL_CALL_BYTES, SPINS_BEFORE_SLEEP};
 
 pub struct Pump<A> {
     pub atlas: Arc<Atlas>,

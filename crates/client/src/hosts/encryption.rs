@@ -15,11 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Hosts;
-
-/// A ticket is used for this share of its lifetime, so that hosts' clocks may differ by the rest.
-const USED_FOR: f64 = 0.9;
-/// The next is fetched at a random point in this stretch of it, since many clients start together.
-const RENEWED_BETWEEN: (f64, f64) = (0.6, 0.8);
+use crate::tuning::{TICKET_RENEWED_BETWEEN, TICKET_USED_FOR};
 
 /// `None` without security.
 #[derive(Clone)]
@@ -110,13 +106,13 @@ impl Hosts {
     async fn fetch_ticket(self: Arc<Self>, state: Arc<Mutex<State>>) {
         let asked = self.env.now();
         let answer = self.call_once(&GetTicket::default(), super::Wait::Suspicious).await;
-        let (mut state, (earliest, latest)) = (state.lock(), RENEWED_BETWEEN);
+        let (mut state, (earliest, latest)) = (state.lock(), TICKET_RENEWED_BETWEEN);
         state.renew_at = match answer {
             // A host that is cut off from the controller may still issue tickets that the others refuse.
             Ok(issued) if issued.ticket.master_key >= state.oldest_key => {
                 let lifetime = issued.lifetime;
                 state.session.adopt(issued);
-                state.usable_until = asked + lifetime.mul_f64(USED_FOR);
+                state.usable_until = asked + lifetime.mul_f64(TICKET_USED_FOR);
                 Some(asked + lifetime.mul_f64(earliest + (latest - earliest) * self.env.random_fraction()))
             }
             Err(error) if error.is_refusal() => None,

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::tuning::{
     DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LONGEST_DATAGRAM_PROBE_PAUSE, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL,
-    SLOWNESS_MEMORY,
+    TROUBLE_MEMORY,
 };
 
 pub struct Health {
@@ -122,7 +122,7 @@ impl Health {
 
     pub fn set_round_trip(&mut self, took: Duration, now: Instant) {
         self.round_trip = took.min(self.base_timeout * MAX_TIMEOUT_FACTOR);
-        self.round_trip_expires = Some(now + self.round_trip + SLOWNESS_MEMORY);
+        self.round_trip_expires = Some(now + self.round_trip + TROUBLE_MEMORY);
     }
 
     /// A host that joins the routes starts afresh.
@@ -178,7 +178,7 @@ impl Health {
     /// cure, since the link may simply be narrow, and a large message must be let through in the end.
     pub fn crawl_limit(&mut self, host: &Address, now: Instant) -> Duration {
         let (base_timeout, (races, slow_at)) = (self.base_timeout, &mut self.host(host).races);
-        if slow_at.is_some_and(|at| now > at + SLOWNESS_MEMORY) {
+        if slow_at.is_some_and(|at| now > at + TROUBLE_MEMORY) {
             *races = 0;
         }
         base_timeout.saturating_mul(2_u32.saturating_pow(*races))
@@ -265,7 +265,7 @@ mod tests {
         let prompt = Some(SECOND / 100);
         let factors = [None, None, None, None, prompt, prompt, prompt, prompt, None].map(&mut after);
         assert_eq!(factors, [2, 4, 8, 8, 4, 2, 1, 1, 2]);
-        assert_eq!(health.timeout_factor(now + SECOND * 5), 1);
+        assert_eq!(health.timeout_factor(now + SECOND * 7), 1);
     }
 
     #[test]

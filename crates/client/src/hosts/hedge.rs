@@ -13,11 +13,8 @@ use anabranch_wire::rpc::Call;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::lateness::LATE_FLOOR;
 use super::{Awaited, Hosts, Need, Route, Wait, retry};
-use crate::tuning::SLOW_PING;
-
-const MOST_COPIES: usize = 3;
+use crate::tuning::{GATEWAY_HEAD_START, HOSTS_CONSULTED, SHORTEST_RETRY_PAUSE, SLOW_PING};
 
 /// How far a probe goes.
 #[derive(Clone, Copy)]
@@ -60,7 +57,7 @@ impl Hosts {
                 Some(reply) = copies.next() => {
                     return reply.map_err(|error| if copies.is_empty() { error } else { error.in_doubt() });
                 }
-                quicker = self.find_quicker(&gateway, probe), if copies.len() < MOST_COPIES => {
+                quicker = self.find_quicker(&gateway, probe), if copies.len() < HOSTS_CONSULTED => {
                     self.env.count("commit_request_repeated");
                     self.state.lock().slow_gateway = Some(gateway.peer.address().clone());
                     copies.push(send(quicker.clone()));
@@ -84,7 +81,7 @@ impl Hosts {
 
     /// Gives a host, other than `gateway`, that has answered a probe.
     async fn find_other(self: &Arc<Self>, gateway: &Address, probe: Probe) -> Route {
-        let mut pause = LATE_FLOOR / 2;
+        let mut pause = GATEWAY_HEAD_START;
         loop {
             self.env.sleep(pause).await;
             pause = self.settings.patience.min(pause * 2);
@@ -93,7 +90,7 @@ impl Hosts {
                 && self.env.timeout(pause, self.probe_through(&other, probe)).await == Some(true)
             {
                 // A controller that has just woken answers both probes, in either order.
-                self.env.sleep(LATE_FLOOR / 4).await;
+                self.env.sleep(SHORTEST_RETRY_PAUSE).await;
                 return other;
             }
         }

@@ -9,17 +9,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::ContainerId;
 
-/// Nothing is late sooner than this. A healthy container's answers vary by about as much.
-pub const LATE_FLOOR: Duration = Duration::from_millis(25);
-/// What an append is taken to need before any has been timed.
-const ASSUMED_LATENCY: Duration = Duration::from_millis(50);
-/// A median of fewer could not tell two slow containers from a slow cluster.
-const FEWEST_COMPARED: usize = 3;
-/// Those that answered this close to the latest answer have *just answered*.
-const JUST: Duration = Duration::from_millis(100);
-const MEMORY: Duration = Duration::from_secs(30);
-/// A container that was throttled or failing is sent no detours, so nothing but time may tell that it has recovered.
-const TROUBLE_MEMORY: Duration = Duration::from_secs(5);
+use crate::tuning::{HOSTS_CONSULTED, JUST_ANSWERED, LATE_AFTER, LATE_FLOOR, STALE_AFTER, TROUBLE_MEMORY};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
@@ -77,7 +67,7 @@ impl Lateness {
     /// How long any host may take over something no harder than an append.
     pub fn limit(&self, now: Instant) -> Duration {
         let latencies = self.records(now).filter_map(|(_, record)| record.latency);
-        limit_for(median(latencies.collect()).unwrap_or(ASSUMED_LATENCY))
+        limit_for(median(latencies.collect()).unwrap_or(LATE_AFTER))
     }
 
     /// Those that have just answered, and are no slower than most.
@@ -100,9 +90,9 @@ impl Lateness {
             return Vec::new();
         }
         let untried = Vec::from_iter(elsewhere.iter().copied().filter(|it| !records.contains_key(it)));
-        let quickest = records.values().filter_map(|record| record.latency).min().unwrap_or(ASSUMED_LATENCY);
+        let quickest = records.values().filter_map(|record| record.latency).min().unwrap_or(LATE_AFTER);
         let mut takes = Vec::from_iter(elsewhere.iter().filter_map(|it| Some(records.get(it)?.takes(now))));
-        takes.extend(untried.iter().map(|_| quickest).take(FEWEST_COMPARED.saturating_sub(takes.len())));
+        takes.extend(untried.iter().map(|_| quickest).take(HOSTS_CONSULTED.saturating_sub(takes.len())));
         let Some(usual) = median(takes).filter(|&usual| waited >= limit_for(usual)) else {
             return Vec::new();
         };
@@ -122,11 +112,11 @@ impl Lateness {
         let served = quick.filter_map(|(id, it)| Some((id, it.last.filter(|it| it.1 == Answer::Served)?.0)));
         let served = Vec::from_iter(served);
         let latest = served.iter().map(|&(_, at)| at).max();
-        served.into_iter().filter(|&(_, at)| Some(at + JUST) >= latest).map(|(id, _)| id).collect()
+        served.into_iter().filter(|&(_, at)| Some(at + JUST_ANSWERED) >= latest).map(|(id, _)| id).collect()
     }
 
     fn records(&self, now: Instant) -> impl Iterator<Item = (ContainerId, &Record)> {
-        let memory = |answer| if answer == Answer::Served { MEMORY } else { TROUBLE_MEMORY };
+        let memory = |answer| if answer == Answer::Served { STALE_AFTER } else { TROUBLE_MEMORY };
         let is_fresh = move |it: &Record| {
             !it.owed.is_empty() || it.last.is_some_and(|(at, answer)| now < at + memory(answer))
         };

@@ -35,13 +35,13 @@ use tokio::sync::{Notify, watch};
 
 use crate::Settings;
 use crate::append::StoreClock;
-use crate::tuning::RELAYED_CALLS_PER_REFRESH;
+use crate::tuning::STALE_AFTER;
 pub use attend::Wait;
 use enquiry::EnquiryBudget;
 use health::{Circuit, Health};
 pub use hedge::Probe;
+pub use lateness::Answer;
 use lateness::Lateness;
-pub use lateness::{Answer, LATE_FLOOR};
 use post::Post;
 use refresh::{Connect, Watches};
 pub use retry::{retry, retry_query};
@@ -67,6 +67,7 @@ struct State {
     peers: FxHashMap<Address, Peer>,
     clock: StoreClock,
     offline_until: Instant,
+    routes_checked_at: Instant,
     health: Health,
     watches: Watches,
     enquiry_budget: EnquiryBudget,
@@ -156,6 +157,7 @@ impl Hosts {
             peers: FxHashMap::default(),
             clock: StoreClock::new(env.wall_clock(), now),
             offline_until: now,
+            routes_checked_at: now,
             health: Health::new(settings.patience),
             watches: Watches::default(),
             enquiry_budget: EnquiryBudget::default(),
@@ -278,13 +280,15 @@ impl Hosts {
             _ => state.gateway(&self.env),
         });
         let peer = self.open_peer(&mut state, address);
+        // Nothing else would tell a client without datagrams of a new host.
+        let is_stale = container.is_some() && !direct && now >= state.routes_checked_at + STALE_AFTER;
+        if is_stale {
+            state.routes_checked_at = now;
+        }
         drop(state);
         if is_unknown {
             self.refresh_routes(peer.address(), Connect::Never);
-        } else if container.is_some()
-            && !direct
-            && self.env.random().is_multiple_of(RELAYED_CALLS_PER_REFRESH)
-        {
+        } else if is_stale {
             self.check_routes(peer.clone(), known);
         }
         Ok(Route { peer, direct, container })

@@ -17,7 +17,7 @@ use anabranch_wire::rpc::Peer;
 use super::routing::pick;
 use super::{Hosts, State};
 use crate::append::StoreClock;
-use crate::tuning::{LATE_AFTER, PROBE_INTERVAL, ROUTE_WATCHES, SLOW_PING};
+use crate::tuning::{HOSTS_CONSULTED, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
 
 /// Whether a watch is worth a new connection, if it can go neither as a datagram nor by one that is open.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,7 +47,7 @@ impl Hosts {
         let (mut state, now) = (self.state.lock(), self.env.now());
         let Watches { live, next_at, .. } = &mut state.watches;
         live.retain(|(_, ends)| *ends > now);
-        let room_at = live.first().filter(|_| live.len() >= ROUTE_WATCHES).map(|(_, ends)| *ends);
+        let room_at = live.first().filter(|_| live.len() >= HOSTS_CONSULTED).map(|(_, ends)| *ends);
         let due = room_at.max(*next_at).map_or(state.offline_until, |due| due.max(state.offline_until));
         if now < due {
             return due;

@@ -5,18 +5,13 @@
 //! The end is a warning too, so that whoever saw the beginning sees it.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anabranch_model::{ContainerId, Error};
 use anabranch_platform::Env;
 use parking_lot::Mutex;
 
-/// A failover takes less.
-const LONG_WAIT: Duration = Duration::from_secs(5);
-const CHECK_EVERY: Duration = Duration::from_secs(1);
-const REPEAT_EVERY: Duration = Duration::from_secs(30);
-/// Longer than a request to a frozen host can take to fail.
-const FAILURE_EXPLAINS_FOR: Duration = Duration::from_secs(10);
+use crate::tuning::{FAILURE_EXPLAINS_FOR, LONG_WAIT, PROBE_INTERVAL, WARNING_INTERVAL};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Awaited {
@@ -95,7 +90,7 @@ impl Waits {
             } else {
                 waiter = None;
             }
-            cutoff += CHECK_EVERY;
+            cutoff += PROBE_INTERVAL;
         }
     }
 }
@@ -113,7 +108,7 @@ impl<'a> Waiter<'a> {
         if report.quiet_until > Some(now) {
             return;
         }
-        report.quiet_until = Some(now + REPEAT_EVERY);
+        report.quiet_until = Some(now + WARNING_INTERVAL);
         let waited_s = (now - *report.since.get_or_insert(cutoff)).as_secs();
         let failure = match awaited {
             Awaited::Controller => &state.controller_failure,

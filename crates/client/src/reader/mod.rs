@@ -18,11 +18,7 @@ use crate::{Stream, position};
 use cursor::{Cursor, Leg};
 use subscription::{Haul, Subscription, Tag};
 
-/// Keeps a batch quick to process, so that a caller with a deadline can look at the clock between batches.
-const FULL_BATCH_BYTES: usize = 256 << 10;
-/// A host may overshoot a window by about twice this.
-const MIN_WINDOW_BYTES: u32 = 8 << 10;
-const MAX_WINDOW_BYTES: u32 = 4 << 20;
+use crate::tuning::{FULL_BATCH_BYTES, MAX_READ_WINDOW_BYTES, MIN_READ_WINDOW_BYTES};
 
 #[derive(Clone, Debug, Default)]
 pub enum Start {
@@ -260,8 +256,9 @@ impl Reader {
         // Places that are waiting count too, since they will run beside these. Each holds a haul while its window
         // fills again.
         let share_bytes = self.buffer_bytes / self.cursor.position().places.len().max(1) as u32;
-        let window_bytes =
-            (share_bytes / 2).saturating_sub(MIN_WINDOW_BYTES).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        let window_bytes = (share_bytes / 2)
+            .saturating_sub(MIN_READ_WINDOW_BYTES)
+            .clamp(MIN_READ_WINDOW_BYTES, MAX_READ_WINDOW_BYTES);
         let mut earlier = std::mem::take(&mut self.subscriptions);
         for leg in legs {
             let kept = earlier.remove(&leg.from.range).filter(|running| running.leg == leg);

@@ -25,10 +25,7 @@ use crate::{Settings, Stream};
 use pacing::Pacing;
 use shadows::{Halt, Shadows};
 
-/// A transaction that begins with an older map than this asks for the latest, and waits so long for it. Otherwise
-/// it might gather megabytes for segments that are sealed already, all of which would have to be pulled.
-const OLDEST_MAP: Duration = Duration::from_secs(2);
-const MAP_WAIT: Duration = Duration::from_millis(200);
+use crate::tuning::{OLDEST_MAP, SCOUTING_TIME};
 
 /// One participant's part in a transaction. It may be of any size, and holds about 8 MiB a stream in memory,
 /// or up to 40 after [`Transaction::expect_flush_in`].
@@ -113,7 +110,7 @@ impl Transaction {
         }
         let atlas = &stream.0.atlas;
         if !self.streams.contains_key(&stream.id()) && atlas.age() > OLDEST_MAP {
-            self.hosts.env.timeout(MAP_WAIT, stream.refresh_map(self.probe())).await;
+            self.hosts.env.timeout(SCOUTING_TIME, stream.refresh_map(self.probe())).await;
         }
         let open = || Pump::new(atlas, None, Shadows::new(self.who, atlas.map(), self.pacing));
         let pump = self.streams.entry(stream.id()).or_insert_with(open);

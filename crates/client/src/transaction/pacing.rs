@@ -2,17 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-/// So little is gathered in this time that it can wait for the flush.
-const LAST_STRETCH: Duration = Duration::from_millis(300);
-const FIRST_SCOUT_AFTER: Duration = Duration::from_millis(250);
-/// What is sent this long before the flush still has time to go straight into an object, with others' events.
-const LAST_CALL_BEFORE: Duration = Duration::from_millis(1100);
-/// A scout's answer, and the stream's new map, take no longer than this.
-pub const SCOUTING_TIME: Duration = Duration::from_millis(150);
-/// Leisure ends this long before the flush, which leaves time for the log.
-const LEISURE_ENDS_BEFORE: Duration = Duration::from_millis(100);
-/// Appends at leisure delay no one, but are long in flight.
-const WINDOWS_AT_LEISURE: usize = 16;
+use crate::tuning::{
+    FIRST_SCOUT_AFTER, LAST_CALL_BEFORE, LAST_STRETCH, LEISURE_ENDS_BEFORE, SCOUTING_TIME, WINDOWS_AT_LEISURE,
+};
 
 #[derive(Clone, Copy)]
 pub struct Pacing {

@@ -17,28 +17,15 @@ use anabranch_wire::voucher::Voucher;
 use bytes::Bytes;
 
 use super::lane::{Lane, MOST_DETOURS, Part};
-use super::pacing::{Pacing, SCOUTING_TIME};
+use super::pacing::Pacing;
 use crate::append::{
     Appender, Dose, FindHolder, Gates, Layout, Parcel, Ticket, is_throttled, smaller_append_bytes,
 };
-use crate::hosts::LATE_FLOOR;
-use crate::tuning::{LONGEST_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
-
-/// Beyond this, the fuller half of what is being gathered is sent.
-const MAX_GATHERED_BYTES: usize = 4 << 20;
-/// With more than this outside the window, writes wait.
-const MAX_UNSENT_BYTES: usize = 6 << 20;
-/// Hosts are told to hurry once appends have waited this long for those at leisure to leave the window.
-const MAX_HELD_UP: Duration = Duration::from_millis(100);
-/// Every append costs the store about the same, so many small ones go on gathering when their time is up.
-const FEW_APPENDS: usize = 4;
-const SMALL_APPEND_BYTES: usize = 32 << 10;
-const MOST_EXTENSIONS: u8 = 15;
-/// What goes on gathering may be left for the flush, and a crowd's flushes add up. Over many containers it is more,
-/// since calls then cost more than bytes do.
-const MOST_EXTENDED_IN_CROWD_BYTES: usize = 128 << 10;
-/// A write that waits for room is this many times as patient as a flush, since all that follows it would be pulled too.
-const WRITE_PATIENCE: u32 = 4;
+use crate::tuning::{
+    FEW_APPENDS, LATE_FLOOR, LONGEST_RETRY_PAUSE, MAX_GATHERED_BYTES, MAX_HELD_UP, MAX_UNSENT_BYTES,
+    MOST_EXTENDED_IN_CROWD_BYTES, MOST_EXTENSIONS, SCOUTING_TIME, SHORTEST_RETRY_PAUSE, SMALL_APPEND_BYTES,
+    WRITE_DETOUR_FACTOR,
+};
 
 const LANES_STAY: &str = "a lane that has had an append stays";
 
@@ -332,7 +319,7 @@ impl Appender for Shadows {
         }
         self.late_check =
             Some(now + ((now - awaited_since) / 8).clamp(SHORTEST_RETRY_PAUSE, LONGEST_RETRY_PAUSE));
-        let patience = if self.is_flushing { 1 } else { WRITE_PATIENCE };
+        let patience = if self.is_flushing { 1 } else { WRITE_DETOUR_FACTOR };
         let movable = self.lanes.values().filter(|lane| lane.part.number < MOST_DETOURS);
         let mut waits = BTreeMap::<_, Duration>::new();
         for Lane { part, stalled_since, .. } in movable.clone() {

@@ -6,10 +6,7 @@
 use std::time::Duration;
 
 use super::WorkerOptions;
-
-/// A stage may be blocking the thread that sends its heartbeats, so this many batches fit in the member's timeout.
-const BATCHES_PER_MEMBER_TIMEOUT: u32 = 10;
-const BATCHES_PER_TRANSACTION_TIMEOUT: u32 = 4;
+use crate::tuning::{BATCHES_PER_MEMBER_TIMEOUT, BATCHES_PER_TRANSACTION_TIMEOUT};
 
 /// A batch that the stage has finished.
 #[derive(Clone, Copy)]

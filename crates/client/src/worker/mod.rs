@@ -28,8 +28,7 @@ pub use options::{CommitMode, WorkerOptions};
 use read_budget::ReadBudget;
 use trial::Trial;
 
-/// Long enough for a runtime to look at its sockets, and to run what they wake.
-const PAUSE_FOR_HEARTBEATS: Duration = Duration::from_millis(1);
+use crate::tuning::PAUSE_FOR_HEARTBEATS;
 
 pub enum Step {
     /// At least one event, all from one segment.

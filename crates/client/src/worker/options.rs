@@ -5,6 +5,7 @@ use std::time::Duration;
 use anabranch_model::Timestamp;
 use anabranch_wire::calls::events::Ticks;
 
+use crate::tuning::RENEWALS_PER_TIMEOUT;
 use crate::{ReadOptions, Start};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -67,7 +68,7 @@ impl WorkerOptions {
     }
 
     pub(super) fn renew_after(&self) -> Duration {
-        self.transaction_timeout / 2
+        self.transaction_timeout / RENEWALS_PER_TIMEOUT
     }
 
     /// Input that waits this long adds little to the wait for a commit, and comes in far fewer deliveries.

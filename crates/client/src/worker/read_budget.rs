@@ -15,9 +15,7 @@ use std::time::Duration;
 use anabranch_model::{AbortReason, Error};
 
 use super::batch_size::Timed;
-
-/// A failure leaves one part in this many.
-const CUT: usize = 4;
+use crate::tuning::READ_BUDGET_CUT;
 
 pub struct ReadBudget {
     /// A batch that takes longer than this may have cost its transaction.
@@ -86,7 +84,7 @@ impl ReadBudget {
             return Some(batch);
         }
         if failed_last_time && self.taken_bytes > 0 {
-            self.limit_bytes = Some(self.taken_bytes.div_ceil(CUT));
+            self.limit_bytes = Some(self.taken_bytes.div_ceil(READ_BUDGET_CUT));
         }
         None
     }

@@ -9,11 +9,9 @@
 //! more flushes would only slow it further. One quick flush ends a new worker's too. After throttling it proves only
 //! that the log has a little room again, so there a portion is at most twice the last.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-const LEAST_PORTION_BYTES: usize = 512 << 10;
-const PORTION_TAKES: Duration = Duration::from_secs(1);
-const PASSING_PORTION_BYTES: usize = 8 << 20;
+use crate::tuning::{LEAST_PORTION_BYTES, PASSING_PORTION_BYTES, PORTION_TIME};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Reason {
@@ -52,7 +50,7 @@ impl Trial {
 
     pub fn note_flushed(&mut self, now: Instant) {
         let took = now - self.flushing_since.expect("a flush was wanted");
-        let bytes = (self.taken_bytes as f64 * PORTION_TAKES.div_duration_f64(took)) as usize;
+        let bytes = (self.taken_bytes as f64 * PORTION_TIME.div_duration_f64(took)) as usize;
         match self.reason {
             Some(Reason::New) if bytes >= PASSING_PORTION_BYTES => self.end(),
             Some(Reason::New) => self.portion_bytes = bytes.max(LEAST_PORTION_BYTES),
@@ -76,6 +74,8 @@ impl Trial {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::testing::some_instant;
 

@@ -21,8 +21,7 @@ use lane::Pending;
 use queue::{Failure, Fates};
 use writers::Writers;
 
-/// Roughly what keeping an event costs beyond its own bytes.
-const EVENT_OVERHEAD_BYTES: usize = 256;
+use crate::tuning::EVENT_OVERHEAD_BYTES;
 
 /// The room that all of a client's writers share. It is given out in the order asked for.
 #[derive(Clone)]

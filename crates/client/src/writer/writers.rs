@@ -13,10 +13,7 @@ use tokio::sync::oneshot;
 use super::lane::{Attribution, Lane, Pending};
 use super::queue::{Failure, Queue, Terrain};
 use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, StoreClock, Ticket, smaller_append_bytes};
-
-/// Hosts gather too, so waiting here pays only if events come at several to a linger, and have done so for a while.
-const EVENTS_PER_LINGER: u32 = 4;
-const BUSY_FOR_LINGERS: u32 = 4;
+use crate::tuning::BUSY_WRITER_FACTOR;
 
 pub struct Writers {
     queues: FxHashMap<WriterId, Queue>,
@@ -64,9 +61,9 @@ impl Writers {
     pub fn push(&mut self, writer: WriterId, failure: &Failure, pending: Pending) {
         let now = pending.accepted_at;
         self.lingering_bytes += pending.event.encoded().len();
-        let pace = self.pace.unwrap_or(now).max(now) + self.linger / EVENTS_PER_LINGER;
-        let busy_at = now + self.linger * BUSY_FOR_LINGERS;
-        self.pace = Some(pace.min(busy_at + self.linger * BUSY_FOR_LINGERS));
+        let pace = self.pace.unwrap_or(now).max(now) + self.linger / BUSY_WRITER_FACTOR;
+        let busy_at = now + self.linger * BUSY_WRITER_FACTOR;
+        self.pace = Some(pace.min(busy_at + self.linger * BUSY_WRITER_FACTOR));
         let is_busy = pace > busy_at;
         let due = if is_busy { now + self.linger } else { now };
         let queue = self.queues.entry(writer).or_insert_with(|| Queue::new(failure.clone()));

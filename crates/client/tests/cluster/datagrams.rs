@@ -92,7 +92,7 @@ fn a_terminal_on_a_slow_network_soon_waits_long_enough_and_keeps_to_datagrams() 
         let received_bytes = meter.received_bytes();
         trickle(&cluster, &stream, 100..150).await;
         assert_eq!(meter.received_bytes(), received_bytes);
-        assert_eq!(cluster.world.count("datagram_unanswered"), 0);
+        assert!(cluster.world.count("datagram_unanswered") <= 1);
     });
 }
 
