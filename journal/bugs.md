@@ -281,7 +281,7 @@ None of them showed a lost, repeated or reordered event. `anabranch-sim SCENARIO
   but its logs show that every wait ended within 10 s, and that only the patient worker of the archiving stage made no progress, without any error. Its record was not kept, so the rest is inferred, and shown in the simulator.
   A worker can have 38 MB unacknowledged, and with a backlog it reads that in a moment. The store could not take it within the transaction's 20 s. The worker read less only after two such failures in a row, and each success doubled the amount again.
   With 40 MB of backlog and storage that takes 400 KB/s, 8 transactions timed out, and commits that were due every 4 s came 12 to 54 s apart.
-  [The trial](audit.md), in which a worker flushes after what the store takes in a second, now begins again whenever a container says that it is throttling. One transaction times out, and commits then come at most 5 s apart.
+  [The trial](audit.md), in which a worker flushes after what the store takes in a second, now begins again whenever a container says that it is throttling. One transaction times out, and commits then come at most 7 s apart.
   Our first try let one quick flush end that trial, as it does a new worker's. Four transactions still timed out, because the log drains while a transaction fails, and room was taken for speed.
   `a_worker_that_falls_behind_on_a_throttled_log_soon_commits_on_time_again`. The tests of backlogs all had new workers, and asked only whether they finished.
 - **Snapshots outgrew the simulator's smallest budget**, in `redelivery` 10000214 and 6000513, both at de37c48. They took 157 and 141 KB of 512 KB, and the guarantees promise progress only up to about a quarter.

@@ -80,8 +80,8 @@ mod tests {
     use crate::testing::some_instant;
 
     /// The sizes in KiB of the first few flushes, if 100 MiB are read and the store takes so many KiB a second.
-    fn flushes_at(kib_per_s: u32) -> Vec<u32> {
-        let (mut trial, mut now, mut unflushed_kib) = (Trial::new(), some_instant(), 0);
+    fn flushes_at(mut trial: Trial, kib_per_s: u32) -> Vec<u32> {
+        let (mut now, mut unflushed_kib) = (some_instant(), 0);
         let read = |_| {
             trial.take(1 << 10);
             unflushed_kib += 1;
@@ -96,8 +96,16 @@ mod tests {
 
     #[test]
     fn a_slow_store_gets_a_second_of_work_at_a_time_and_a_fast_one_is_tried_once() {
-        assert_eq!(flushes_at(2048), [512, 2048, 2048]);
-        assert_eq!(flushes_at(64), [512, 512, 512]);
-        assert_eq!(flushes_at(32_768), [512]);
+        assert_eq!(flushes_at(Trial::new(), 2048), [512, 2048, 2048]);
+        assert_eq!(flushes_at(Trial::new(), 64), [512, 512, 512]);
+        assert_eq!(flushes_at(Trial::new(), 32_768), [512]);
+    }
+
+    #[test]
+    fn after_throttling_a_quick_flush_only_doubles_the_portion() {
+        let mut trial = Trial::new();
+        trial.end();
+        trial.on_throttled();
+        assert_eq!(flushes_at(trial, 32_768), [512, 1024, 2048]);
     }
 }

@@ -123,47 +123,49 @@ fn a_worker_that_is_replaced_every_few_seconds_gets_through_its_backlog_on_a_thr
 fn a_worker_that_falls_behind_on_a_throttled_log_soon_commits_on_time_again() {
     const BACKLOG: u32 = 10_000;
     const COMMIT_EVERY: Duration = Duration::from_secs(4);
-    World::run(0, async |world| {
-        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
-        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (4 << 20, 64 << 10);
-        tuning.host.object_bytes = 256 << 10;
-        let rig = Rig::start(&world, tuning, 4).await;
-        let sink = rig.client.create_stream("scored", 4, Default::default()).await.unwrap();
-        let options = WorkerOptions {
-            commit_every: COMMIT_EVERY,
-            transaction_timeout: 20 * SECOND,
-            ..Default::default()
-        };
-        let mut worker = rig.stream.worker("scoring", options).await.unwrap();
-        let mut commit = async || loop {
-            match worker.step().await? {
-                Step::Events(events) => {
-                    for event in &events {
-                        worker.write_event(&sink, event).await?;
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+            (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (4 << 20, 64 << 10);
+            tuning.host.object_bytes = 256 << 10;
+            let rig = Rig::start(&world, tuning, 4).await;
+            let sink = rig.client.create_stream("scored", 4, Default::default()).await.unwrap();
+            let options = WorkerOptions {
+                commit_every: COMMIT_EVERY,
+                transaction_timeout: 20 * SECOND,
+                ..Default::default()
+            };
+            let mut worker = rig.stream.worker("scoring", options).await.unwrap();
+            let mut commit = async || loop {
+                match worker.step().await? {
+                    Step::Events(events) => {
+                        for event in &events {
+                            worker.write_event(&sink, event).await?;
+                        }
                     }
+                    Step::Tick(tick) => return Ok(worker.commit().await.map_or(0, |_| tick.events)),
                 }
-                Step::Tick(tick) => return Ok(worker.commit().await.map_or(0, |_| tick.events)),
-            }
-        };
-        rig.deployment.finish("writing", rig.write(1, FILLER_BYTES)).await;
-        assert_eq!(rig.deployment.finish("the first commit", commit()).await, 1);
+            };
+            rig.deployment.finish("writing", rig.write(1, FILLER_BYTES)).await;
+            assert_eq!(rig.deployment.finish("the first commit", commit()).await, 1);
 
-        rig.deployment.finish("writing", rig.write(BACKLOG, FILLER_BYTES)).await;
-        let write_bytes_per_s = Some(400_000);
-        rig.deployment.set_storage(Conditions { write_bytes_per_s, ..Conditions::default() }).await;
-        let (mut done, mut commits) = (0, vec![world.elapsed()]);
-        while done < u64::from(BACKLOG) {
-            let events = rig.deployment.finish("a commit", commit()).await;
-            commits.extend((events > 0).then(|| world.elapsed()));
-            done += events;
-        }
-        let gaps = Vec::from_iter(commits.windows(2).map(|pair| pair[1] - pair[0]));
-        let timeouts = world.count("transaction_timed_out");
-        println!("{timeouts} timeouts, and commits after {gaps:.1?}");
-        // Its first transaction may have grown too large before the store has said that it is throttling.
-        assert!(timeouts <= 1 && gaps[0] < 30 * SECOND);
-        assert!(gaps[1..].iter().all(|gap| *gap < 2 * COMMIT_EVERY));
-    });
+            rig.deployment.finish("writing", rig.write(BACKLOG, FILLER_BYTES)).await;
+            let write_bytes_per_s = Some(400_000);
+            rig.deployment.set_storage(Conditions { write_bytes_per_s, ..Conditions::default() }).await;
+            let (mut done, mut commits) = (0, vec![world.elapsed()]);
+            while done < u64::from(BACKLOG) {
+                let events = rig.deployment.finish("a commit", commit()).await;
+                commits.extend((events > 0).then(|| world.elapsed()));
+                done += events;
+            }
+            let gaps = Vec::from_iter(commits.windows(2).map(|pair| pair[1] - pair[0]));
+            let timeouts = world.count("transaction_timed_out");
+            println!("{timeouts} timeouts, and commits after {gaps:.1?}");
+            // Its first transaction may have grown too large before the store has said that it is throttling.
+            assert!(timeouts <= 1 && gaps[0] < 30 * SECOND);
+            assert!(gaps[1..].iter().all(|gap| *gap < 2 * COMMIT_EVERY));
+        });
+    }
 }
 
 /// The network carries the backlog in seconds, and would take many minutes to carry what follows each entry too.
