@@ -291,7 +291,7 @@ None of them showed a lost, repeated or reordered event. `anabranch-sim SCENARIO
   With that change alone, both seeds pass at de37c48. Seed 30352 of `pipeline`, above, has the same figures, but was not run again.
 - **The scenario left no room for a named writer to count twice**, in `redelivery` 5003107. Three clients had two each, of eight. One with marks in more than eight segments counts as two, and a secure cluster
   gives a client no more once it holds as many as are free. The refusal was as [documented](../docs/security.md#what-a-container-holds). Secure runs now have nine, which is the same margin as the others have.
-- **The audit could not see detours.** It looked for `shadow_detoured` in the nodes' metrics, but that is counted by clients. Hosts now count `detour_pulled`, and the audit looks for that.
+- **The audit could not see detours.** It looked for `shadow_detoured` in the nodes' metrics, but that is counted by clients. Hosts now count `detour_pulled`, and the audit looks for that. One run of nine minutes counted 282, with no change to the load.
 - **The audit once found two datagrams in a secure cluster**, on an overloaded machine. Its tap counted whatever the socket had taken in before the filter for UDP was attached, which is the likely cause. It now checks each packet itself.
   `a_tcp_packet_that_came_before_the_filter_is_not_taken_for_a_datagram`.
 
@@ -302,6 +302,8 @@ took at most 101 MB, controllers took 24 MB, and log servers stayed within their
 
 | where | what happens |
 | --- | --- |
+| the audit, seed 7051 with `--faults 46`, at 4719101, on an overloaded machine | A host was found silent while connections were being reset, and was still called sick two minutes after that had ended, so `node wait` did not return. No other promise was broken. It is not diagnosed. A guess is that a verdict is lifted only while most observers have no complaint at all, which overload may never allow. |
+| the audit, seed 7051 with `--faults 104`, at fce263f, with 100 runnable threads on 20 cores | One hasty administrator, whose deadlines are at most 1.5 s, finished nothing in 120 s. The patient clients all made progress. Neither run reached the round in which this seed first stalled. |
 | `pipeline` 5000872, at de37c48 | The last reading takes longer than the scenario allows, and given longer it ends with every promise kept. Hosts have 256 KB of memory and objects of 1 MB, so the cache keeps no block, and 2,420 are fetched in 140 s. The `anabranch` command never makes objects larger than a 48th of the memory. |
 | a worker that falls behind | The first transaction of its backlog can still grow too large before any container has said that it is throttling, and time out. |
 | a client of an insecure cluster | Its connections name no cluster. If a host of another cluster is given the address of one of its own, nothing tells it so. Nodes and datagrams do check. |
