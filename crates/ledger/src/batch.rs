@@ -46,6 +46,12 @@ pub(crate) fn heads(
     })
 }
 
+/// A head that is malformed is left for the [`Assembler`] to refuse.
+pub(crate) fn begins_snapshot(head: &[u8]) -> bool {
+    let label = head.get(1..).map(|mut rest| codec::decode_next(&mut rest));
+    matches!(label, Some(Ok(Label { contents: Contents::Snapshot, is_first: true, .. })))
+}
+
 /// Puts batches together again.
 #[derive(Default)]
 pub(crate) struct Assembler {

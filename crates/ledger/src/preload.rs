@@ -48,11 +48,10 @@ impl<M: Machine> Preload<M> {
         };
         let resumed = self.take_if_part_of(record);
         let progress = &mut self.progress;
-        let start = progress
-            .insert(resumed.unwrap_or((Replay::from_checkpoint(record.checkpoint), OwnerEpoch(0))))
-            .0
-            .next;
-        let replayed = heads::for_each(start..end, read, |entry| {
+        let (replay, _) =
+            progress.insert(resumed.unwrap_or((Replay::from_checkpoint(record.checkpoint), OwnerEpoch(0))));
+        replay.set_checkpoint(record.checkpoint);
+        let replayed = heads::for_each(replay.next..end, read, |entry| {
             let (mut replay, _) = progress.take().expect("only an error empties it");
             replay.add(&client.env, &entry)?;
             *progress = Some((replay, writer_of(record, entry.info.lsn)));

@@ -1,44 +1,69 @@
 //! Rebuilds a state machine from the heads of its log's entries, one entry at a time.
 
+use std::collections::VecDeque;
+
 use anabranch_model::{Error, Lsn, codec};
 use anabranch_platform::Env;
 use anabranch_wire::calls::log_server::Entry;
 
-use crate::batch::{Assembler, Contents, Framed};
+use crate::batch::{Assembler, Contents, Framed, begins_snapshot};
 use crate::replicated::Snapshots;
 use crate::{BodyPlace, Machine, Stopped};
 
 pub(crate) struct Replay<M> {
     pub state: M,
-    pub snapshots: Snapshots,
     /// Every entry before this has been replayed.
     pub next: Lsn,
     assembler: Assembler,
+    has_restored: bool,
+    /// What a replay would have counted from the checkpoint, and from each later snapshot. Any of those may be the
+    /// checkpoint by the time of the takeover.
+    counts: VecDeque<(Lsn, Snapshots)>,
 }
 
 impl<M: Machine> Replay<M> {
     pub fn from_checkpoint(checkpoint: Lsn) -> Self {
         Self {
             state: M::default(),
-            snapshots: Snapshots::default(),
             next: checkpoint,
             assembler: Assembler::default(),
+            has_restored: false,
+            counts: [(checkpoint, Snapshots::default())].into(),
         }
+    }
+
+    /// Forgets the counts that begin before `checkpoint`, as far as there are later ones.
+    pub fn set_checkpoint(&mut self, checkpoint: Lsn) {
+        while self.counts.get(1).is_some_and(|(first, _)| *first <= checkpoint) {
+            self.counts.pop_front();
+        }
+    }
+
+    /// Gives the same as a replay that began at `checkpoint` would.
+    pub fn finish(mut self, checkpoint: Lsn) -> (M, Snapshots) {
+        self.set_checkpoint(checkpoint);
+        (self.state, self.counts.pop_front().expect("the last is never forgotten").1)
     }
 
     /// After an error the state is half changed, and must be thrown away.
     pub fn add(&mut self, env: &Env, entry: &Entry) -> Result<(), Stopped> {
-        let (Self { state, snapshots, next, assembler }, lsn) = (self, entry.info.lsn);
+        let (Self { state, next, assembler, has_restored, counts }, lsn) = (self, entry.info.lsn);
         assert_eq!(lsn, *next, "entries are replayed in order");
         *next = lsn.next();
-        snapshots.note_entry(entry.head.len(), entry.info.body_bytes as usize);
+        counts.extend(begins_snapshot(&entry.head).then(|| (lsn, Snapshots::default())));
+        for (_, count) in counts.iter_mut() {
+            count.note_entry(entry.head.len(), entry.info.body_bytes as usize);
+        }
         let Some((contents, batch)) = assembler.add(M::VERSION, &entry.head)? else { return Ok(()) };
+        if contents == Contents::Snapshot {
+            let unrestored = counts.iter_mut().filter(|(_, count)| !count.has_any());
+            unrestored.for_each(|(_, count)| count.note_restored(batch.len()));
+        }
         let replayed = env.confine(|| match contents {
             // A later snapshot than the first says nothing new.
-            Contents::Snapshot if snapshots.has_any() => Ok(()),
+            Contents::Snapshot if std::mem::replace(has_restored, true) => Ok(()),
             Contents::Snapshot => {
                 env.count("snapshot_restored");
-                snapshots.note_restored(batch.len());
                 codec::decode(batch).map(|restored| *state = restored)
             }
             Contents::Records => apply_records(state, lsn, batch),

@@ -110,15 +110,16 @@ impl<M: Machine> Replicated<M> {
             preloaded.map_or_else(|| Replay::from_checkpoint(log.checkpoint()), |(replay, _)| replay);
         let read = |entries| reader.read_heads_patiently(entries, waiting);
         heads::for_each(replay.next..log.acknowledged(), read, |entry| replay.add(env, &entry)).await?;
+        let (state, snapshots) = replay.finish(log.checkpoint());
         Ok(Self {
-            state: replay.state,
+            state,
             entry_bytes: log.client().settings.entry_bytes,
             urgency: None,
             records: Vec::new(),
             bodies: BytesMut::new(),
             scratch: Vec::new(),
             flushed_bodies: Vec::new(),
-            snapshots: Snapshots { checkpoint: log.checkpoint(), ..replay.snapshots },
+            snapshots: Snapshots { checkpoint: log.checkpoint(), ..snapshots },
             is_halted: false,
             log,
         })
