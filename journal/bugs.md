@@ -298,6 +298,15 @@ None of them showed a lost, repeated or reordered event. `anabranch-sim SCENARIO
 The bound on unmerged bytes was also measured on real processes, with one host frozen, and showed no fault. With 400 MB committed and unmerged, and 80 MB more waiting for a decision, hosts that were given 200 MB
 took at most 101 MB, controllers took 24 MB, and log servers stayed within their 256 MB of disk. `at_the_bound_on_unmerged_bytes_commits_wait_and_memory_and_logs_stay_within_their_budgets`.
 
+## Found by attacking encrypted datagrams and successors
+
+An independent check looked for a packet that could be used twice, and for a successor whose state could differ from its log's. It found neither, but it did find these.
+
+- The routes left a sick host out of their list of hosts, and not out of their list of boots. So each later host was given its neighbour's boot, and turned down every encrypted datagram while the verdict stood.
+  The two features had been tested only apart. `a_sick_host_that_is_left_out_of_the_routes_spoils_no_datagrams_to_the_others`.
+- A successor counted toward its next snapshot everything since it had begun to replay, later snapshots included. After three snapshots it took its state for 28 times the true size. It had the log servers keep that much room,
+  and took a needless snapshot just after the takeover. It now keeps a count from each snapshot, and uses the checkpoint's. `a_successor_that_has_followed_several_snapshots_counts_only_what_came_after_the_checkpoint`.
+
 ## Still open
 
 | where | what happens |

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::history::History;
 use super::owner::Owner;
+use super::successor::Successor;
 use crate::{Chance, Cluster};
 
 /// How many more acknowledgements show that an owner works.
@@ -68,7 +69,13 @@ impl Contest {
         })
     }
 
-    pub fn challenge(self: &Arc<Self>, env: &Env, client: LogClient, at_same_epoch: bool) {
+    pub fn challenge(
+        self: &Arc<Self>,
+        env: &Env,
+        client: LogClient,
+        successor: Option<Successor>,
+        at_same_epoch: bool,
+    ) {
         let mut state = self.state.lock();
         if !at_same_epoch {
             (state.epoch, state.acknowledged_before) = (state.epoch.next(), 0);
@@ -76,7 +83,7 @@ impl Contest {
         }
         let owner = Owner::new(env, self, state.epoch);
         state.challengers.push(Arc::downgrade(&owner));
-        env.spawn(owner.run(client)).detach();
+        env.spawn(owner.run(client, successor)).detach();
     }
 
     /// Whether everyone of the latest epoch has crashed or stopped.

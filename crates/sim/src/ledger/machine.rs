@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 
-use anabranch_ledger::{BodyPlace, Log, Machine, Parts, Replicated, Stopped, Urgency};
+use anabranch_ledger::{BodyPlace, Log, Machine, Parts, Preload, Replicated, Stopped, Urgency};
 use anabranch_model::Lsn;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use crate::Chance;
 const REMEMBERED_BODIES: usize = 24;
 
 #[derive(Default, Serialize, Deserialize)]
-struct Chain {
+pub struct Chain {
     length: u64,
     digest: u64,
     /// No body before this is needed.
@@ -35,7 +35,7 @@ struct Body {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Link {
+pub struct Link {
     nonce: u64,
     releases: bool,
     /// Makes some records span several entries.
@@ -81,8 +81,8 @@ struct Load<'a> {
     rng: Rng,
 }
 
-pub async fn work(owner: &Owner, log: Log) -> Result<Infallible, Stopped> {
-    let chain = Replicated::<Chain>::recover(log, &|what| owner.wait_for(what)).await?;
+pub async fn work(owner: &Owner, preload: Preload<Chain>, log: Log) -> Result<Infallible, Stopped> {
+    let chain = Replicated::recover_from(preload, log, &|what| owner.wait_for(what)).await?;
     let &Chain { length, digest, released, ref bodies } = chain.state();
     owner.contest.history.lock().took_over(owner.epoch, length);
     if let Some(last) = length.checked_sub(1) {

@@ -1,14 +1,17 @@
 //! The `ledger` scenario: hosts fight over a few logs during a storm, and must then get on with them.
 //!
 //! A takeover may begin at any time, also in the middle of another, and no owner is ever told that it has been
-//! replaced. Some logs are written raw (`entries`), and some hold a state machine (`machine`).
+//! replaced. Some logs are written raw (`entries`), and some hold a state machine (`machine`), which other hosts may
+//! replay ahead of a takeover (`successor`).
 
 mod contest;
 mod entries;
 mod history;
 mod machine;
 mod owner;
+mod successor;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +24,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 
 use self::contest::{Contest, Phase};
+use self::successor::Successor;
 use crate::cluster::address_of;
 use crate::{Auditor, Chance, Cluster, Scenario, Shape, Storm};
 
@@ -49,10 +53,12 @@ pub const SCENARIO: Scenario = Scenario {
         "loss_made_good",
         "loss_of_machine",
         "owner_saw_its_inheritance_on_disk",
+        "preload_cut_short",
         "registry_write_found_in_place",
         "snapshot_restored",
         "takeover_believed",
         "takeover_overtaken",
+        "takeover_preloaded",
         "takeover_wrote_back",
     ],
 };
@@ -62,7 +68,13 @@ const PROGRESS_WITHIN: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// A process that may own logs, as it was last started.
-type Host = Arc<Mutex<Option<(Env, LogClient)>>>;
+type Host = Arc<Mutex<Option<Started>>>;
+
+struct Started {
+    env: Env,
+    client: LogClient,
+    successors: BTreeMap<LogId, Successor>,
+}
 
 struct Trial {
     cluster: Arc<Cluster>,
@@ -119,7 +131,7 @@ fn add_host(cluster: &Cluster, number: usize, settings: &LogSettings, rng: &mut 
     let started = host.clone();
     cluster.add(&name, move |env, registry| {
         let client = LogClient::new(&env, &registry, id, node.clone(), settings.clone());
-        *started.lock() = Some((env, client));
+        *started.lock() = Some(Started { env, client, successors: BTreeMap::new() });
         std::future::pending()
     });
     host
@@ -127,8 +139,17 @@ fn add_host(cluster: &Cluster, number: usize, settings: &LogSettings, rng: &mut 
 
 impl Trial {
     fn take_over(&mut self, contest: &Arc<Contest>, at_same_epoch: bool) {
-        let (env, client) = self.rng.pick(&self.hosts).lock().clone().expect("it has been started");
-        contest.challenge(&env, client, at_same_epoch);
+        let chosen = self.rng.pick(&self.hosts);
+        for host in &self.hosts {
+            let mut started = host.lock();
+            let Started { env, client, successors } = started.as_mut().expect("it has been started");
+            if Arc::ptr_eq(host, &chosen) {
+                contest.challenge(env, client.clone(), successors.remove(&contest.log), at_same_epoch);
+            } else if contest.has_machine && !env.random().is_multiple_of(3) {
+                let start = || Successor::start(env, client.clone(), contest.log);
+                successors.entry(contest.log).or_insert_with(start);
+            }
+        }
     }
 
     fn take_over_the_abandoned(&mut self) {

@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_ledger::{Entry, Log, LogClient, Parts, Stopped};
+use anabranch_ledger::{Entry, Log, LogClient, Parts, Preload, Stopped};
 use anabranch_model::{Lsn, OwnerEpoch};
 use anabranch_platform::Env;
 use fastrand::Rng;
 use parking_lot::Mutex;
 
 use super::contest::{Contest, Phase};
+use super::successor::Successor;
 use super::{entries, machine};
 use crate::Chance;
 
@@ -34,15 +35,19 @@ impl Owner {
         Arc::new(Self { env: env.clone(), contest: contest.clone(), epoch, waits_for })
     }
 
-    pub async fn run(self: Arc<Self>, client: LogClient) {
+    pub async fn run(self: Arc<Self>, client: LogClient, successor: Option<Successor>) {
         let (id, epoch) = (self.contest.log, self.epoch);
         tracing::info!("taking over {id} at epoch {epoch}");
         self.env.count("takeover_begun");
+        let preload = match successor {
+            Some(successor) => successor.stop().await,
+            None => Preload::default(),
+        };
         let stopped = match Log::take_over(&client, id, epoch, &|what| self.wait_for(what)).await {
             Ok(log) => {
                 tracing::info!("owner {epoch} of {id} begins at {}", log.acknowledged());
                 let Err(stopped) = if self.contest.has_machine {
-                    machine::work(&self, log).await
+                    machine::work(&self, preload, log).await
                 } else {
                     entries::work(&self, log).await
                 };
