@@ -21,8 +21,13 @@ use crate::{Damper, Lull, Socket};
 const LULLED_READ_BYTES: usize = 32 << 10;
 
 pub(crate) fn socket(stream: TcpStream) -> Socket {
-    let shared =
-        Shared { watch: Watch::Runtime(stream), lull: None, has_more: false, is_write_waiting: false };
+    let shared = Shared {
+        watch: Watch::Runtime(stream),
+        lull: None,
+        has_more: false,
+        has_just_read: false,
+        is_write_waiting: false,
+    };
     let shared = Arc::new(Mutex::new(shared));
     // An unanswered call keeps the damper, and must not keep the socket open.
     let weak = Arc::downgrade(&shared);
@@ -44,6 +49,8 @@ struct Shared {
     lull: Option<Arc<Lull>>,
     /// The last read in the lull took all that it had room for.
     has_more: bool,
+    /// Nothing has tried to read since a read in the lull succeeded.
+    has_just_read: bool,
     is_write_waiting: bool,
 }
 
@@ -57,12 +64,17 @@ enum Watch {
 impl Shared {
     fn poll_read(&mut self, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         if let Watch::Lull(stream, berth) = &self.watch {
+            // TLS reads again before it hands over what it has. Only then can the server ask for the lull once more.
+            if std::mem::take(&mut self.has_just_read) && self.lull.is_none() && !self.has_more {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             while self.lull.is_none() || std::mem::take(&mut self.has_more) || berth.take_news(cx.waker()) {
                 let mut room = [MaybeUninit::uninit(); LULLED_READ_BYTES];
                 match rustix::io::read(stream, &mut room[..buf.remaining().min(LULLED_READ_BYTES)]) {
                     Ok((bytes, unused)) => {
                         buf.put_slice(bytes);
-                        self.has_more = unused.is_empty();
+                        (self.has_more, self.has_just_read) = (unused.is_empty(), true);
                         return Poll::Ready(Ok(()));
                     }
                     Err(error) if error.kind() != WouldBlock => return Poll::Ready(Err(error.into())),

@@ -75,6 +75,17 @@ async fn only_the_read_that_was_asked_for_waits() {
     assert!(read == sent);
 }
 
+/// TLS reads again before it hands over what it has, and so before the server can ask for the lull.
+#[tokio::test]
+async fn one_read_ahead_does_not_take_a_socket_out_of_the_lull() {
+    let Pair { env, lull, mut server, mut client } = Pair::lulled().await;
+    keep_looking(&env, &lull, server.reader.read(&mut [0; 8])).await.unwrap();
+    assert!(server.reader.read_u8().now_or_never().is_none());
+    assert_eq!(Arc::strong_count(&lull), 2, "the socket has left");
+    client.writer.write_u8(2).await.unwrap();
+    assert_eq!(server.reader.read_u8().await.unwrap(), 2);
+}
+
 #[tokio::test]
 async fn a_write_that_must_wait_is_woken_and_so_is_the_read_beside_it() {
     let Pair { env, server: Socket { mut reader, mut writer, .. }, mut client, lull: _lull } =
