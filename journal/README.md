@@ -56,6 +56,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [kafka-comparison](kafka-comparison.md): running Kafka fairly, and the search for its settings.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
 - [datagrams](datagrams.md): why a terminal's write is one UDP packet, and three ways in which that went wrong under stress.
+- [encrypted-datagrams](encrypted-datagrams.md): tickets, replay windows that need no clock, and why no key is cached.
 - [bypassing-the-log](bypassing-the-log.md): why a long transaction's events go straight into objects.
 - [shared-disk](shared-disk.md): latency that was blamed on a thread, and came from bursts at the disk.
 - [gather-time](gather-time.md): how long a batch is gathered, and where its appends wait.

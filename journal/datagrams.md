@@ -49,7 +49,7 @@ in place of the second opinion that would have helped, and writes stalled for 3.
 
 ## What it does not do
 
-- **A secure cluster has none,** so its terminals are relayed as before, and its figures at 80 hosts would be worse. It would take a key for each client, handed out over TLS, and a ticket that any host can open.
+- At first a secure cluster had none, and named writers used none. Both [came later](encrypted-datagrams.md).
 - Events over about 1,300 bytes go by a connection, as does one that follows its writer's last to the same segment before that is acknowledged.
 - A client that has many writes unanswered, and whose last answers were slow, waits up to 16 s before it asks after one. If the owner has died meanwhile, it finds that out late.
 - The end of a long throttle is still a storm, as hosts answer their whole backlog at once.
