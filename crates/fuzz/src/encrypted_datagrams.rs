@@ -34,6 +34,10 @@ pub fn encrypted_datagrams(mut dice: Dice) {
             let segment = dice.pick(&segments);
             let (event, host) = (event_in(segment.range), dice.pick(&hosts));
             let datagram = match dice.below(8) {
+                5 => {
+                    let (id, known_routes) = (DatagramId(dice.edge()), dice.edge());
+                    Datagram::WatchRoutes { id, cluster: deployment.cluster.id, known_routes }
+                }
                 6 => Datagram::Probe(DatagramId(dice.edge())),
                 7 => Datagram::Enquiry(DatagramId(dice.edge())),
                 _ => holder.write(segment, &event),

@@ -18,9 +18,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tokio::sync::Semaphore;
 
-use crate::Settings;
 use crate::host::Host;
 use crate::state::Holdings;
 use crate::tickets::Bearer;
@@ -36,7 +34,7 @@ pub(crate) struct Datagrams {
     cluster: ClusterId,
     seen: Mutex<Seen>,
     unanswered: Mutex<Unanswered>,
-    room_for_watches: Arc<Semaphore>,
+    watches: Mutex<Holdings>,
 }
 
 #[derive(Default)]
@@ -73,17 +71,16 @@ impl Sender {
 
 impl Datagrams {
     /// `None` if the port cannot be had. Clients then use connections alone.
-    pub fn open(env: &Env, address: &Address, cluster: ClusterId, settings: &Settings) -> Option<Arc<Self>> {
+    pub fn open(env: &Env, address: &Address, cluster: ClusterId) -> Option<Arc<Self>> {
         let mailbox = env.open_mailbox(MailboxFor::Serving(address));
         let mailbox = mailbox.inspect_err(|error| tracing::warn!(%address, %error, "cannot take datagrams"));
         let seen = Seen::new(env.now()).into();
-        let room_for_watches = Semaphore::new((settings.queue_bytes() / HELD_BYTES) as usize).into();
         Some(Arc::new(Self {
             mailbox: mailbox.ok()?,
             cluster,
             seen,
             unanswered: Mutex::default(),
-            room_for_watches,
+            watches: Mutex::default(),
         }))
     }
 
@@ -163,7 +160,10 @@ impl Host {
     }
 
     fn watch_routes_by_datagram(self: &Arc<Self>, datagrams: &Arc<Datagrams>, request: Request) {
-        let Ok(room) = datagrams.room_for_watches.clone().try_acquire_owned() else { return };
+        if !self.has_room_for(&datagrams.watches.lock(), &request.from) {
+            return;
+        }
+        datagrams.watches.lock().change(request.from.client(), 0, 1);
         let (host, datagrams) = (self.clone(), datagrams.clone());
         let watch = async move {
             if host.routes.watch(&host.env, request.known_routes).await {
@@ -171,7 +171,7 @@ impl Host {
                 let nothing = Written { outcomes: Vec::new(), stamp, later_stamps: Vec::new() };
                 host.answer_datagram(&datagrams, &request, nothing);
             }
-            drop(room);
+            datagrams.watches.lock().change(request.from.client(), 1, 0);
         };
         self.env.spawn(watch).detach();
     }

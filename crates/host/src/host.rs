@@ -96,7 +96,7 @@ pub async fn run(
         },
         probes: Probes::new(env, logs.links().clone(), peers),
         logs,
-        datagrams: Datagrams::open(env, &listener.address(), cluster, &settings),
+        datagrams: Datagrams::open(env, &listener.address(), cluster),
         settings,
         tenancies: Mutex::default(),
         routes: RouteTable::default(),

@@ -7,7 +7,7 @@ use anabranch_model::{Address, Error, ErrorKind, Event, Resource, Right, Segment
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::{TicketHolder, Tuning};
 use anabranch_wire::calls::events::{Outcome, Source};
-use anabranch_wire::datagram::{Answer, Datagram, DatagramId};
+use anabranch_wire::datagram::{Answer, Datagram, DatagramId, WATCH_PADDING};
 use anabranch_world::{Impairment, World};
 use bytes::BytesMut;
 
@@ -358,6 +358,23 @@ fn a_client_whose_writes_wait_leaves_room_for_the_datagrams_of_others() {
         assert!(scene.rig.world.count("datagram_turned_away") > 0);
         let probe = bob.encrypt(&scene.owner, &Datagram::Probe(DatagramId(u64::MAX)).encode(&[]).unwrap());
         assert!(bob.send(&scene.owner, &probe).await.is_some());
+    });
+}
+
+#[test]
+fn a_client_that_leaves_many_watches_leaves_room_for_those_of_others() {
+    let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+    tuning.host.memory_bytes = 1 << 20;
+    run(tuning, async |scene| {
+        let mut bob = TicketHolder::new(&scene.rig.deployment, "bob", "pay").await.unwrap();
+        let watch = |known_routes| {
+            let (id, cluster) = (DatagramId(1), scene.rig.deployment.cluster.id);
+            Datagram::WatchRoutes { id, cluster, known_routes }.encode(&[WATCH_PADDING]).unwrap()
+        };
+        let packets = [(); 20].map(|()| scene.holder.encrypt(&scene.owner, &watch(u64::MAX)));
+        futures::future::join_all(packets.iter().map(|packet| scene.holder.send(&scene.owner, packet))).await;
+        let packet = bob.encrypt(&scene.owner, &watch(0));
+        assert!(bob.send(&scene.owner, &packet).await.is_some());
     });
 }
 

@@ -1,12 +1,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anabranch_model::{BootId, Timestamp, TokenId, codec};
+use anabranch_model::{BootId, ClusterId, Timestamp, TokenId, codec};
 use anabranch_world::World;
 use proptest::prelude::*;
 
 use super::packet::AnswerHeader;
 use super::*;
+use crate::calls::events::Written;
+use crate::datagram::{Answer, Datagram, DatagramId};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -98,6 +100,18 @@ fn an_answer_is_accepted_once_and_only_unchanged_even_if_the_ticket_has_been_ren
         assert_eq!(session.decrypt(&mut packet.clone()), None);
         assert_eq!(session.decrypt(&mut request.clone()), None, "a request is no answer");
     }
+}
+
+/// A host would not send it otherwise, and no client would ever begin to use datagrams.
+#[test]
+fn the_answer_to_a_probe_is_no_larger_than_the_probe_even_in_an_old_cluster() {
+    let (id, cluster, routes_version) = (DatagramId(0), ClusterId(u64::MAX), 1 << 32);
+    let written = Written { outcomes: Vec::new(), stamp: Timestamp(1 << 55), later_stamps: Vec::new() };
+    let answer = Answer { id, cluster, held_ms: 100, routes_version, route_changes: None, written };
+    let [probe, answer] = [Datagram::Probe(id), Datagram::Answer(answer)].map(|it| it.encode(&[]).unwrap());
+    let (nonces, buffer) =
+        (AnswerNonces::starting_at(0, 0), &mut vec![0; probe.len() + REQUEST_OVERHEAD_BYTES]);
+    assert!(issue(7).key.cipher().encrypt_answer(0, &nonces, &answer, buffer).is_some());
 }
 
 #[test]
