@@ -16,7 +16,7 @@
 //! - An append that failed counts as unknown, unless it was refused for good. A later copy may succeed. So do "denied",
 //!   "invalid" and a quota, which can depend on when they are asked for.
 //! - A host acts only on the first copy within [`REPEATS_IGNORED_FOR`], and a [rejection](is_rejection) is believed only
-//!   if it comes in half that time. So none is ever believed of an event that an earlier copy has stored.
+//!   if the network took under half that. So none is ever believed of an event that an earlier copy has stored.
 
 use std::time::Duration;
 
@@ -91,7 +91,8 @@ pub fn are_named(appends: &[Append]) -> bool {
         .any(|it| matches!(it.source, Source::Writer(Sequenced { writer: WriterId::Named(..), .. })))
 }
 
-/// Whether an outcome holds for every copy of its datagram. If not, it counts as unknown.
+/// Whether an outcome holds for every copy of its datagram. If not, it counts as unknown. What the network `took`
+/// bounds how long after the sending the host met the copy that it answered.
 pub fn is_reliable(outcome: &Outcome, is_named: bool, took: Duration) -> bool {
     match is_rejection(outcome, is_named) {
         true => took < REPEATS_IGNORED_FOR / 2,

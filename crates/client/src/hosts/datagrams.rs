@@ -157,9 +157,10 @@ impl Hosts {
     ) -> Written {
         let is_up_to_date = self.learn_from_answer(&mut answer);
         let (Answer { held_ms, mut written, .. }, now) = (answer, self.env.now());
+        let round_trip = (now - sent).saturating_sub(Duration::from_millis(held_ms.into()));
         let (mut has_failed, mut needs_connection) = (false, false);
         for outcome in
-            written.outcomes.iter_mut().filter(|outcome| !is_reliable(outcome, is_named, now - sent))
+            written.outcomes.iter_mut().filter(|outcome| !is_reliable(outcome, is_named, round_trip))
         {
             let mut message = format!("{owner} turned a datagram down");
             if let Outcome::Failed(error) = outcome {
@@ -178,8 +179,7 @@ impl Hosts {
             true => state.health.on_datagram_lost(owner, sent, now),
             false => state.health.on_datagram_answered(owner),
         }
-        let held = Duration::from_millis(held_ms.into());
-        state.health.record_round_trip((now - sent).saturating_sub(held), now);
+        state.health.record_round_trip(round_trip, now);
         state.enquiry_budget.on_answer();
         if has_failed {
             state.clock = StoreClock::new(written.stamp, sent);

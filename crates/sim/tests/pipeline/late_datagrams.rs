@@ -194,14 +194,23 @@ fn a_named_writer_does_not_count_its_event_as_skipped_because_a_copy_finds_it_st
 }
 
 #[test]
-fn a_named_writer_counts_what_another_process_has_just_stored_as_skipped() {
+fn a_named_writer_counts_what_another_process_has_just_stored_as_skipped_even_if_the_log_is_slow() {
     World::run(0, async |world| {
         let terminal = Terminal::start(&world, Settings::default()).await;
         let mut writer = terminal.stream.named_writer("till").await.unwrap();
         let mut other = terminal.rig.stream.named_writer("till").await.unwrap();
         other.write(Sequence(1), "key", "once").await.unwrap().await.unwrap();
-        writer.write(Sequence(1), "key", "once").await.unwrap().await.unwrap();
-        assert_eq!((writer.counts(), world.release_copies()), (WriteCounts { stored: 0, skipped: 1 }, 1));
+        // Any answer now waits for the log, behind another write.
+        let servers = || terminal.rig.deployment.cluster.surviving_log_servers();
+        servers().for_each(|server| server.node.disk().stall(true));
+        let _behind = other.write(Sequence(2), "key", "later").await.unwrap();
+        world.sleep(50 * MILLISECOND).await;
+        let mut ack = writer.write(Sequence(1), "key", "once").await.unwrap();
+        assert!(world.env().timeout(700 * MILLISECOND, &mut ack).await.is_none());
+        servers().for_each(|server| server.node.disk().stall(false));
+        ack.await.unwrap();
+        assert_eq!(writer.counts(), WriteCounts { stored: 0, skipped: 1 });
+        assert!(world.count("datagram_held") > 0);
     });
 }
 
