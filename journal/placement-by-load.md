@@ -20,7 +20,7 @@ A move is a scale whose successor has the same keys, so a stream's ranges do not
 
 - **A host must be hot in every sample for 30 s:** above 1.5 times the mean of the others, and above 2 MB/s. A guest container makes it 2 times, so a rolling restart that takes less than 30 s for each host moves nothing.
 - **The gap between the two hosts must be 1.5 times the segment's load.** At 1 the two would swap places. At 2, which would leave the target no hotter than the source, two equal hot segments would never be parted, because the target always has some load of its own.
-- **Segments are compared by their mean over a minute.** The rate that says whether a host is hot is smoothed over 10 s, and with a commit every 10 s it swings by a factor of 2.6. By that rate, one of five similar segments on four hosts was moved for no gain.
+- **Segments are compared by their mean over a minute.** The rate that says whether a host is hot is smoothed over 10 s, and with a commit every 10 s it swings by a factor of 2.6. By that rate, one of five similar segments on four hosts was moved for no gain. So it was by the mean of its first 35 s, and so a segment is not moved until it has been measured for a minute.
 - **A host with one hot key sheds its other segments,** and then nothing more, since no move narrows the gap.
 
 ## Containers that are away
@@ -37,7 +37,7 @@ In the simulator, with 16 segments on four hosts ([the tests](../crates/sim/test
 
 | load | what happened |
 | --- | --- |
-| Four segments of one host take 8 times what the others do | One scale left one of them on each host. Nothing moved in the next 100 s. |
+| Four segments of one host take 12 times what the others do | One scale left one of them on each host. Nothing moved in the next 100 s. |
 | One key takes 8 times what any other segment does | One scale moved the three segments beside it. |
 | One host has a third more load, or the hot spot moves every 15 s | Nothing moved in 100 s. |
 | A host is down for 45 s | Its stand-in went from 8 segments to 6. When it was back, each host had 4 again. |

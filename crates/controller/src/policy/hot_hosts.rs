@@ -5,7 +5,8 @@
 //!
 //! Two rules keep a steady load from being moved for ever. A host must be hot in every sample for a long while, so
 //! bursts and hot spots that drift do not count. And a move must clearly narrow the gap between two hosts, by rates that
-//! are averaged over several commits, so no later move can find it worthwhile to undo it.
+//! are averaged over several commits, so no later move can find it worthwhile to undo it. A segment that
+//! is too new to have such a rate stays where it is.
 
 use std::collections::BTreeMap;
 
@@ -78,7 +79,7 @@ impl<'a> Sampled<'a> {
         let load_of = |segment: &Segment| self.meter.reading(segment.id).lasting_bytes_per_s;
         let mut movable: BTreeMap<_, _> = hosts.iter().map(|host| (host, Vec::new())).collect();
         for stream in self.streams.iter().filter(|stream| stream.may_scale()) {
-            for segment in &stream.latest.segments {
+            for segment in stream.latest.segments.iter().filter(|it| self.meter.reading(it.id).is_known) {
                 let on_host = movable.entry(self.host_of(segment.container));
                 on_host.and_modify(|all| all.push((stream.id(), segment, load_of(segment))));
             }

@@ -45,6 +45,8 @@ pub struct Reading {
     pub events_per_s: f64,
     pub bytes_per_s: f64,
     pub lasting_bytes_per_s: f64,
+    /// Whether that is the mean of enough samples to be trusted.
+    pub is_known: bool,
     pub hottest_key_share: f64,
 }
 
@@ -104,6 +106,7 @@ impl Meter {
             reading.bytes_per_s += SMOOTHING * (bytes_per_s - reading.bytes_per_s);
             *samples = LASTING_SAMPLES.min(*samples + 1);
             reading.lasting_bytes_per_s += (bytes_per_s - reading.lasting_bytes_per_s) / f64::from(*samples);
+            reading.is_known = *samples == LASTING_SAMPLES;
             reading.hottest_key_share = latest.hottest_key_share.into();
         }
     }

@@ -114,9 +114,9 @@ impl Placement {
 
     /// Whether a container is served by its preferred host, and that host is well.
     pub fn is_at_preferred_host(&self, container: ContainerId) -> bool {
-        self.seats
-            .get(&container)
-            .is_some_and(|seat| seat.host == seat.home && self.hosts.contains_key(&seat.home))
+        self.seats.get(&container).is_some_and(|Seat { home, host, .. }| {
+            host == home && self.hosts.contains_key(home) && self.verdict_on(home).is_none()
+        })
     }
 
     pub(super) fn on_new_segments(&mut self) {

@@ -79,8 +79,8 @@ fn hot_segments_that_share_a_host_are_parted_once_and_no_key_range_changes() {
     World::run(0, async |world| {
         let mut cluster = Cluster::start(&world, 0).await;
         let ranges = async |rig: &Rig| Vec::from_iter(rig.segments().await.iter().map(|it| it.range));
-        let (before, load) = (ranges(&cluster.rig).await, |_, segment| if segment < 4 { 8 } else { 1 });
-        cluster.write(40, load).await;
+        let (before, load) = (ranges(&cluster.rig).await, |_, segment| if segment < 4 { 12 } else { 1 });
+        cluster.write(70, load).await;
         let mut hot = cluster.containers().await[..4].to_vec();
         hot.sort_unstable();
         assert_eq!(hot, [0, 1, 2, 3].map(ContainerId));
@@ -94,7 +94,7 @@ fn hot_segments_that_share_a_host_are_parted_once_and_no_key_range_changes() {
 fn a_host_with_one_hot_key_sheds_its_other_segments_and_the_key_stays() {
     World::run(0, async |world| {
         let mut cluster = Cluster::start(&world, 0).await;
-        cluster.write(130, |_, segment| if segment == 0 { 16 } else { 2 }).await;
+        cluster.write(160, |_, segment| if segment == 0 { 16 } else { 2 }).await;
         assert_eq!(cluster.containers().await[0], ContainerId(0));
         assert_eq!(
             (cluster.moves(), Vec::from_iter(cluster.counts().await.into_values())),
@@ -140,12 +140,13 @@ fn a_host_with_a_guest_container_sheds_its_segments_and_they_come_back_with_the_
     World::run(0, async |world| {
         let mut cluster = Cluster::start(&world, 0).await;
         let host = cluster.rig.owner_of(ContainerId(3)).await;
+        cluster.write(30, |_, _| 2).await;
         host.crash();
         cluster.write(45, |_, _| 2).await;
         assert_eq!(cluster.counts().await[&ContainerId(3)], 2);
         host.start();
         cluster.await_counts(&[4; HOSTS]).await;
-        cluster.write(70, |_, _| 2).await;
+        cluster.write(100, |_, _| 2).await;
         assert_eq!(cluster.moves(), 2);
         cluster.audit().await;
     });
@@ -162,6 +163,33 @@ fn new_segments_avoid_a_container_whose_host_is_down_and_it_gets_its_part_afterw
         cluster.write(10, |_, _| 1).await;
         assert_eq!(cluster.counts().await, [0, 1, 2].map(|it| (ContainerId(it), 16)).into());
         host.start();
+        cluster.await_counts(&[12; HOSTS]).await;
+        cluster.audit().await;
+    });
+}
+
+#[test]
+fn new_segments_avoid_a_host_that_is_up_but_sick() {
+    World::run(0, async |world| {
+        let mut cluster = Cluster::start(&world, u64::MAX).await;
+        let host = cluster.rig.owner_of(ContainerId(3)).await;
+        let stutter = world.env().spawn({
+            let (world, node) = (world.clone(), host.node.clone());
+            async move {
+                loop {
+                    node.pause();
+                    world.sleep(SECOND * 3 / 20).await;
+                    node.resume();
+                    world.sleep(SECOND / 10).await;
+                }
+            }
+        });
+        cluster.write(5, |_, _| 1).await;
+        cluster.rig.scale(48).await;
+        assert_eq!(world.count("host_declared_down"), 0);
+        assert_eq!(cluster.counts().await, [0, 1, 2].map(|it| (ContainerId(it), 16)).into());
+        drop(stutter);
+        host.node.resume();
         cluster.await_counts(&[12; HOSTS]).await;
         cluster.audit().await;
     });
