@@ -147,7 +147,8 @@ impl<L: Copy + Ord> Gates<L> {
         let Some(Held { gate, .. }) = self.held.get_mut(&ticket.append.container) else { return };
         let (bytes, is_probe) = (ticket.append.bytes, ticket.pass.is_none());
         match gate {
-            Gate::Shut { .. } if served => *gate = Gate::ajar(now),
+            // A throttled host answers what it queued long ago while it refuses all that is new.
+            Gate::Shut { .. } if served && is_probe => *gate = Gate::ajar(now),
             Gate::Shut { since, .. } if is_probe => *gate = Gate::shut(*since, now),
             Gate::Ajar { window_bytes, flying_bytes, .. } if !is_probe => {
                 *flying_bytes = flying_bytes.saturating_sub(bytes.into());
