@@ -82,7 +82,7 @@ impl Snapshots {
     }
 
     pub fn note_restored(&mut self, bytes: usize) {
-        (self.last_bytes, self.record_bytes, self.logged_bytes) = (bytes as u64, 0, 0);
+        (self.last_bytes, self.record_bytes, self.replay_bytes, self.logged_bytes) = (bytes as u64, 0, 0, 0);
     }
 
     pub fn note_entry(&mut self, head_bytes: usize, body_bytes: usize) {
