@@ -59,6 +59,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [encrypted-datagrams](encrypted-datagrams.md): tickets, replay windows that need no clock, and why no key is cached.
 - [bypassing-the-log](bypassing-the-log.md): why a long transaction's events go straight into objects.
 - [shared-disk](shared-disk.md): latency that was blamed on a thread, and came from bursts at the disk.
+- [terminals-first](terminals-first.md): leaving transactions and pulls only what writers do not use, of a log's speed and of its room.
 - [gather-time](gather-time.md): how long a batch is gathered, and where its appends wait.
 - [logs-per-host](logs-per-host.md): one log a host, or several.
 - [wake-ups](wake-ups.md): where the CPU went, and what was tried.

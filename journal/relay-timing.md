@@ -48,3 +48,5 @@ A container let transactions have 1 MB in flight to its log. At load factor 4 th
 
 So the guess was half right. The window did bind, but behind it was the machines' network, which was saturated too. There a small entry is slow because of
 other traffic, which looks like distance, so the window grew to its limit and terminals paid. The limit is now 4 MB. In the simulator, with a round trip of 30 ms, 500 windows' worth took 5.6 s in place of 16.1, before that change of the limit.
+
+[A later rule](terminals-first.md#of-the-logs-speed) no longer takes other traffic for distance.

@@ -25,7 +25,7 @@ pub struct Settings {
     /// The same, for appends that are relayed to another host. They leave just before its container writes, if they
     /// are found to arrive in time that way.
     pub relay_gather: Duration,
-    /// How much transactions may have on its way to a log that is near. Other appends wait behind that much.
+    /// The usual size of the window for transactions and pulls. It follows the log's speed, within a factor of four.
     pub bulk_window_bytes: u64,
     /// A stream is tiered when it has this much in the log, or has had anything there for `tier_after`.
     pub object_bytes: u64,

@@ -1,7 +1,8 @@
 //! How long a container's open batch waits for company.
 //!
 //! Each write to the log costs the cluster as much as a few dozen appends, so a busy container writes on a beat. It
-//! writes on the half beat too for the controller, and at once for a caller that has the log to itself.
+//! writes on the half beat too for the controller, and at once for a caller that has the log to itself, or if the
+//! batch is full and others are waiting for it to go.
 
 use std::time::{Duration, Instant};
 
@@ -30,10 +31,10 @@ impl Gathering {
         self.is_pressing |= is_pressing;
     }
 
-    pub fn ends_at(&self, is_log_idle: bool) -> Instant {
-        let is_alone = is_log_idle && self.calls == 1 && self.last_calls <= 1;
+    pub fn ends_at(&self, is_log_idle: bool, is_full: bool) -> Instant {
+        let is_alone = self.calls == 1 && self.last_calls <= 1;
         let beat = if self.is_pressing { &self.half_beat } else { &self.beat };
-        beat.next().filter(|_| !is_alone).unwrap_or(self.last_ended)
+        beat.next().filter(|_| !(is_log_idle && (is_alone || is_full))).unwrap_or(self.last_ended)
     }
 
     /// Gives the number of calls that were gathered.

@@ -6,6 +6,7 @@ use anabranch_ledger::Room;
 use anabranch_model::{ContainerId, Error, KeyHash, Offset, OwnerEpoch, SegmentId, StreamId};
 use bytes::{Bytes, BytesMut};
 
+use super::admission::Kind;
 use super::load::Load;
 use super::object::{BLOCK_BYTES, Draft, ObjectName, blocks_of};
 use super::throttle::Throttle;
@@ -60,8 +61,8 @@ fn throttled(drain_bytes_per_ms: u64) -> (u64, u64) {
     for ms in 0..60_000 {
         throttle.update(start + Duration::from_millis(ms), room, 0.0);
         for _ in 0..50 {
-            if throttle.allows() {
-                throttle.spend(10_000);
+            if throttle.allows(Kind::Shadow) {
+                throttle.spend(Kind::Shadow, 10_000);
                 room.free_bytes -= 10_000;
                 last_second_bytes += if ms >= 59_000 { 10_000 } else { 0 };
             }

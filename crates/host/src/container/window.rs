@@ -1,30 +1,28 @@
-//! How much transactions may have on its way to the log.
+//! How much transactions and pulls may have on its way to the log.
 //!
-//! Other appends wait behind it, so it should be little. But a fixed amount would cap the rate at that much for each
-//! round trip, however idle the network. So entries are timed, and the window is what would take twice as long as a
-//! small entry does. It grows where time goes on distance, and stays small where it goes on bytes.
+//! Writers' appends wait behind it, so it should be little. But a fixed amount would be too much for a slow disk, and
+//! would cap the rate at that much for each round trip to a distant one. So entries are timed, as in congestion control
+//! for background traffic. The window shrinks when one takes much longer than the log does at its best, and otherwise grows.
+//!
+//! Logs that share a disk all aim for the same time, so what they add to a writer's wait does not grow with their number.
+//! That holds because no one takes the others' bytes for distance until its own window can shrink no further.
 
 use std::time::{Duration, Instant};
 
 use anabranch_model::Lsn;
 
-/// Others' traffic in a shared queue looks like distance too, so growth has a limit.
-const MOST_GROWTH: u64 = 4;
-/// Appends outside transactions may have this many of the least windows in flight, beyond the window.
-const DIRECT_WINDOWS: u64 = 3;
-/// An entry is small if it and those ahead of it are within this share of the least window.
-const SMALL_SHARE: u64 = 4;
-/// After so many others, the window is narrowed for two entries: one to drain it, and one to time.
-const LARGE_IN_A_ROW: u32 = 30;
-/// A new owner finds every commit waiting for it, with all that could not be written meanwhile.
-const WIDE_AT_FIRST_FOR: Duration = Duration::from_secs(2);
+/// An entry is late if it takes this much more than two best times. It may have to wait for one sync before its own.
+const BULK_DELAY: Duration = Duration::from_millis(2);
+/// The window is within this factor of its usual size.
+const WINDOW_RANGE: u64 = 4;
+/// The window grows, and the best time rises, by one part in this many for each entry.
+const WINDOW_STEPS: u32 = 8;
 
 pub(super) struct Window {
-    wide_until: Option<Instant>,
-    least_bytes: u64,
+    narrowest_bytes: u64,
+    widest_bytes: u64,
     bytes: u64,
-    small_latency: Option<Duration>,
-    large_in_a_row: u32,
+    best_latency: Duration,
     timed: Option<Timed>,
 }
 
@@ -35,61 +33,49 @@ struct Timed {
 }
 
 impl Window {
-    pub fn new(least_bytes: u64, now: Instant) -> Self {
+    /// It begins at its narrowest, since a new owner finds everyone waiting for it.
+    pub fn new(usual_bytes: u64) -> Self {
+        let (narrowest_bytes, widest_bytes) =
+            (usual_bytes.div_ceil(WINDOW_RANGE), usual_bytes * WINDOW_RANGE);
         Self {
-            wide_until: Some(now + WIDE_AT_FIRST_FOR),
-            least_bytes,
-            bytes: least_bytes,
-            small_latency: None,
-            large_in_a_row: 0,
+            narrowest_bytes,
+            widest_bytes,
+            bytes: narrowest_bytes,
+            best_latency: Duration::MAX,
             timed: None,
         }
     }
 
     pub fn bytes(&self) -> u64 {
-        match self.wide_until {
-            Some(_) => self.widest_bytes(),
-            None if self.large_in_a_row < LARGE_IN_A_ROW => self.bytes,
-            None => self.small_bytes(),
-        }
+        self.bytes
     }
 
+    /// The limit for writers, which a full window must not hold up.
     pub fn direct_bytes(&self) -> u64 {
-        self.bytes.max(self.bytes()) + DIRECT_WINDOWS * self.least_bytes
-    }
-
-    fn widest_bytes(&self) -> u64 {
-        MOST_GROWTH * self.least_bytes
-    }
-
-    fn small_bytes(&self) -> u64 {
-        self.least_bytes.div_ceil(SMALL_SHARE)
+        self.bytes + self.widest_bytes
     }
 
     /// Notes that the entries before `until` have just been sent, and that `flying_bytes` are not yet durable.
     pub fn note_sent(&mut self, until: Lsn, flying_bytes: u64, now: Instant) {
-        if self.wide_until.is_none() {
-            self.timed.get_or_insert(Timed { until, sent: now, flying_bytes });
-        }
+        self.timed.get_or_insert(Timed { until, sent: now, flying_bytes });
     }
 
     pub fn note_durable(&mut self, durable: Lsn, now: Instant) {
-        self.wide_until.take_if(|until| *until <= now);
         let Some(Timed { sent, flying_bytes, .. }) = self.timed.take_if(|it| it.until <= durable) else {
             return;
         };
         let latency = now - sent;
-        let was_narrowed = self.large_in_a_row > LARGE_IN_A_ROW;
-        if flying_bytes <= self.small_bytes() || was_narrowed {
-            let before = self.small_latency.filter(|_| !was_narrowed).unwrap_or(latency);
-            self.small_latency = Some((before + latency) / 2);
-            self.large_in_a_row = 0;
+        self.best_latency = self.best_latency.min(latency);
+        let allowed = 2 * self.best_latency + BULK_DELAY;
+        if latency <= allowed {
+            // A window that is not used has not shown that it could be wider.
+            let wider_bytes = self.bytes + self.bytes.div_ceil(WINDOW_STEPS.into());
+            self.bytes = wider_bytes.min(self.widest_bytes).min(self.bytes.max(2 * flying_bytes));
+        } else if self.bytes > self.narrowest_bytes {
+            let fitting_bytes = (self.bytes as f64 * allowed.div_duration_f64(latency)) as u64;
+            self.bytes = fitting_bytes.max(self.bytes / 2).max(self.narrowest_bytes);
         } else {
-            let ratio = self.small_latency.unwrap_or_default().div_duration_f64(latency);
-            let fitting_bytes = (2.0 * ratio * flying_bytes as f64) as u64;
-            let fitting_bytes = fitting_bytes.clamp(self.least_bytes, self.widest_bytes());
-            self.bytes = self.bytes.midpoint(fitting_bytes);
-            self.large_in_a_row += 1;
+            self.best_latency += (latency - self.best_latency) / WINDOW_STEPS;
         }
     }
 }
@@ -100,28 +86,30 @@ mod tests {
 
     use super::*;
 
-    const MEGABYTE: u64 = 1_000_000;
-
-    /// The mean size of a window that is kept full, on each path in turn: its round trip in ms, and its MB/s.
-    fn megabytes_on<const N: usize>(paths: [(f64, f64); N]) -> [u64; N] {
+    /// The mean size of a window that is kept full, on each path in turn: its round trip in ms, and its MB/s. Bytes
+    /// wait only if there are more than the path holds. Each path begins with a quiet moment.
+    fn kilobytes_on<const N: usize>(paths: [(f64, f64); N]) -> [u64; N] {
         let mut now = World::run(0, async |world| world.env().now());
-        let mut window = Window::new(MEGABYTE, now);
-        assert_eq!(window.bytes(), MOST_GROWTH * MEGABYTE);
+        let mut window = Window::new(1_000_000);
+        assert_eq!(window.bytes(), 250_000);
         paths.map(|(round_trip_ms, rate)| {
-            let round = |_| {
-                let bytes = window.bytes();
+            let round = |round| {
+                let bytes = if round == 0 { 0 } else { window.bytes() };
                 window.note_sent(Lsn(0), bytes, now);
-                now += Duration::from_secs_f64(round_trip_ms / 1e3 + bytes as f64 / 1e6 / rate);
+                now += Duration::from_secs_f64((round_trip_ms / 1e3).max(bytes as f64 / 1e6 / rate));
                 window.note_durable(Lsn(0), now);
                 bytes
             };
             let sizes: Vec<_> = (0..1000).map(round).collect();
-            (sizes[500..].iter().sum::<u64>() / 500 + MEGABYTE / 2) / MEGABYTE
+            sizes[500..].iter().sum::<u64>() / 500 / 1000
         })
     }
 
     #[test]
     fn it_grows_with_distance_up_to_a_limit_and_shrinks_again_for_a_near_or_slow_log() {
-        assert_eq!(megabytes_on([(0.5, 500.0), (4.0, 500.0), (80.0, 500.0), (8.0, 20.0)]), [1, 2, 4, 1]);
+        let [near, further, far, slow] =
+            kilobytes_on([(0.5, 500.0), (4.0, 500.0), (80.0, 500.0), (8.0, 20.0)]);
+        assert!((1400..1700).contains(&near) && (2300..2700).contains(&further), "{near} {further}");
+        assert!(far == 4000 && (300..450).contains(&slow), "{far} {slow}");
     }
 }

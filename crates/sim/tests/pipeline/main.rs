@@ -24,6 +24,7 @@ mod refusals;
 mod rig;
 mod slow_hosts;
 mod slow_storage;
+mod terminals_first;
 mod true_answers;
 mod unruly_participant;
 mod vouchers;

@@ -107,7 +107,7 @@ impl Core {
             standing: Standing::Serving,
             admission: Admission::new(settings.queue_bytes()),
             throttle: Throttle::new(env.now()),
-            window: Window::new(settings.bulk_window_bytes, env.now()),
+            window: Window::new(settings.bulk_window_bytes),
             largest_event_bytes: None,
             bypass: Bypass::default(),
             waiters: VecDeque::new(),
@@ -156,7 +156,7 @@ impl Core {
     }
 
     pub fn is_throttled(&self) -> bool {
-        self.throttle.is_limiting() && (!self.admission.is_empty() || !self.throttle.allows())
+        self.throttle.is_limiting() && (!self.admission.is_empty() || !self.throttle.allows(Kind::Shadow))
     }
 
     pub fn segment_reports(&self) -> Vec<SegmentReport> {
@@ -249,7 +249,7 @@ impl Core {
                     && has_room_for(&self.machine, &self.throttle, &self.window, lane) =>
             {
                 let was_due = self.write_at();
-                self.admit(pending);
+                self.admit(lane.kind, pending);
                 (self.write_at() != was_due).then_some(News::Work)
             }
             Ok(lane) => {
@@ -270,7 +270,7 @@ impl Core {
 
     /// Gives the bytes stored. An append that is too large for the room goes back to be cut down, since it might
     /// otherwise wait for ever.
-    fn admit(&mut self, Pending { append, events, slot }: Pending) -> u64 {
+    fn admit(&mut self, kind: Kind, Pending { append, events, slot }: Pending) -> u64 {
         let limit_bytes = self.machine.allowance().unwrap_or(0);
         if events.len() as u64 > limit_bytes {
             self.env.count("append_too_large_for_the_room");
@@ -297,7 +297,7 @@ impl Core {
         let stored_bytes = if record.is_some() { events.len() as u64 } else { 0 };
         let lsn = if let Some(record) = record {
             load.into_iter().for_each(|load| load.note_bytes(append.bytes));
-            self.throttle.spend(events.len());
+            self.throttle.spend(kind, events.len());
             self.machine.propose_or_halt(record, &events, Urgency::Data)
         } else {
             self.env.count(if outcome == Outcome::Stale { "append_stale" } else { "append_not_stored" });
@@ -357,7 +357,7 @@ impl Core {
         while let Some((lane, pending)) =
             self.admission.pop(|lane| has_room_for(&self.machine, &self.throttle, &self.window, lane))
         {
-            let stored_bytes = self.admit(pending);
+            let stored_bytes = self.admit(lane.kind, pending);
             self.admission.charge(lane, stored_bytes);
         }
         self.compact(progress.acknowledged);
@@ -377,7 +377,8 @@ impl Core {
     /// When the open batch should go to the log, if there is one.
     pub fn write_at(&self) -> Option<Instant> {
         let is_log_idle = self.machine.log().unacknowledged_bytes() == 0;
-        self.machine.has_open_batch().then(|| self.gathering.ends_at(is_log_idle))
+        let is_full = !self.admission.is_empty() && self.machine.open_bytes() as u64 >= self.window.bytes();
+        self.machine.has_open_batch().then(|| self.gathering.ends_at(is_log_idle, is_full))
     }
 
     /// Sends the open batch to the log, and gives the number of calls that wait for it.
@@ -455,7 +456,7 @@ fn load_of<'a>(
 
 fn has_room_for(machine: &Replicated<State>, throttle: &Throttle, window: &Window, lane: Lane) -> bool {
     let window_bytes = if lane.kind == Kind::Writer { window.direct_bytes() } else { window.bytes() };
-    throttle.allows()
+    throttle.allows(lane.kind)
         && lane.kind != Kind::Unopened
         && machine.allowance().is_some()
         && machine.log().unacknowledged_bytes() + (machine.open_bytes() as u64) < window_bytes
