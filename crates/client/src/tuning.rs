@@ -4,7 +4,7 @@ use std::time::Duration;
 
 // Health and routes.
 
-/// A request that has waited this long has the routes watched, and watches are this far apart. It is above the p99 of a healthy cluster, and well
+/// A request that has waited this long has the routes watched. It is above the p99 of a healthy cluster, and well
 /// below the time that the servers need to replace a frozen host.
 pub const LATE_AFTER: Duration = Duration::from_millis(50);
 /// A datagram is first asked after when this share of the timeout has passed, which leaves room for several tries.
@@ -79,7 +79,8 @@ pub const SPINS_BEFORE_SLEEP: usize = 1000;
 
 // Detours and repeated commit requests.
 
-/// No container is late for a transaction sooner than this. A healthy one's answers vary by about as much.
+/// A healthy host's answers vary by about this much. So no container is late for a transaction any sooner, and a watch
+/// is given this long before another is left.
 pub const LATE_FLOOR: Duration = Duration::from_millis(25);
 /// Only containers that answered this close to the latest answer take detours, since the others may have frozen since.
 pub const JUST_ANSWERED: Duration = Duration::from_millis(100);

@@ -176,7 +176,7 @@ impl Host {
         self.env.spawn(watch).detach();
     }
 
-    /// Changes to the routes are left out if they do not fit. The client then asks for them.
+    /// The hosts that have changed are left out if they do not fit. The digest then tells the client whether to ask.
     fn answer_datagram(&self, datagrams: &Datagrams, request: &Request, written: Written) {
         let Request { ref from, id, arrived, known_routes } = *request;
         let held_ms = (self.env.now() - arrived).as_millis() as u32;
@@ -189,8 +189,9 @@ impl Host {
             route_changes,
             written,
         });
-        if let (None, Datagram::Answer(answer)) = (datagrams.send(from, &answer), answer) {
-            datagrams.send(from, &Datagram::Answer(Answer { route_changes: None, ..answer }));
+        if let (None, Datagram::Answer(mut answer)) = (datagrams.send(from, &answer), answer) {
+            answer.route_changes.iter_mut().for_each(|changes| changes.hosts.clear());
+            datagrams.send(from, &Datagram::Answer(answer));
         }
     }
 

@@ -10,7 +10,7 @@ use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{RouteRefresh, WATCH_LASTS, WatchRoutes};
 use anabranch_wire::calls::orders::Assign;
-use anabranch_wire::routes::{HostRoute, RouteChanges, Routes};
+use anabranch_wire::routes::{RouteChanges, RouteMap, Routes};
 use anabranch_wire::rpc::Inbound;
 use tokio::sync::watch;
 
@@ -23,9 +23,9 @@ pub(crate) struct RouteTable(watch::Sender<Table>);
 #[derive(Default)]
 struct Table {
     routes: Routes,
-    digest: u32,
+    map: RouteMap,
     /// Every host that has ever been in the routes, with the version in which its entry last changed.
-    entries: BTreeMap<Address, (u64, Option<HostRoute>)>,
+    changed_in: BTreeMap<Address, u64>,
 }
 
 impl RouteTable {
@@ -38,16 +38,18 @@ impl RouteTable {
         self.replace(Routes { version: *version, hosts, boots, oldest_master_key, ..Routes::default() });
     }
 
+    /// An assignment that changes nothing for clients leaves the version as it is, and so wakes none of them.
     fn replace(&self, routes: Routes) {
-        self.0.send_modify(|table| {
-            let mut latest = BTreeMap::from_iter(table.entries.keys().map(|host| (host.clone(), None)));
-            latest.extend(routes.by_host().into_iter().map(|(host, route)| (host, Some(route))));
-            for (host, route) in latest {
-                if table.entries.get(&host).is_none_or(|(_, known)| *known != route) {
-                    table.entries.insert(host, (routes.version, route));
-                }
+        self.0.send_if_modified(|table| {
+            let changes = table.map.changes_to(&routes);
+            let is_changed =
+                !changes.hosts.is_empty() || routes.oldest_master_key != table.routes.oldest_master_key;
+            if is_changed {
+                table.map.apply(&changes);
+                table.changed_in.extend(changes.hosts.into_iter().map(|(host, _)| (host, routes.version)));
+                table.routes = routes;
             }
-            (table.digest, table.routes) = (routes.digest(), routes);
+            is_changed
         });
     }
 
@@ -61,11 +63,11 @@ impl RouteTable {
 
     /// Returns the latest version, and what has changed if that is later than `known`.
     pub fn changes_since(&self, known: u64) -> (u64, Option<RouteChanges>) {
-        let Table { routes, digest, entries } = &*self.0.borrow();
+        let Table { routes, map, changed_in } = &*self.0.borrow();
         let changes = (routes.version > known).then(|| {
-            let changed = entries.iter().filter(|(_, (version, _))| *version > known);
-            let hosts = changed.map(|(host, (_, route))| (host.clone(), route.clone())).collect();
-            RouteChanges { hosts, oldest_master_key: routes.oldest_master_key, digest: *digest }
+            let changed = changed_in.iter().filter(|(_, version)| **version > known);
+            let hosts = changed.map(|(host, _)| (host.clone(), map.hosts().get(host).cloned())).collect();
+            RouteChanges { hosts, oldest_master_key: routes.oldest_master_key, digest: map.digest() }
         });
         (routes.version, changes)
     }
@@ -111,6 +113,12 @@ mod tests {
         ]
     }
 
+    fn map_of(routes: &Routes) -> RouteMap {
+        let mut map = RouteMap::default();
+        map.apply(&map.changes_to(routes));
+        map
+    }
+
     #[test]
     fn changes_name_only_the_hosts_concerned_and_lead_from_any_earlier_version_to_the_latest() {
         let (table, history) = (RouteTable::default(), history());
@@ -118,19 +126,27 @@ mod tests {
             table.replace(latest.clone());
             assert_eq!(table.changes_since(latest.version), (latest.version, None));
             for known in &history[..index] {
-                let (version, changes) = table.changes_since(known.version);
-                assert_eq!(changes.as_ref().unwrap().hosts.len(), 2);
-                assert_eq!(known.with_changes(version, changes.unwrap()).as_ref(), Some(latest));
+                let (mut map, changes) = (map_of(known), table.changes_since(known.version).1.unwrap());
+                assert!(changes.hosts.len() == 2 && map.is_completed_by(&changes));
+                map.apply(&changes);
+                assert_eq!(map, map_of(latest));
             }
         }
     }
 
     #[test]
-    fn changes_from_a_host_that_skipped_the_clients_version_are_not_taken_for_the_whole_truth() {
-        let (table, [first, skipped, last]) = (RouteTable::default(), history());
+    fn an_assignment_that_moves_nothing_is_no_news() {
+        let (table, [first, _, same]) = (RouteTable::default(), history());
         table.replace(first);
-        table.replace(last);
-        let (version, changes) = table.changes_since(skipped.version);
-        assert_eq!(skipped.with_changes(version, changes.unwrap()), None);
+        table.replace(same);
+        assert_eq!(table.changes_since(1), (1, None));
+    }
+
+    #[test]
+    fn changes_from_a_host_that_skipped_the_clients_version_are_not_taken_for_the_whole_truth() {
+        let (table, [first, skipped, _]) = (RouteTable::default(), history());
+        table.replace(first);
+        table.replace(routes(3, &[("a", &[0]), ("b", &[1]), ("c", &[2]), ("d", &[3])]));
+        assert!(!map_of(&skipped).is_completed_by(&table.changes_since(skipped.version).1.unwrap()));
     }
 }

@@ -74,7 +74,7 @@ pub struct Answer {
     /// How long the host took. The rest of the wait was the round trip.
     pub held_ms: u32,
     pub routes_version: u64,
-    /// Since the sender's version, if there are any and they fit. So routes spread with no packets of their own.
+    /// Since the sender's version, if that is older. So routes spread with no packets of their own.
     pub route_changes: Option<RouteChanges>,
     pub written: Written,
 }

@@ -33,36 +33,58 @@ pub struct RouteChanges {
     /// `None` for one that has left the routes.
     pub hosts: Vec<(Address, Option<HostRoute>)>,
     pub oldest_master_key: KeyNumber,
-    /// [`Routes::digest`] of the result. A host that has skipped a version may not know all that changed in it.
+    /// Of the whole result. A host that has skipped a version may not know all that changed in it.
     pub digest: u32,
 }
 
-impl Routes {
-    pub fn by_host(&self) -> BTreeMap<Address, HostRoute> {
-        let entries = self.hosts.iter().cloned().enumerate().map(|(index, (host, containers))| {
-            (host, HostRoute { containers, boot: self.boots.get(index).copied() })
-        });
-        entries.collect()
+/// Routes that are kept up to date by changes. That costs little however many hosts there are, which matters where
+/// thousands of clients share a machine and all hear of a move at once.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RouteMap {
+    hosts: BTreeMap<Address, HostRoute>,
+    /// The sum of the hosts' checksums.
+    digest: u32,
+}
+
+impl RouteMap {
+    pub fn hosts(&self) -> &BTreeMap<Address, HostRoute> {
+        &self.hosts
     }
 
-    /// It does not depend on the order of the hosts.
     pub fn digest(&self) -> u32 {
-        Checksum::of(&codec::encode(&self.by_host())).0
+        self.digest
     }
 
-    /// Returns the routes of `version`, unless the changes are not enough to get there from these.
-    pub fn with_changes(&self, version: u64, changes: RouteChanges) -> Option<Self> {
-        let RouteChanges { hosts: changed, oldest_master_key, digest } = changes;
-        let mut hosts = self.by_host();
-        for (host, route) in changed {
+    pub fn changes_to(&self, routes: &Routes) -> RouteChanges {
+        let mut hosts = BTreeMap::from_iter(self.hosts.keys().map(|host| (host.clone(), None)));
+        for (index, (host, containers)) in routes.hosts.iter().cloned().enumerate() {
+            hosts.insert(host, Some(HostRoute { containers, boot: routes.boots.get(index).copied() }));
+        }
+        let hosts =
+            Vec::from_iter(hosts.into_iter().filter(|(host, route)| self.hosts.get(host) != route.as_ref()));
+        RouteChanges { digest: self.digest_with(&hosts), hosts, oldest_master_key: routes.oldest_master_key }
+    }
+
+    /// Whether these changes are all that lie between this map and their sender's.
+    pub fn is_completed_by(&self, changes: &RouteChanges) -> bool {
+        self.digest_with(&changes.hosts) == changes.digest
+    }
+
+    pub fn apply(&mut self, changes: &RouteChanges) {
+        for (host, route) in &changes.hosts {
             match route {
-                Some(route) => hosts.insert(host, route),
-                None => hosts.remove(&host),
+                Some(route) => self.hosts.insert(host.clone(), route.clone()),
+                None => self.hosts.remove(host),
             };
         }
-        let boots = hosts.values().filter_map(|route| route.boot).collect();
-        let hosts = hosts.into_iter().map(|(host, route)| (host, route.containers)).collect();
-        Some(Self { version, hosts, stamp: self.stamp, boots, oldest_master_key })
-            .filter(|it| it.digest() == digest)
+        self.digest = changes.digest;
+    }
+
+    fn digest_with(&self, changed: &[(Address, Option<HostRoute>)]) -> u32 {
+        changed.iter().fold(self.digest, |digest, (host, route)| {
+            let checksum =
+                |route: Option<_>| route.map_or(0, |it| Checksum::of(&codec::encode(&(host, it))).0);
+            digest.wrapping_sub(checksum(self.hosts.get(host))).wrapping_add(checksum(route.as_ref()))
+        })
     }
 }

@@ -82,8 +82,8 @@ impl Hosts {
             let watch = Datagram::WatchRoutes { id: expected.id, cluster, known_routes };
             let watch = watch.encode(&[WATCH_PADDING]).expect("a watch is small");
             let exchange = hosts.post.exchange(&hosts.env, &watch, &mut expected);
-            if let Some(Some(mut answer)) = hosts.env.timeout(WATCH_LASTS + SLOW_PING, exchange).await
-                && !hosts.learn_from_answer(&mut answer)
+            if let Some(Some(answer)) = hosts.env.timeout(WATCH_LASTS + SLOW_PING, exchange).await
+                && !hosts.learn_from_answer(&answer)
             {
                 hosts.fetch_later_routes(&expected.host);
             }
@@ -151,11 +151,11 @@ impl Hosts {
         self: &Arc<Self>,
         owner: &Address,
         container: ContainerId,
-        mut answer: Answer,
+        answer: Answer,
         is_named: bool,
         sent: Instant,
     ) -> Written {
-        let is_up_to_date = self.learn_from_answer(&mut answer);
+        let is_up_to_date = self.learn_from_answer(&answer);
         let (Answer { held_ms, mut written, .. }, now) = (answer, self.env.now());
         let round_trip = (now - sent).saturating_sub(Duration::from_millis(held_ms.into()));
         let (mut has_failed, mut needs_connection) = (false, false);
@@ -193,15 +193,11 @@ impl Hosts {
     }
 
     /// Returns whether the client's routes are now as late as the host's.
-    fn learn_from_answer(self: &Arc<Self>, answer: &mut Answer) -> bool {
-        let state = self.state.lock();
-        if answer.routes_version <= state.routing.version() {
-            return true;
+    fn learn_from_answer(self: &Arc<Self>, Answer { routes_version, route_changes, .. }: &Answer) -> bool {
+        if let Some(changes) = route_changes.as_ref().filter(|_| *routes_version > self.routes_version()) {
+            self.env.count("datagram_told_of_new_routes");
+            self.learn_changes(&mut self.state.lock(), *routes_version, changes);
         }
-        let known = state.routing.routes();
-        let later = answer.route_changes.take().and_then(|it| known.with_changes(answer.routes_version, it));
-        drop(state);
-        self.env.count("datagram_told_of_new_routes");
-        later.map(|routes| self.learn(routes)).is_some()
+        *routes_version <= self.routes_version()
     }
 }

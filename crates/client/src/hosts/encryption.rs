@@ -8,9 +8,10 @@ use std::time::Instant;
 
 use anabranch_model::Address;
 use anabranch_platform::Env;
-use anabranch_wire::calls::events::{GetTicket, Routes};
+use anabranch_wire::calls::events::GetTicket;
 use anabranch_wire::datagram::MAX_DATAGRAM_BYTES;
 use anabranch_wire::encryption::{ClientSession, KeyNumber, REQUEST_OVERHEAD_BYTES, Recipient};
+use anabranch_wire::routes::RouteChanges;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -27,7 +28,6 @@ struct State {
     usable_until: Instant,
     /// `None` while one is being fetched, and after one has been refused.
     renew_at: Option<Instant>,
-    routes_version: u64,
     recipients: FxHashMap<Address, Recipient>,
     oldest_key: KeyNumber,
 }
@@ -38,14 +38,13 @@ impl Encryption {
 
     pub fn new(env: &Env) -> Self {
         Self(env.is_shielded().then(|| {
-            let (session, routes_version, recipients, oldest_key) = Default::default();
+            let (session, recipients, oldest_key) = Default::default();
             let (usable_until, renew_at) = (env.now(), Some(env.now()));
             Arc::new(Mutex::new(State {
                 env: env.clone(),
                 session,
                 usable_until,
                 renew_at,
-                routes_version,
                 recipients,
                 oldest_key,
             }))
@@ -57,16 +56,17 @@ impl Encryption {
         self.0.is_none() || datagram.len() + REQUEST_OVERHEAD_BYTES <= MAX_DATAGRAM_BYTES
     }
 
-    pub fn learn(&self, routes: &Routes, now: Instant) {
+    pub fn learn(&self, changes: &RouteChanges, now: Instant) {
         let Some(mut state) = self.0.as_deref().map(Mutex::lock) else { return };
-        if routes.version > state.routes_version {
-            let boots = routes.hosts.iter().zip(&routes.boots);
-            state.recipients =
-                boots.map(|((host, _), boot)| (host.clone(), Recipient::new(host, *boot))).collect();
-            (state.routes_version, state.oldest_key) = (routes.version, routes.oldest_master_key);
-            if state.is_ticket_retired() {
-                state.renew_at = state.renew_at.min(Some(now));
-            }
+        for (host, route) in &changes.hosts {
+            match route.as_ref().and_then(|route| route.boot) {
+                Some(boot) => state.recipients.insert(host.clone(), Recipient::new(host, boot)),
+                None => state.recipients.remove(host),
+            };
+        }
+        state.oldest_key = changes.oldest_master_key;
+        if state.is_ticket_retired() {
+            state.renew_at = state.renew_at.min(Some(now));
         }
     }
 

@@ -209,7 +209,7 @@ impl Hosts {
         // Only the last try counts, and that took no longer than this.
         let took = (self.env.now() - began).min(self.settings.patience);
         self.state.lock().clock = StoreClock::new(routes.stamp, self.env.now() - took);
-        self.learn(routes.clone());
+        self.learn(&routes);
         Ok(routes)
     }
 

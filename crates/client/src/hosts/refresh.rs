@@ -5,19 +5,20 @@
 //! There are several watches, since the hosts that hold them may be frozen or cut off too. However many requests are
 //! in trouble, and for however long, they cost the same few packets.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anabranch_model::Address;
+use anabranch_platform::Env;
 use anabranch_wire::calls::events::{RouteRefresh, WATCH_LASTS, WatchRoutes};
-use anabranch_wire::routes::Routes;
+use anabranch_wire::routes::{RouteChanges, Routes};
 use anabranch_wire::rpc::Peer;
 
 use super::routing::pick;
 use super::{Hosts, State};
 use crate::append::StoreClock;
-use crate::tuning::{HOSTS_CONSULTED, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
+use crate::tuning::{HOSTS_CONSULTED, LATE_FLOOR, PROBE_INTERVAL, SLOW_PING, TROUBLE_MEMORY};
 
 /// Whether a watch is worth a new connection, if it can go neither as a datagram nor by one that is open.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,7 +72,7 @@ impl Hosts {
         }
         self.env.count("routes_watched");
         state.watches.live.push((host, now + WATCH_LASTS));
-        *state.watches.next_at.insert(now + LATE_AFTER)
+        *state.watches.next_at.insert(now + LATE_FLOOR)
     }
 
     /// Learns the routes that a host has, and whether it answers. Returns that.
@@ -86,7 +87,7 @@ impl Hosts {
                 state.health.on_connection_answered(peer.address());
                 state.clock = StoreClock::new(stamp, sent);
                 drop(state);
-                routes.into_iter().for_each(|routes| self.learn(routes));
+                routes.iter().for_each(|routes| self.learn(routes));
                 self.state.lock().adopt_if_without_gateway(peer);
                 true
             }
@@ -125,36 +126,66 @@ impl Hosts {
         self.env.count("routes_fetched_whole");
     }
 
+    /// Routes without hosts come from a cluster that is starting.
+    pub(super) fn learn(self: &Arc<Self>, routes: &Routes) {
+        if !routes.hosts.is_empty() {
+            let state = &mut *self.state.lock();
+            let changes = state.routing.routes().changes_to(routes);
+            self.learn_changes(state, routes.version, &changes);
+        }
+    }
+
     /// Requests that wait for a container's former owner, or at a host that has left, fail now and are sent again.
-    pub(super) fn learn(self: &Arc<Self>, routes: Routes) {
-        self.post.encryption.learn(&routes, self.env.now());
-        let state = &mut *self.state.lock();
-        let Some(Routes { hosts: former, .. }) = state.routing.learn(routes) else { return };
-        let State { routing, health, peers, watches, .. } = state;
-        *watches = Watches::default();
-        let is_new = |host: &Address| !former.is_empty() && former.iter().all(|(known, _)| known != host);
-        routing.hosts().filter(|host| is_new(host)).for_each(|host| health.forget(host));
-        let drawn = pick(routing.hosts(), self.env.random()).filter(is_new);
-        for (host, _) in &former {
-            if !routing.lists(host) {
-                // Any timeouts were due to a real failure, then, and not to congestion.
-                health.set_round_trip(Duration::ZERO, self.env.now());
-                health.on_connection_lost(host, self.env.now());
-                peers.remove(host).inspect(Peer::disconnect);
-                if routing.is_gateway(host) {
-                    routing.replace_gateway(None);
+    pub(super) fn learn_changes(self: &Arc<Self>, state: &mut State, version: u64, changes: &RouteChanges) {
+        let (State { routing, health, peers, watches, .. }, now) = (state, self.env.now());
+        if !routing.is_news(version, changes) {
+            return;
+        }
+        let hosts_before = routing.routes().hosts().len() as u64;
+        for (host, route) in &changes.hosts {
+            match (routing.lists(host), route) {
+                (false, Some(_)) if hosts_before > 0 => {
+                    health.forget(host);
+                    if self.env.random().is_multiple_of(hosts_before + 1) {
+                        self.spawn(Self::change_gateway_soon(
+                            Arc::downgrade(self),
+                            self.env.clone(),
+                            host.clone(),
+                        ));
+                    }
                 }
+                (true, None) => {
+                    // Any timeouts were due to a real failure, then, and not to congestion.
+                    health.set_round_trip(Duration::ZERO, now);
+                    health.on_connection_lost(host, now);
+                    peers.remove(host).inspect(Peer::disconnect);
+                    if routing.is_gateway(host) {
+                        routing.replace_gateway(None);
+                    }
+                }
+                _ => {}
             }
         }
+        routing.learn(version, changes);
+        *watches = Watches::default();
+        self.post.encryption.learn(changes, now);
         self.post.abandon(|host, container| routing.owner(container) != Some(host));
-        self.routes_version.store(routing.version(), Release);
+        self.routes_version.store(version, Release);
         self.routes_changed.notify_waiters();
-        if drawn.is_some() {
-            self.env.count("client_moved_to_new_host");
-            if let Some(gateway) = routing.replace_gateway(drawn).filter(|_| peers.len() == 1) {
-                peers.remove(&gateway);
+    }
+
+    /// A host that has joined gets its share of the clients. They all hear of it at once, but must not all connect at once.
+    async fn change_gateway_soon(hosts: Weak<Self>, env: Env, host: Address) {
+        env.sleep(TROUBLE_MEMORY.mul_f64(env.random_fraction())).await;
+        let Some(hosts) = hosts.upgrade() else { return };
+        let state = &mut *hosts.state.lock();
+        if state.routing.lists(&host) && !state.health.has_failed(&host) && env.now() >= state.offline_until {
+            env.count("client_moved_to_new_host");
+            if let Some(former) = state.routing.replace_gateway(Some(host)).filter(|_| state.peers.len() == 1)
+            {
+                state.peers.remove(&former);
             }
-            self.connect_to_gateway(state);
+            hosts.connect_to_gateway(state);
         }
     }
 

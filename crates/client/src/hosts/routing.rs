@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ContainerId};
-use anabranch_wire::routes::Routes;
+use anabranch_wire::routes::{RouteChanges, RouteMap};
 use rustc_hash::FxHashMap;
 
 use super::health::Health;
@@ -15,7 +15,8 @@ use crate::tuning::{CALL_WORTH_BYTES, HEAVY_BYTES_PER_SECOND, MAX_TIMEOUT_FACTOR
 
 pub struct Routing {
     seeds: Vec<Address>,
-    routes: Routes,
+    version: u64,
+    routes: RouteMap,
     owners: FxHashMap<ContainerId, Address>,
     gateway: Option<Address>,
     gateway_errors: Option<Errors>,
@@ -39,7 +40,8 @@ impl Routing {
     pub fn new(seeds: Vec<Address>) -> Self {
         Self {
             seeds,
-            routes: Routes::default(),
+            version: 0,
+            routes: RouteMap::default(),
             owners: FxHashMap::default(),
             gateway: None,
             gateway_errors: None,
@@ -47,21 +49,21 @@ impl Routing {
         }
     }
 
-    pub fn routes(&self) -> &Routes {
+    pub fn routes(&self) -> &RouteMap {
         &self.routes
     }
 
     pub fn version(&self) -> u64 {
-        self.routes.version
+        self.version
     }
 
     /// Those that are up, by the latest routes.
     pub fn hosts(&self) -> impl Iterator<Item = &Address> + Clone {
-        self.routes.hosts.iter().map(|(host, _)| host)
+        self.routes.hosts().keys()
     }
 
     pub fn lists(&self, host: &Address) -> bool {
-        self.hosts().any(|listed| listed == host)
+        self.routes.hosts().contains_key(host)
     }
 
     pub fn owner(&self, container: ContainerId) -> Option<&Address> {
@@ -102,16 +104,20 @@ impl Routing {
         traffic.bytes >= HEAVY_BYTES_PER_SECOND
     }
 
-    /// Returns the former routes, if these are later. Routes without hosts come from a cluster that is starting.
-    pub fn learn(&mut self, routes: Routes) -> Option<Routes> {
-        if routes.version <= self.version() || routes.hosts.is_empty() {
-            return None;
+    /// Whether they lead from the client's routes to later ones.
+    pub fn is_news(&self, version: u64, changes: &RouteChanges) -> bool {
+        version > self.version && self.routes.is_completed_by(changes)
+    }
+
+    pub fn learn(&mut self, version: u64, changes: &RouteChanges) {
+        for former in changes.hosts.iter().filter_map(|(host, _)| self.routes.hosts().get(host)) {
+            former.containers.iter().for_each(|container| _ = self.owners.remove(container));
         }
-        self.owners.clear();
-        for (host, containers) in &routes.hosts {
-            self.owners.extend(containers.iter().map(|&container| (container, host.clone())));
+        for (host, route) in &changes.hosts {
+            self.owners.extend(route.iter().flat_map(|it| &it.containers).map(|&id| (id, host.clone())));
         }
-        Some(std::mem::replace(&mut self.routes, routes))
+        self.routes.apply(changes);
+        self.version = version;
     }
 
     pub fn has_gateway(&self) -> bool {
@@ -152,6 +158,8 @@ pub fn pick<'a>(hosts: impl Iterator<Item = &'a Address>, dice: u64) -> Option<A
 
 #[cfg(test)]
 mod tests {
+    use anabranch_wire::routes::Routes;
+
     use super::*;
     use crate::testing::{SECOND, some_instant};
 
@@ -168,7 +176,7 @@ mod tests {
 
     fn routing() -> Routing {
         let mut routing = Routing::new(vec![address("seed")]);
-        routing.learn(routes(1, &["a", "b"]));
+        routing.learn(1, &routing.routes().changes_to(&routes(1, &["a", "b"])));
         routing
     }
 
@@ -205,8 +213,10 @@ mod tests {
     #[test]
     fn older_routes_are_ignored() {
         let mut routing = routing();
-        assert_eq!(routing.learn(routes(3, &["b"])), Some(routes(1, &["a", "b"])));
-        assert_eq!(routing.learn(routes(2, &["a"])), None);
+        let later = routing.routes().changes_to(&routes(3, &["b"]));
+        assert!(routing.is_news(3, &later));
+        routing.learn(3, &later);
+        assert!(!routing.is_news(2, &routing.routes().changes_to(&routes(2, &["a"]))));
         assert_eq!(routing.owner(FIRST), Some(&address("b")));
     }
 
