@@ -72,6 +72,7 @@ fn writes_that_a_slow_store_holds_are_not_sent_again_and_cost_few_packets() {
         stall_disks(&cluster, true);
         let waits = offer(&cluster, &streams, 20).await;
         let (events, sent) = (waits.len(), meter.datagrams() - before.0);
+        assert_eq!(meter.received_bytes(), before.1);
         stall_disks(&cluster, false);
         longest(waits).await;
         // The servers may move a container as the disks recover, and its writes must then go to the new owner.
@@ -79,7 +80,8 @@ fn writes_that_a_slow_store_holds_are_not_sent_again_and_cost_few_packets() {
         let afterwards = meter.datagrams() - before.0 - sent - moved;
         println!("{events} events took {sent} datagrams, and {afterwards} more at the end");
         assert!(sent < events * 7 / 4 && afterwards < events / 10, "{events}, {sent}, {afterwards}");
-        assert_eq!((meter.received_bytes(), meter.connections()), (before.1, before.2));
+        assert!(meter.received_bytes() == before.1 || cluster.world.count("container_moved") > 0);
+        assert_eq!(meter.connections(), before.2);
     });
 }
 

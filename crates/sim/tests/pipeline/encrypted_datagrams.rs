@@ -226,6 +226,32 @@ fn a_ticket_expires_by_the_hosts_clock_and_with_its_master_key_whatever_the_cloc
 }
 
 #[test]
+fn a_client_hears_by_datagram_that_a_frozen_owner_has_been_replaced() {
+    run(Tuning { hosts: 5, ..Tuning::default() }, async |scene| {
+        let (stream, world) = (scene.real_client("payments").await, &scene.rig.world);
+        scene.trickle(&stream, 10).await;
+        scene.rig.owner_of(scene.segment.container).await.node.pause();
+        let began = world.elapsed();
+        scene.trickle(&stream, 1).await;
+        assert!(world.elapsed() - began < SECOND, "{:?}", world.elapsed() - began);
+        assert_eq!(world.count("routes_fetched_whole"), 0);
+    });
+}
+
+#[test]
+fn a_client_fetches_routes_whose_changes_do_not_fit_in_a_datagram() {
+    run(Tuning { hosts: 30, ..Tuning::default() }, async |scene| {
+        let (stream, world) = (scene.real_client("payments").await, &scene.rig.world);
+        scene.trickle(&stream, 10).await;
+        scene.restart_hosts().await;
+        let began = world.elapsed();
+        scene.trickle(&stream, 1).await;
+        assert!(world.elapsed() - began < SECOND / 2, "{:?}", world.elapsed() - began);
+        assert!(world.count("routes_fetched_whole") > 0);
+    });
+}
+
+#[test]
 fn a_client_loses_no_datagram_while_keys_rotate() {
     run(rotating_every(5 * SECOND), async |scene| {
         let stream = scene.real_client("payments").await;
