@@ -42,6 +42,8 @@ Each was a client machine, or all of them, whose retries kept its network full a
 | Long-term storage was slow, and all 24 went from 38,000 packets a second to 97,000. Up to 87 s | A connection has heartbeats, so a held write just waits. A datagram timed out, and its terminal then probed 80 containers twice a second | The client asks after the write, at four times what writes have lately taken, and the host says that it holds it |
 | With that, the storm ended by itself, but some writes waited 16 s after it | Hosts answered seconds' worth at once, and some answers were lost | The wait is cut short once other answers are prompt |
 
+All three are tests now, and their cures have been [replaced by one rule each](following-moves.md#the-three-collapses).
+
 A heartbeat for each held write was ruled out on paper: a machine's backlog is a hundred thousand writes or more.
 
 A fourth was found by a test in the simulator. Every answer tells the version of the routes, and the client asked its home for them. A home that was cut off gave the old ones again and again,
@@ -51,5 +53,4 @@ in place of the second opinion that would have helped, and writes stalled for 3.
 
 - At first a secure cluster had none, and named writers used none. Both [came later](encrypted-datagrams.md).
 - Events over about 1,300 bytes go by a connection, as does one that follows its writer's last to the same segment before that is acknowledged.
-- A client that has many writes unanswered, and whose last answers were slow, waits up to 16 s before it asks after one. If the owner has died meanwhile, it finds that out late.
 - The end of a long throttle is still a storm, as hosts answer their whole backlog at once.

@@ -87,7 +87,7 @@ exactly that case, and a mutant in `make mutants`.
 
 ## The price of a stretched patience
 
-A client that finds one host after another silent doubled its patience, up to eight times, until 5 s have passed with no slow call.
+A client that found one host after another silent doubled its patience, up to eight times, until 5 s have passed with no slow call.
 A relayed append asks for no second opinion, so a home that really freezes in that time is found out late. In the simulator, a terminal was cut off from all three hosts
 for a while, and one of them froze after the healing. These are its longest stalls from the freeze on, over the three choices of host:
 
@@ -96,4 +96,4 @@ for a while, and one of them froze after the healing. These are its longest stal
 | frozen 3 s after the healing | 1.2 s | 2.1 s | 2.1 s | 4.2 s | 8.2 s |
 | frozen 6 s after | 1.1 s | 1.2 s | 1.2 s | 1.1 s | 1.2 s |
 
-That is not mended. Asking another host meanwhile would shorten it, but would open the very connections that the stretch is there to spare.
+That was mended later: [the timeout now follows the round trip](following-moves.md), and a client hears of a move without waiting for it.
