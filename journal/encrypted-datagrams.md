@@ -66,12 +66,22 @@ The layer allocates nothing for a packet. It takes four locks that nothing conte
 In a profile of the secure hosts, tickets, key derivation and the check of rights together took about 2% of their time, and the cipher's inner loops 6%, for datagrams and TLS together. Copying took 10%.
 What is left of the gap is mostly [TLS between nodes and to workers](tls.md#the-steady-cost-is-mostly-not-the-cipher).
 
+These runs include one more change. TLS reads ahead before it hands over a call, and that took a busy writer's socket out of the set that is read only before a log write, to be put back when the call was seen.
+The first read after a successful one now yields instead. Its gain was not measured apart, and writers that use datagrams do not need it.
+
+## Under faults
+
+1,500 seeds of the simulator's `redelivery` scenario passed. About 500 were secure, and half of those drew a master key every 3 s. The audit passed on a secure cluster with 8 faults while its tap sent 60,425 packets again,
+of which hosts counted 27,666 as replayed. The tap could read no event there, and 11,401 in a shorter run without security.
+Both counted some sound packets as forged. In the simulator those were at hosts that had no keys yet, which now have a counter of their own. The audit was not run again to confirm that.
+
 ## Named writers
 
 The reason to keep them out had been that a late copy could bring back a writer that was forgotten. [Generations](writer-generations.md) had since ruled that out. The plan asked for random generations,
 but these are counted, and need only never repeat. Two other things could still be falsified by a copy, where datagrams are not encrypted:
 
-- A copy is told "stored already", and the writer counts its own event as skipped. That answer is now believed only as "stale" is.
+- A copy is told "stored already", and the writer counts its own event as skipped. That answer is now believed only as "stale" is. At first the half second for that included the host's own time,
+  so a slow log made the counts inexact. Now only the network's share counts.
 - A copy is refused for want of room for marks, and a later one is stored. That refusal now counts as unknown.
 
 Counting "denied" as unknown would have told a client without the right that its write "may have taken effect". So a stream's first write goes by a connection, and datagrams follow only if that is stored.

@@ -88,6 +88,8 @@ enum Rejection {
     Revoked,
     Replayed,
     OverQuota,
+    /// The host has yet to hear the master keys, so it cannot tell.
+    TooEarly,
 }
 
 impl Rejection {
@@ -98,6 +100,7 @@ impl Rejection {
             Self::Revoked => "datagram_revoked",
             Self::Replayed => "datagram_replayed",
             Self::OverQuota => "datagram_over_quota",
+            Self::TooEarly => "datagram_too_early",
         }
     }
 }
@@ -147,6 +150,9 @@ impl Tickets {
         let header = RequestHeader::peek(packet).ok_or(Rejection::Forged)?;
         let (RequestHeader { ticket, recipient, number }, request_bytes) = (header, packet.len());
         let Keys { in_use, oldest, .. } = &mut *self.keys.lock();
+        if in_use.is_empty() {
+            return Err(Rejection::TooEarly);
+        }
         let no_key = if ticket.master_key < *oldest { Rejection::Expired } else { Rejection::Forged };
         let master_key = in_use.get_mut(&ticket.master_key).ok_or(no_key)?;
         let key = master_key.deriver.key_of(&ticket);

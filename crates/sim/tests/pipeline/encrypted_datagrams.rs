@@ -198,6 +198,17 @@ fn a_host_that_has_restarted_stores_nothing_that_was_meant_for_its_last_process_
 }
 
 #[test]
+fn a_host_that_has_no_keys_yet_does_not_call_a_sound_packet_forged() {
+    run(Tuning { hosts: 1, ..Tuning::default() }, async |scene| {
+        let packet = scene.new_write();
+        scene.rig.deployment.controllers.iter().for_each(|controller| controller.crash());
+        scene.restart_hosts().await;
+        assert_eq!(scene.holder.send(&scene.owner, &packet).await, None);
+        assert_eq!(["datagram_too_early", "datagram_forged"].map(|it| scene.rig.world.count(it)), [1, 0]);
+    });
+}
+
+#[test]
 fn a_client_goes_back_to_datagrams_after_its_hosts_restart() {
     run(Tuning { hosts: 1, ..Tuning::default() }, async |scene| {
         let stream = scene.real_client("payments").await;
