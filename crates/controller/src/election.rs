@@ -18,19 +18,19 @@ use anabranch_wire::calls::health::HealthCall;
 use anabranch_wire::calls::standby::{Follow, StandbyCall, Standing};
 use anabranch_wire::links::answer_probe;
 use anabranch_wire::rpc::{Inbound, PeerSettings, Peers, Server};
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
 use crate::Settings;
 use crate::duty::{Duty, Post};
 use crate::leader::{Surroundings, lead, survey_log_servers};
-use crate::witnesses::Witnesses;
+use crate::witnesses;
 
 /// In patiences: how long a deposed leader waits for a successor that it cannot reach, at first and at most.
 const FIRST_RESTRAINT: u32 = 2;
 const LONGEST_RESTRAINT: u32 = 128;
-/// In patiences: how long a leader may lack log servers that a standby can reach.
-const QUORUM_GRACE: u32 = 3;
+/// In half patiences: how long a leader may lack log servers that a standby can reach.
+const QUORUM_GRACE: u32 = 4;
 /// In patiences: the longest that a leader with a large state may be silent.
 const MAX_TIMEOUT_FACTOR: u64 = 16;
 const FOLLOW_WINDOW_BYTES: u32 = 4096;
@@ -220,56 +220,51 @@ impl Candidate {
         self.around.settings.patience * patiences.min(LONGEST_RESTRAINT)
     }
 
-    /// Returns when the owner has missed a chance to answer, when hosts find it sick, or when it has long lacked log
-    /// servers or hosts that answer here.
+    /// Returns when the owner should be replaced, by what this controller sees or by what hosts do.
     async fn follow(&mut self, owner: &Owner) {
-        let Surroundings { env, peers, settings, .. } = &self.around;
-        let (mut chance, mut witnesses) = (peers.get(&owner.address).timeout(), Witnesses::new(&self.around));
-        loop {
-            let mut standings =
-                peers.get(&owner.address).subscribe(&Follow { epoch: owner.epoch }, FOLLOW_WINDOW_BYTES);
-            let Some(Some(Ok((mut standing, _)))) = env.timeout(chance, standings.next()).await else {
-                return;
-            };
-            self.post.take_up(Duty::Following);
-            (self.duels, chance) = (0, settings.patience / 4);
-            loop {
-                tokio::select! {
-                    biased;
-                    next = standings.next() => match next {
-                        Some(Ok((next, _))) => standing = next,
-                        _ => break,
-                    },
-                    () = keep_reaching_log_servers(&self.around), if standing == Standing::WithoutQuorum => return,
-                    reason = find_fault(&self.around, &mut witnesses, owner, standing) => {
-                        tracing::warn!("the leader at {} is sick: {reason}", owner.address);
-                        return env.count("leader_found_sick");
-                    }
-                }
+        let (around, standing) = (self.around.clone(), watch::Sender::new(Standing::Sound));
+        tokio::select! {
+            biased;
+            () = self.listen_to(owner, &standing) => {}
+            reason = witnesses::find_fault(&around, &owner.address, standing.subscribe()) => {
+                tracing::warn!("the leader at {} is sick: {reason}", owner.address);
+                around.env.count("leader_found_sick");
             }
         }
     }
-}
 
-/// Waits until what hosts report shows that the leader should be replaced, and says why.
-async fn find_fault(
-    around: &Surroundings,
-    witnesses: &mut Witnesses,
-    owner: &Owner,
-    standing: Standing,
-) -> String {
-    let Surroundings { env, settings, snapshot_bytes, .. } = around;
-    // When hosts return, a leader may hear them a moment later than a standby.
-    let mut first_heard = None;
-    loop {
-        let timeout = settings.silence_timeout(snapshot_bytes.load(Relaxed));
-        if let Some(verdict) = witnesses.next_verdict(&owner.address, timeout).await {
-            return verdict.to_string();
-        }
-        if standing == Standing::WithoutHosts
-            && env.now() > *first_heard.get_or_insert(env.now()) + settings.patience
-        {
-            return "it reaches none of the hosts".into();
+    /// Returns when the owner has missed a chance to answer, or has long lacked log servers that answer here.
+    async fn listen_to(&mut self, owner: &Owner, standing: &watch::Sender<Standing>) {
+        let Surroundings { env, peers, settings, .. } = &self.around;
+        let mut chance = peers.get(&owner.address).timeout();
+        loop {
+            let mut standings =
+                peers.get(&owner.address).subscribe(&Follow { epoch: owner.epoch }, FOLLOW_WINDOW_BYTES);
+            // It may be only the link between the two controllers that has failed.
+            let is_serving = env.spawn(witnesses::reach_leader(self.around.clone()));
+            let Some(Some(Ok((first, _)))) = env.timeout(chance, standings.next()).await else {
+                if is_serving.now_or_never() != Some(true) {
+                    return;
+                }
+                self.post.take_up(Duty::Seeking);
+                env.sleep(settings.tick).await;
+                continue;
+            };
+            drop(is_serving);
+            standing.send_replace(first);
+            self.post.take_up(Duty::Following);
+            (self.duels, chance) = (0, settings.patience / 4);
+            loop {
+                let lacks_quorum = *standing.borrow() == Standing::WithoutQuorum;
+                tokio::select! {
+                    biased;
+                    next = standings.next() => match next {
+                        Some(Ok((next, _))) => _ = standing.send_replace(next),
+                        _ => break,
+                    },
+                    () = keep_reaching_log_servers(&self.around), if lacks_quorum => return,
+                }
+            }
         }
     }
 }
@@ -307,7 +302,7 @@ async fn reaches_log_servers(around: &Surroundings) -> bool {
 async fn keep_reaching_log_servers(around: &Surroundings) {
     let mut streak = 0;
     while streak < QUORUM_GRACE {
-        around.env.sleep(around.settings.patience).await;
+        around.env.sleep(around.settings.patience / 2).await;
         streak = if reaches_log_servers(around).await { streak + 1 } else { 0 };
     }
 }

@@ -1,16 +1,18 @@
-//! A standby's view of the leader through a few hosts, which probe it.
+//! A standby's view of the leader through a few hosts, its *witnesses*.
 //!
-//! The standby's own connection shows only that the leader is alive. What matters is whether hosts are answered promptly.
+//! The standby's own connection to the leader may be good while hosts are kept waiting, or broken while they are not.
 
-use std::time::Duration;
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 
-use anabranch_model::{Address, NodeName};
-use anabranch_platform::Task;
+use anabranch_model::{Address, Error, NodeName, TxnId};
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::health::{Component, LinkReport, Verdict};
+use anabranch_wire::calls::control::GetOutcome;
+use anabranch_wire::calls::health::Component;
+use anabranch_wire::calls::standby::Standing;
 use futures::StreamExt;
-use futures::stream::BoxStream;
-use tokio::sync::mpsc;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{mpsc, watch};
 
 use crate::leader::{Surroundings, follow_links, host_records};
 use crate::policy::Health;
@@ -18,56 +20,65 @@ use crate::policy::Health;
 /// A majority is left when two of them fail.
 const WITNESSES: usize = 5;
 
-pub struct Witnesses {
-    around: Surroundings,
-    records: BoxStream<'static, Vec<HostRecord>>,
-    hosts: Vec<(NodeName, Address)>,
-    tasks: Vec<Task>,
-    sender: mpsc::UnboundedSender<(NodeName, Vec<LinkReport>)>,
-    reports: mpsc::UnboundedReceiver<(NodeName, Vec<LinkReport>)>,
-    health: Health,
+/// Every controller chooses the same. So two cannot each find a majority that reaches it and not the other.
+fn choose(hosts: impl IntoIterator<Item = HostRecord>) -> Vec<(NodeName, Address)> {
+    let staying = hosts.into_iter().filter(|host| !host.draining);
+    staying.take(WITNESSES).map(|host| (host.name, host.address)).collect()
 }
 
-impl Witnesses {
-    pub fn new(around: &Surroundings) -> Self {
-        let (sender, reports) = mpsc::unbounded_channel();
-        let (records, health) = (host_records(around.clone()).boxed(), Health::new(&around.settings));
-        Self {
-            around: around.clone(),
-            records,
-            hosts: Vec::new(),
-            tasks: Vec::new(),
-            sender,
-            reports,
-            health,
-        }
-    }
-
-    /// Waits for a report from any of them, and returns the verdict on `leader` that then holds.
-    pub async fn next_verdict(&mut self, leader: &Address, silence_timeout: Duration) -> Option<Verdict> {
-        let (host, links) = loop {
-            tokio::select! {
-                biased;
-                Some(records) = self.records.next() => self.choose(records),
-                Some(report) = self.reports.recv() => break report,
+/// Waits until most witnesses find that the leader should be replaced, and says why.
+pub async fn find_fault(
+    around: &Surroundings,
+    leader: &Address,
+    standing: watch::Receiver<Standing>,
+) -> String {
+    let Surroundings { env, settings, snapshot_bytes, .. } = around;
+    let (leader, mut health) = (Component::Controller(leader.clone()), Health::new(settings));
+    let (mut records, (sender, mut reports)) =
+        (pin!(host_records(around.clone())), mpsc::unbounded_channel());
+    let (mut witnesses, mut _tasks, mut isolated_since) = (Vec::new(), Vec::new(), None);
+    let follow = |(host, address): (NodeName, Address)| {
+        let sender = sender.clone();
+        env.spawn(follow_links(around.clone(), address, true, move |links| {
+            drop(sender.send((host.clone(), links)))
+        }))
+    };
+    loop {
+        let (host, links) = tokio::select! {
+            biased;
+            Some(records) = records.next() => {
+                let chosen = choose(records);
+                if chosen != witnesses {
+                    (_tasks, witnesses) = (chosen.iter().cloned().map(follow).collect(), chosen);
+                }
+                continue;
             }
+            Some(report) = reports.recv() => report,
         };
-        let now = self.around.env.now();
-        self.health.record(Component::Host(host), &links, now);
-        let leader = Component::Controller(leader.clone());
-        self.health.evidence(silence_timeout, now).verdict(&leader, &Default::default())
-    }
-
-    fn choose(&mut self, records: Vec<HostRecord>) {
-        let staying = records.into_iter().filter(|record| !record.draining).take(WITNESSES);
-        let hosts = Vec::from_iter(staying.map(|record| (record.name, record.address)));
-        if hosts != self.hosts {
-            let follow = |(host, address): (NodeName, Address)| {
-                let sender = self.sender.clone();
-                let deliver = move |links| drop(sender.send((host.clone(), links)));
-                self.around.env.spawn(follow_links(self.around.clone(), address, true, deliver))
-            };
-            (self.tasks, self.hosts) = (hosts.iter().cloned().map(follow).collect(), hosts);
+        let now = env.now();
+        health.record(Component::Host(host), &links, now);
+        let evidence = health.evidence(settings.silence_timeout(snapshot_bytes.load(Relaxed)), now);
+        if 2 * evidence.accusers(&leader) > witnesses.len()
+            && let Some(verdict) = evidence.verdict(&leader, &Default::default())
+        {
+            return verdict.to_string();
+        }
+        // When hosts return, a leader may hear them a moment later than a standby.
+        isolated_since =
+            isolated_since.or(Some(now)).filter(|_| *standing.borrow() == Standing::WithoutHosts);
+        if isolated_since.is_some_and(|since| now > since + settings.patience) {
+            return "it reaches none of the hosts".into();
         }
     }
+}
+
+/// Whether a question through any witness is answered. Only a leader that can write its log answers one.
+pub async fn reach_leader(around: Surroundings) -> bool {
+    let Ok(hosts) = around.registry.list::<HostRecord>().await else { return false };
+    let ask = |(_, host): (_, Address)| around.peers.get(&host).call(&GetOutcome { txn: TxnId::default() });
+    let witnesses = choose(hosts.entries.into_iter().map(|(_, stored)| stored.value));
+    let answers = FuturesUnordered::from_iter(witnesses.into_iter().map(ask));
+    answers
+        .any(|it| std::future::ready(matches!(it, Ok(_) | Err(Error::NotFound(_) | Error::Forgotten(_)))))
+        .await
 }

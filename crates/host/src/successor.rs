@@ -1,13 +1,12 @@
 //! Prepares for a container that the controller means to move here, by replaying its log while its owner still serves.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_ledger::Preload;
 use anabranch_model::{ContainerId, LogId};
 use anabranch_platform::{Backoff, Task};
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
 
 use crate::host::Host;
 use crate::state::State;
@@ -20,10 +19,20 @@ pub(crate) struct Successor {
     task: Task,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Readiness {
+    #[default]
+    Preparing,
+    /// A takeover would be short.
+    Ready,
+    /// See [`anabranch_ledger::LogClient::reaches`].
+    OutOfReach,
+}
+
 #[derive(Default)]
 struct Shared {
-    preload: Mutex<Preload<State>>,
-    is_ready: AtomicBool,
+    preload: tokio::sync::Mutex<Preload<State>>,
+    readiness: Mutex<Readiness>,
 }
 
 impl Successor {
@@ -32,9 +41,8 @@ impl Successor {
         Self { task: host.env.spawn(follow(host.clone(), id, shared.clone())), shared }
     }
 
-    /// Whether a takeover would be short.
-    pub fn is_ready(&self) -> bool {
-        self.shared.is_ready.load(Relaxed)
+    pub fn readiness(&self) -> Readiness {
+        *self.shared.readiness.lock()
     }
 
     pub async fn stop(self) -> Preload<State> {
@@ -44,22 +52,28 @@ impl Successor {
 }
 
 async fn follow(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
-    let (mut preload, mut backoff) = (shared.preload.lock().await, Backoff::default());
-    // The first round may take long, and leave a long tail.
-    let mut has_caught_up = false;
-    loop {
-        let round = preload.catch_up(&host.logs, LogId::Container(id)).await;
-        let is_ready = std::mem::replace(&mut has_caught_up, round.is_ok()) && round.is_ok();
-        if shared.is_ready.swap(is_ready, Relaxed) != is_ready {
+    let (mut preload, mut backoff, log) =
+        (shared.preload.lock().await, Backoff::default(), LogId::Container(id));
+    let report = |readiness| {
+        if std::mem::replace(&mut *shared.readiness.lock(), readiness) != readiness {
             host.surroundings.report_due.notify_waiters();
         }
-        match round {
-            Ok(()) if is_ready => host.env.sleep(ROUND_INTERVAL).await,
-            Ok(()) => backoff.reset(),
-            Err(error) => {
-                tracing::info!(container = %id, %error, "cannot prepare to take a container over");
-                backoff.wait(&host.env).await;
+    };
+    loop {
+        if host.logs.reaches(log).await {
+            report(Readiness::Preparing);
+            // The first round may take long, and so leave a long tail.
+            let mut round = preload.catch_up(&host.logs, log).await;
+            while round.is_ok() {
+                round = preload.catch_up(&host.logs, log).await;
+                if round.is_ok() {
+                    report(Readiness::Ready);
+                    host.env.sleep(ROUND_INTERVAL).await;
+                }
             }
+            tracing::info!(container = %id, ?round, "cannot prepare to take a container over");
         }
+        report(Readiness::OutOfReach);
+        backoff.wait(&host.env).await;
     }
 }

@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use crate::container::Container;
 use crate::host::Host;
 use crate::lobby::Lobby;
-use crate::successor::Successor;
+use crate::successor::{Readiness, Successor};
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -38,6 +38,7 @@ struct Tenancy {
     epoch: OwnerEpoch,
     tenant: Tenant,
     lobby: Lobby,
+    is_out_of_reach: bool,
     _task: Task,
 }
 
@@ -126,6 +127,7 @@ impl Host {
                 epoch,
                 tenant: Tenant::Absent(Phase::TakingOver(None)),
                 lobby: Lobby::default(),
+                is_out_of_reach: false,
                 _task: self.env.spawn(self.clone().hold(id, epoch, successor)),
             });
         }
@@ -159,6 +161,7 @@ impl Host {
             Ok((Replicated::recover_from(preload, log, &waiting).await?, fenced_in))
         };
         let mut take_over = pin!(take_over);
+        let watchdog = self.env.spawn(self.clone().check_reach(id, epoch));
         let taken = match self.env.timeout(self.settings.patience, &mut take_over).await {
             Some(taken) => taken,
             None => {
@@ -166,6 +169,8 @@ impl Host {
                 take_over.await
             }
         };
+        drop(watchdog);
+        self.set_reach(id, epoch, true);
         let stopped = match taken {
             Ok((machine, fenced_in)) => {
                 tracing::info!(container = %id, %epoch, took = ?self.env.now() - began, ?fenced_in, "took over");
@@ -194,6 +199,22 @@ impl Host {
         };
         self.set_tenant(id, epoch, Tenant::Absent(phase));
         self.empty_lobby(id, epoch);
+    }
+
+    /// A takeover that is slow for want of a link can be made elsewhere. One that is slow for any other reason cannot.
+    async fn check_reach(self: Arc<Self>, id: ContainerId, epoch: OwnerEpoch) {
+        loop {
+            self.env.sleep(self.settings.patience / 10).await;
+            self.set_reach(id, epoch, self.logs.reaches(LogId::Container(id)).await);
+        }
+    }
+
+    fn set_reach(&self, id: ContainerId, epoch: OwnerEpoch, reaches: bool) {
+        if let Some(tenancy) = self.tenancies.lock().at_epoch(id, epoch)
+            && std::mem::replace(&mut tenancy.is_out_of_reach, !reaches) == reaches
+        {
+            self.surroundings.report_due.notify_waiters();
+        }
     }
 
     fn set_tenant(&self, id: ContainerId, epoch: OwnerEpoch, tenant: Tenant) {
@@ -235,17 +256,17 @@ impl Host {
                     stored_bytes: None,
                 },
             });
+        let successors = |readiness| {
+            tenancies.successors.iter().filter(move |(_, it)| it.readiness() == readiness).map(|(id, _)| *id)
+        };
+        let out_of_reach = tenancies.own.iter().filter(|(_, it)| it.is_out_of_reach).map(|(id, _)| *id);
         HostReport {
             host: self.name.clone(),
             boot: self.boot,
             assigned: tenancies.assigned.version,
             containers: containers.collect(),
-            ready_for: tenancies
-                .successors
-                .iter()
-                .filter(|(_, it)| it.is_ready())
-                .map(|(id, _)| *id)
-                .collect(),
+            ready_for: successors(Readiness::Ready).collect(),
+            out_of_reach: successors(Readiness::OutOfReach).chain(out_of_reach).collect(),
             acknowledgements: self.env.vitals().latencies(Timing::Acknowledgement),
         }
     }

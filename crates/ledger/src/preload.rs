@@ -31,14 +31,8 @@ impl<M> Default for Preload<M> {
 
 impl<M: Machine> Preload<M> {
     /// Replays what has been acknowledged by now. It may be dropped at any point, and called again.
-    ///
-    /// Success also shows that this process reaches all that a takeover needs: the registry and a quorum of servers.
     pub async fn catch_up(&mut self, client: &LogClient, log: LogId) -> Result<(), Stopped> {
-        let Some(found) = client.registry.get::<LogRecord>(&log).await? else { return Ok(()) };
-        let record = &found.value;
-        let Some(open) = record.ledgers.last() else { return Ok(()) };
-        let (acknowledged, prompt) = ask_quorum(client, log, open).await?;
-        let end = acknowledged.max(open.first).max(record.checkpoint);
+        let Some((record, end, prompt)) = &find_acknowledged(client, log).await? else { return Ok(()) };
         let read = |unread: Range<Lsn>| {
             let (ledger, entries) = record.first_ledger_of(unread);
             let mut servers = Vec::from_iter(ledger.servers().cloned());
@@ -51,7 +45,7 @@ impl<M: Machine> Preload<M> {
         let (replay, _) =
             progress.insert(resumed.unwrap_or((Replay::from_checkpoint(record.checkpoint), OwnerEpoch(0))));
         replay.set_checkpoint(record.checkpoint);
-        let replayed = heads::for_each(replay.next..end, read, |entry| {
+        let replayed = heads::for_each(replay.next..*end, read, |entry| {
             let (mut replay, _) = progress.take().expect("only an error empties it");
             replay.add(&client.env, &entry)?;
             *progress = Some((replay, writer_of(record, entry.info.lsn)));
@@ -68,6 +62,28 @@ impl<M: Machine> Preload<M> {
             replay.next > record.start && writer_of(record, Lsn(replay.next.0 - 1)) == *writer
         })
     }
+}
+
+impl LogClient {
+    /// Whether all that a takeover of `log` needs answers promptly: the registry, and a quorum of its servers.
+    pub async fn reaches(&self, log: LogId) -> bool {
+        let found = self.env.timeout(self.settings.patience / 4, find_acknowledged(self, log)).await;
+        matches!(found, Some(Ok(_)))
+    }
+}
+
+/// The log's record, how far it is known to be acknowledged, and the servers that said so. `None` if it has no ledger.
+async fn find_acknowledged(
+    client: &LogClient,
+    log: LogId,
+) -> Result<Option<(LogRecord, Lsn, Vec<NodeName>)>> {
+    let Some(record) = client.registry.get::<LogRecord>(&log).await?.map(|it| it.value) else {
+        return Ok(None);
+    };
+    let Some(open) = record.ledgers.last() else { return Ok(None) };
+    let (acknowledged, servers) = ask_quorum(client, log, open).await?;
+    let end = acknowledged.max(open.first).max(record.checkpoint);
+    Ok(Some((record, end, servers)))
 }
 
 fn writer_of(record: &LogRecord, lsn: Lsn) -> OwnerEpoch {

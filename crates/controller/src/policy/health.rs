@@ -212,9 +212,16 @@ impl<'a> Evidence<'a> {
     /// Whether most of its observers have lately had nothing at all against it. Only then is a verdict lifted.
     pub fn is_prompt(&self, node: &Component, sick: &BTreeSet<Component>) -> bool {
         let inbound = Vec::from_iter(self.without(sick, node).filter(|edge| edge.subject() == node));
-        let is_accused =
-            |it: &Edge<'_>| !it.link.complaints.is_empty() || it.link.overdue >= self.silence_timeout / 3;
-        !most(&inbound, 1, is_accused) && self.verdict(node, sick).is_none()
+        !most(&inbound, 1, |edge| self.accuses(edge)) && self.verdict(node, sick).is_none()
+    }
+
+    /// How many observers have lately had anything against it.
+    pub fn accusers(&self, node: &Component) -> usize {
+        self.edges.iter().filter(|edge| edge.subject() == node && self.accuses(edge)).count()
+    }
+
+    fn accuses(&self, Edge { link, .. }: &Edge<'_>) -> bool {
+        !link.complaints.is_empty() || link.overdue >= self.silence_timeout / 3
     }
 
     /// Whether it is on its way to being found silent, so that a successor should prepare.

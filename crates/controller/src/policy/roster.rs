@@ -33,6 +33,8 @@ pub struct Roster {
     settings: Settings,
     own_machine: Machine,
     began: Instant,
+    /// When the controller itself last lacked log servers.
+    lacked_quorum: Option<Instant>,
     contacts: BTreeMap<NodeName, Contact>,
     unserved: BTreeMap<ContainerId, Takeover>,
 }
@@ -51,6 +53,9 @@ struct Contact {
     broke_at: Instant,
     containers: Vec<ContainerReport>,
     ready_for: Vec<ContainerId>,
+    out_of_reach: Vec<ContainerId>,
+    /// When it last could not reach each container's log. The others are tried first for a while.
+    missed: BTreeMap<ContainerId, Instant>,
     acknowledgements: Latencies,
     /// How long its containers usually take over orders, with the network and their logs.
     answer_time: Option<Duration>,
@@ -100,7 +105,16 @@ impl Contact {
 impl Roster {
     pub fn new(settings: &Settings, own_machine: Machine, now: Instant) -> Self {
         let (caution, suspects, contacts, unserved) = Default::default();
-        Self { caution, suspects, settings: settings.clone(), own_machine, began: now, contacts, unserved }
+        Self {
+            caution,
+            suspects,
+            settings: settings.clone(),
+            own_machine,
+            began: now,
+            lacked_quorum: None,
+            contacts,
+            unserved,
+        }
     }
 
     /// Gives `true` if the host is new, or at a new address.
@@ -114,6 +128,8 @@ impl Roster {
                 acknowledgements: Latencies::default(),
                 answer_time: None,
                 ready_for: Vec::new(),
+                out_of_reach: Vec::new(),
+                missed: BTreeMap::new(),
             };
             self.contacts.insert(contact.record.name.clone(), contact);
             return true;
@@ -132,28 +148,37 @@ impl Roster {
     }
 
     /// Gives `true` if anything but load has changed.
-    pub fn note_report(
-        &mut self,
-        host: &NodeName,
-        containers: Vec<ContainerReport>,
-        ready_for: Vec<ContainerId>,
-        now: Instant,
-    ) -> bool {
+    pub fn note_report(&mut self, host: &NodeName, containers: Vec<ContainerReport>, now: Instant) -> bool {
         let Some(contact) = self.contacts.get_mut(host) else { return false };
         let same = |a: &ContainerReport, b: &ContainerReport| {
             (a.container, a.epoch, &a.phase) == (b.container, b.epoch, &b.phase)
         };
         let unchanged = matches!(contact.link, Link::Sound { .. })
-            && ready_for == contact.ready_for
             && containers.len() == contact.containers.len()
             && containers.iter().zip(&contact.containers).all(|(a, b)| same(a, b));
-        (contact.containers, contact.ready_for) = (containers, ready_for);
+        contact.containers = containers;
         contact.link = match contact.link {
             Link::Untried => Link::Sound { since: now, witness_from: now },
             Link::Broken => Link::Sound { since: now, witness_from: now + 2 * self.settings.patience },
             sound @ Link::Sound { .. } => sound,
         };
         !unchanged
+    }
+
+    /// Returns whether anything has changed.
+    pub fn record_readiness(
+        &mut self,
+        host: &NodeName,
+        ready_for: Vec<ContainerId>,
+        out_of_reach: Vec<ContainerId>,
+        now: Instant,
+    ) -> bool {
+        let Some(contact) = self.contacts.get_mut(host) else { return false };
+        let has_changed = (&contact.ready_for, &contact.out_of_reach) != (&ready_for, &out_of_reach);
+        contact.missed.retain(|_, at| now < *at + self.settings.settle_time);
+        contact.missed.extend(out_of_reach.iter().map(|&container| (container, now)));
+        (contact.ready_for, contact.out_of_reach) = (ready_for, out_of_reach);
+        has_changed
     }
 
     pub fn note_acknowledgements(&mut self, host: &NodeName, acknowledgements: Latencies) {
@@ -181,6 +206,7 @@ impl Roster {
     /// Its wait starts again, and is no shorter than before.
     pub fn excuse_waits(&mut self, now: Instant) {
         self.unserved.values_mut().for_each(|takeover| takeover.since = now);
+        self.lacked_quorum = Some(now);
     }
 
     /// Who could condemn a host that has not answered since `asked`, by answering now.
@@ -339,7 +365,7 @@ impl Roster {
         let is_stuck = matches!(phase, Some(Phase::TakingOver(_) | Phase::WithoutQuorum) | None)
             && self.is_in_touch(&seat.host)
             && self.is_stuck(container, seat, now);
-        let other = || self.replacement(seat, placement, spread);
+        let other = || self.replacement(container, seat, placement, spread);
         let is_fit =
             |host: &NodeName| !placement.draining.contains(host) && placement.verdict_on(host).is_none();
         let verdict = placement.verdict_on(&seat.host);
@@ -355,6 +381,7 @@ impl Roster {
             Some(Phase::Lost(owner)) => Some(Plan::Reclaim(owner)),
             None if is_stuck => Some(other().map_or(Plan::Reclaim(seat.epoch), Plan::FailOver)),
             _ if is_stuck => other().map(Plan::FailOver),
+            _ if self.is_out_of_reach(container, seat, now) => other().map(Plan::HandOver),
             Some(Phase::Serving) if !is_fit(&seat.host) => other().filter(is_fit).map(Plan::HandOver),
             Some(Phase::Serving)
                 if seat.host != seat.home && is_fit(&seat.home) && self.has_settled(&seat.home, now) =>
@@ -364,6 +391,16 @@ impl Roster {
             _ if self.suspects.contains(&Component::Host(seat.host.clone())) => other().map(Plan::Prepare),
             _ => None,
         }
+    }
+
+    /// Whether its host cannot reach its log. After an outage, all have a while to find the log servers again.
+    fn is_out_of_reach(&self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
+        let says_so = self.phase(container, seat) == Some(Phase::WithoutQuorum)
+            || self.contacts.get(&seat.host).is_some_and(|it| it.out_of_reach.contains(&container));
+        says_so
+            && self.settings.max_sick_hosts > 0
+            && self.caution.grace(now).is_zero()
+            && self.lacked_quorum.is_none_or(|at| now > at + 2 * self.settings.patience)
     }
 
     /// Gives `true` once for each wait that has run out.
@@ -397,7 +434,13 @@ impl Roster {
     }
 
     /// The best of the other hosts that are in touch. A successor that has been named is kept while it is well.
-    fn replacement(&self, seat: &Seat, placement: &Placement, spread: &Spread) -> Option<NodeName> {
+    fn replacement(
+        &self,
+        container: ContainerId,
+        seat: &Seat,
+        placement: &Placement,
+        spread: &Spread,
+    ) -> Option<NodeName> {
         let mut loads = BTreeMap::<_, (usize, u64)>::new();
         for (&container, seat) in &placement.seats {
             let host = seat.successor.as_ref().unwrap_or(&seat.host);
@@ -410,6 +453,7 @@ impl Roster {
         let rank = |host: &&NodeName| {
             let (guests, load) = loads.get(host).copied().unwrap_or_default();
             (
+                self.contacts[*host].missed.get(&container),
                 placement.verdict_on(host).is_some(),
                 self.suspects.contains(&Component::Host((*host).clone())),
                 placement.draining.contains(*host),

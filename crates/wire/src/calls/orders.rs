@@ -72,6 +72,8 @@ pub struct HostReport {
     pub containers: Vec<ContainerReport>,
     /// Those of [`Assignment::successor_for`] that it has caught up with.
     pub ready_for: Vec<ContainerId>,
+    /// Those that it is to take over, now or soon, and for which it has just missed the registry or a quorum of servers.
+    pub out_of_reach: Vec<ContainerId>,
     /// Of all the writes that it has answered since it started.
     pub acknowledgements: Latencies,
 }

@@ -70,7 +70,8 @@ impl Hosts {
                 stored_bytes: None,
             }
         };
-        self.roster.note_report(&name(host), containers.iter().map(report).collect(), ready_for, self.now);
+        self.roster.note_report(&name(host), containers.iter().map(report).collect(), self.now);
+        self.roster.record_readiness(&name(host), ready_for, Vec::new(), self.now);
     }
 
     /// Of container 0.
