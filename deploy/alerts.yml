@@ -54,6 +54,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.log_server }} does not answer the leader."
+      - alert: AnabranchNodeSick
+        expr: anabranch_host_sick == 1 or anabranch_log_server_sick == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Load is being kept off {{ $labels.host }}{{ $labels.log_server }}. `anabranch status` says why."
       - alert: AnabranchMixedBuilds
         expr: increase(anabranch_occurrences_total{what="wrong_version"}[10m]) > 0
         labels: { severity: ticket }

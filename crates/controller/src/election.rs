@@ -14,7 +14,7 @@ use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
 use anabranch_wire::calls::control::ControlCall;
-use anabranch_wire::calls::health::HealthCall;
+use anabranch_wire::calls::health::{HealthCall, Verdict};
 use anabranch_wire::calls::standby::{Follow, StandbyCall, Standing};
 use anabranch_wire::links::answer_probe;
 use anabranch_wire::rpc::{Inbound, PeerSettings, Peers, Server};
@@ -80,6 +80,7 @@ pub async fn run(
         standbys: standbys.clone(),
         node_changes: Arc::default(),
         snapshot_bytes: Arc::default(),
+        verdict_on_predecessor: None,
     };
     let term = watch::Sender::new(None::<Term>);
     let (for_clients, for_standbys, tasks) = (term.subscribe(), term.subscribe(), env.clone());
@@ -200,9 +201,7 @@ impl Candidate {
         let began = env.now();
         loop {
             let is_own = owner.address == self.node.address;
-            if !is_own {
-                self.follow(owner).await;
-            }
+            self.around.verdict_on_predecessor = if is_own { None } else { self.follow(owner).await };
             if !is_own && env.now() - began < self.restraint() {
                 self.post.take_up(Duty::Seeking);
             } else if reaches_log_servers(&self.around).await {
@@ -221,14 +220,15 @@ impl Candidate {
     }
 
     /// Returns when the owner should be replaced, by what this controller sees or by what hosts do.
-    async fn follow(&mut self, owner: &Owner) {
+    async fn follow(&mut self, owner: &Owner) -> Option<Verdict> {
         let (around, standing) = (self.around.clone(), watch::Sender::new(Standing::Sound));
         tokio::select! {
             biased;
-            () = self.listen_to(owner, &standing) => {}
-            reason = witnesses::find_fault(&around, &owner.address, standing.subscribe()) => {
-                tracing::warn!("the leader at {} is sick: {reason}", owner.address);
+            () = self.listen_to(owner, &standing) => None,
+            verdict = witnesses::find_fault(&around, &owner.address, standing.subscribe()) => {
+                tracing::warn!("the leader at {} is sick: {verdict}", owner.address);
                 around.env.count("leader_found_sick");
+                Some(verdict)
             }
         }
     }

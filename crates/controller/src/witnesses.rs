@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anabranch_model::{Address, Error, NodeName, TxnId};
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::GetOutcome;
-use anabranch_wire::calls::health::Component;
+use anabranch_wire::calls::health::{Component, Verdict};
 use anabranch_wire::calls::standby::Standing;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -31,7 +31,7 @@ pub async fn find_fault(
     around: &Surroundings,
     leader: &Address,
     standing: watch::Receiver<Standing>,
-) -> String {
+) -> Verdict {
     let Surroundings { env, settings, snapshot_bytes, .. } = around;
     let (leader, mut health) = (Component::Controller(leader.clone()), Health::new(settings));
     let (mut records, (sender, mut reports)) =
@@ -61,13 +61,13 @@ pub async fn find_fault(
         if 2 * evidence.accusers(&leader) > witnesses.len()
             && let Some(verdict) = evidence.verdict(&leader, &Default::default())
         {
-            return verdict.to_string();
+            return verdict;
         }
         // When hosts return, a leader may hear them a moment later than a standby.
         isolated_since =
             isolated_since.or(Some(now)).filter(|_| *standing.borrow() == Standing::WithoutHosts);
         if isolated_since.is_some_and(|since| now > since + settings.patience) {
-            return "it reaches none of the hosts".into();
+            return Verdict::CutOffFromHosts;
         }
     }
 }

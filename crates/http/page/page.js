@@ -72,19 +72,21 @@ function showTroubles(troubles) {
   byId("troubles").replaceChildren(...troubles.toSorted(byTone).map((it) => html("li", { class: it.tone }, it.text)));
 }
 
-function hostTile({ name, address, up, containers }, rate, busiest) {
+function hostTile({ name, address, up, verdict, containers }, rate, busiest) {
   const details = containers.map((it) => `container ${it.id}: ${it.segments} segments, ${size(it.backlog_bytes)} to tier`);
   const tile = { name, up, details: [address, ...details], share: rate / busiest };
   const troubled = containers.find((it) => it.trouble);
   if (!up) return { ...tile, tone: "bad", state: "down" };
   if (troubled) return { ...tile, tone: "bad", state: troubled.trouble };
+  if (verdict) return { ...tile, tone: "warn", state: `sick: ${verdict}` };
   if (containers.some((it) => it.throttled)) return { ...tile, tone: "warn", state: "throttled" };
   return { ...tile, tone: "good", state: containers.length ? `${count(rate)} events/s` : "no container" };
 }
 
-function logServerTile({ name, address, room }) {
+function logServerTile({ name, address, verdict, room }) {
   if (!room) return { name, up: false, details: [address], share: 0, tone: "bad", state: "no answer" };
   const free = room.free_bytes / room.total_bytes, details = [address, `${size(room.free_bytes)} of ${size(room.total_bytes)} free`];
+  if (verdict) return { name, up: true, details, share: 1 - free, tone: "warn", state: `sick: ${verdict}` };
   const [tone, state] = free < LOW_ROOM ? ["warn", "short of room"] : ["good", `${size(room.free_bytes)} free`];
   return { name, up: true, details, share: 1 - free, tone, state };
 }

@@ -88,6 +88,7 @@ mod tests {
         let (leader, (hosts, log_servers, open_transactions)) =
             ("controller-2".parse().unwrap(), Default::default());
         let status = Status {
+            verdict_on_predecessor: None,
             leader,
             hosts,
             log_servers,

@@ -14,7 +14,11 @@ pub fn run(client: &ClientArgs) -> Result<()> {
     client.run(async |_, client, output| {
         let status = client.status().await?;
         let (leader, open) = (&status.leader, status.open_transactions);
-        let summary = format!("{leader} leads. Open transactions: {open}\n{}", merges(&status));
+        let why = status
+            .verdict_on_predecessor
+            .map(|it| format!(" (the last leader was sick: {it})"))
+            .unwrap_or_default();
+        let summary = format!("{leader} leads{why}. Open transactions: {open}\n{}", merges(&status));
         output.show(
             &status,
             [summary, hosts(&status), containers(&status), log_servers(&status), logs(&status)].join("\n\n"),

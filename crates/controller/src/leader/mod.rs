@@ -37,7 +37,7 @@ use anabranch_platform::{Env, Timing};
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
 use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
-use anabranch_wire::calls::health::{Component, LinkReport};
+use anabranch_wire::calls::health::{Component, LinkReport, Verdict};
 use anabranch_wire::calls::orders::{HostReport, Obeyed};
 use anabranch_wire::calls::standby::Standing;
 use anabranch_wire::rpc::{Inbound, Peers};
@@ -73,6 +73,7 @@ pub struct Surroundings {
     pub node_changes: Arc<Mutex<()>>,
     /// Of the leader's next snapshot, as the registry last had it.
     pub snapshot_bytes: Arc<AtomicU64>,
+    pub verdict_on_predecessor: Option<Verdict>,
 }
 
 /// Each task that sends these waits for something between two of them, which bounds their queue.

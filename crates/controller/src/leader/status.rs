@@ -37,6 +37,7 @@ impl Leader {
                 merge_delay,
                 hosts,
                 leader: around.name,
+                verdict_on_predecessor: around.verdict_on_predecessor,
                 log_servers,
                 open_transactions,
             })

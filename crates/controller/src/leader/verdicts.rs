@@ -88,8 +88,8 @@ fn may_be_sick(
     let is_up =
         |node: &Component| matches!(node, Component::Host(host) if placement.hosts.contains_key(host));
     let limit = match verdict {
-        Verdict::CutOffFromLogServers | Verdict::CutOffFromStorage => max_hosts,
         Verdict::Silent | Verdict::Slow { .. } => max_hosts.min(most_slow_nodes(placement.hosts.len())),
+        _ => max_hosts,
     };
     matches!(node, Component::LogServer(_))
         || (is_up(node) && verdicts.keys().filter(|it| is_up(it)).count() < limit)

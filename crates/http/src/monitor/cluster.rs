@@ -6,6 +6,8 @@ use crate::page::View;
 
 const HOST_UP: Metric = Metric::new("host_up", "1 if the leader hears from the host");
 const LOG_SERVER_UP: Metric = Metric::new("log_server_up", "1 if the log server answers the leader");
+const HOST_SICK: Metric = Metric::new("host_sick", "1 while a verdict keeps load off the host");
+const LOG_SERVER_SICK: Metric = Metric::new("log_server_sick", "1 while a verdict keeps logs off the server");
 const OPEN: Metric = Metric::new("open_transactions", "Transactions that have not ended");
 const OLDEST: Metric = Metric::new("oldest_transaction_age_seconds", "Of the oldest open transaction, or 0");
 const MERGE_DELAY: Metric =
@@ -17,9 +19,14 @@ const MEMBERS: Metric = Metric::new("group_members", "Members of the group");
 
 pub fn readings(View { status, contents, taken }: &View) -> Vec<Reading> {
     let mut readings = vec![OPEN.is(status.open_transactions), MERGE_DELAY.is(status.merge_delay.as_secs())];
-    readings.extend(status.hosts.iter().map(|host| HOST_UP.is(host.up).of("host", &host.name)));
-    let log_servers = status.log_servers.iter();
-    readings.extend(log_servers.map(|it| LOG_SERVER_UP.is(it.room.is_some()).of("log_server", &it.name)));
+    for host in &status.hosts {
+        let both = [HOST_UP.is(host.up), HOST_SICK.is(host.verdict.is_some())];
+        readings.extend(both.map(|reading| reading.of("host", &host.name)));
+    }
+    for server in &status.log_servers {
+        let both = [LOG_SERVER_UP.is(server.room.is_some()), LOG_SERVER_SICK.is(server.verdict.is_some())];
+        readings.extend(both.map(|reading| reading.of("log_server", &server.name)));
+    }
     let Ok(contents) = contents else { return readings };
     let ages_us = contents.transactions.iter().map(|transaction| taken.0.saturating_sub(transaction.began.0));
     readings.push(OLDEST.is(ages_us.max().unwrap_or(0) / 1_000_000));

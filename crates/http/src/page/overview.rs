@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use anabranch_model::Latencies;
-use anabranch_wire::calls::control::{GroupDescription, HostStatus, TxnStatus, TxnSummary};
+use anabranch_wire::calls::control::{GroupDescription, HostStatus, LogServerStatus, TxnStatus, TxnSummary};
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use serde_json::{Value, json};
 
@@ -23,7 +23,7 @@ pub fn overview(View { taken, status, contents }: &View) -> Value {
         "merge_delay_us": status.merge_delay.as_micros() as u64,
         "open_transactions": status.open_transactions,
         "hosts": status.hosts.iter().map(host).collect::<Value>(),
-        "log_servers": status.log_servers,
+        "log_servers": status.log_servers.iter().map(log_server).collect::<Value>(),
     });
     match contents {
         Ok(contents) => {
@@ -48,9 +48,16 @@ fn host(host: &HostStatus) -> Value {
         "name": host.name,
         "address": host.address,
         "up": host.up,
+        "verdict": host.verdict.map(|it| it.to_string()),
         "acknowledgements": host.acknowledgements.counts,
         "containers": host.containers.iter().map(container).collect::<Value>(),
     })
+}
+
+fn log_server(server: &LogServerStatus) -> Value {
+    let mut value = json!(server);
+    value["verdict"] = server.verdict.map(|it| it.to_string()).into();
+    value
 }
 
 fn container(report: &ContainerReport) -> Value {

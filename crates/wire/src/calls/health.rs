@@ -109,6 +109,7 @@ pub enum Verdict {
     },
     CutOffFromLogServers,
     CutOffFromStorage,
+    CutOffFromHosts,
 }
 
 impl Verdict {
@@ -127,6 +128,7 @@ impl fmt::Display for Verdict {
             }
             Self::CutOffFromLogServers => f.write_str("it could not reach log servers that others could"),
             Self::CutOffFromStorage => f.write_str("it could not reach long-term storage while others could"),
+            Self::CutOffFromHosts => f.write_str("it could not reach hosts that others could"),
         }
     }
 }

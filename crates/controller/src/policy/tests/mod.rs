@@ -1,5 +1,6 @@
 mod autoscale;
 mod fair_queue;
+mod health;
 mod meter;
 mod roster;
 mod spread;

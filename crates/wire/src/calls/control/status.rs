@@ -15,6 +15,8 @@ pub struct GetStatus;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub leader: NodeName,
+    /// Why it took over, if that was because hosts found the last leader sick.
+    pub verdict_on_predecessor: Option<Verdict>,
     pub hosts: Vec<HostStatus>,
     pub log_servers: Vec<LogServerStatus>,
     pub logs: Vec<LogStatus>,

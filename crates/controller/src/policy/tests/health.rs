@@ -1,0 +1,142 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anabranch_wire::calls::health::{Component, LinkReport, Verdict};
+use anabranch_world::World;
+
+use crate::Settings;
+use crate::policy::{Health, Quarantine};
+
+const HOSTS: usize = 8;
+const STEP: Duration = Duration::from_millis(100);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn host(number: usize) -> Component {
+    Component::Host(format!("host-{}", number % HOSTS).parse().unwrap())
+}
+
+fn log_server(number: usize) -> Component {
+    Component::LogServer(format!("log-{}", number % HOSTS).parse().unwrap())
+}
+
+fn some_instant() -> Instant {
+    World::run(0, |world| async move { world.env().now() })
+}
+
+/// Each host probes the next three, and writes to three log servers.
+struct Ring {
+    health: Health,
+    now: Instant,
+    links: BTreeMap<(usize, Component), LinkReport>,
+}
+
+impl Ring {
+    fn new() -> Self {
+        let mut ring =
+            Self { health: Health::new(&Settings::default()), now: some_instant(), links: BTreeMap::new() };
+        assert_eq!(ring.run(SECOND, |_, _| Some(0)), []);
+        ring
+    }
+
+    /// `delay_ms` is that of a link's answers, or `None` if there are none. Returns every node that was ever found sick.
+    fn run(
+        &mut self,
+        span: Duration,
+        delay_ms: impl Fn(usize, &Component) -> Option<u64>,
+    ) -> Vec<(Component, Verdict)> {
+        let mut verdicts = BTreeMap::new();
+        for _ in 0..span.div_duration_f64(STEP).round() as u32 {
+            self.now += STEP;
+            for observer in 0..HOSTS {
+                let subjects =
+                    (0..3).flat_map(|next| [host(observer + next + 1), log_server(observer + next)]);
+                let reports =
+                    Vec::from_iter(subjects.map(|it| self.step(observer, delay_ms(observer, &it), it)));
+                self.health.record(host(observer), &reports, self.now);
+            }
+            let evidence = self.health.evidence(Settings::default().silence_timeout(0), self.now);
+            for node in evidence.accused() {
+                let sick = BTreeSet::from_iter(verdicts.keys().cloned());
+                verdicts.extend(evidence.verdict(&node, &sick).map(|verdict| (node, verdict)));
+            }
+        }
+        verdicts.into_iter().collect()
+    }
+
+    fn step(&mut self, observer: usize, delay_ms: Option<u64>, subject: Component) -> LinkReport {
+        let (samples, waited, unanswered_age, answered_age) = Default::default();
+        let new = LinkReport { subject: subject.clone(), samples, waited, unanswered_age, answered_age };
+        let link = self.links.entry((observer, subject)).or_insert(new);
+        if let Some(delay) = delay_ms.map(Duration::from_millis) {
+            (link.samples, link.waited) = (link.samples + 1, link.waited + delay);
+            (link.unanswered_age, link.answered_age) = (None, Some(Duration::ZERO));
+        } else {
+            link.unanswered_age = Some(link.unanswered_age.unwrap_or_default() + STEP);
+            link.answered_age = link.answered_age.map(|age| age + STEP);
+        }
+        link.clone()
+    }
+}
+
+fn nodes(verdicts: Vec<(Component, Verdict)>) -> Vec<Component> {
+    verdicts.into_iter().map(|(node, _)| node).collect()
+}
+
+#[test]
+fn one_bad_link_convicts_neither_of_its_ends() {
+    for (subject, delay_ms) in
+        [(host(1), None), (host(1), Some(80)), (log_server(1), None), (log_server(1), Some(80))]
+    {
+        let link = |from, to: &Component| if (from, to) == (0, &subject) { delay_ms } else { Some(0) };
+        assert_eq!(Ring::new().run(20 * SECOND, link), []);
+    }
+}
+
+#[test]
+fn host_on_a_slow_network_is_found_and_those_that_it_accuses_are_not() {
+    let link = |from, to: &Component| Some(if from == 2 || *to == host(2) { 40 } else { 0 });
+    let slow = Verdict::Slow { delay: Duration::from_millis(40), usual: Duration::ZERO };
+    assert_eq!(Ring::new().run(10 * SECOND, link), [(host(2), slow)]);
+}
+
+#[test]
+fn two_hiccups_are_forgiven_and_a_third_is_not() {
+    let mut ring = Ring::new();
+    let found = [(); 3].map(|()| {
+        ring.run(STEP, |_, to| Some(if *to == host(2) { 200 } else { 0 }));
+        nodes(ring.run(SECOND, |_, _| Some(0)))
+    });
+    assert_eq!(found, [vec![], vec![], vec![host(2)]]);
+}
+
+#[test]
+fn a_few_slow_hosts_are_found_but_none_is_when_half_are_slow() {
+    let first =
+        |count| move |_, to: &Component| Some(if (0..count).any(|it| *to == host(2 * it)) { 40 } else { 0 });
+    assert_eq!(nodes(Ring::new().run(10 * SECOND, first(3))), [0, 2, 4].map(host));
+    assert_eq!(Ring::new().run(10 * SECOND, first(4)), []);
+}
+
+#[test]
+fn host_is_blamed_for_silent_log_servers_only_if_they_answer_others() {
+    let is_log_server = |node: &Component| matches!(node, Component::LogServer(_));
+    let cut_off = Ring::new().run(SECOND, |from, to| (from != 2 || !is_log_server(to)).then_some(0));
+    assert_eq!(cut_off, [(host(2), Verdict::CutOffFromLogServers)]);
+
+    let mut ring = Ring::new();
+    assert_eq!(ring.run(5 * SECOND, |_, to| (!is_log_server(to)).then_some(0)), []);
+    let last_to_return = |from, to: &Component| (from != 2 || !is_log_server(to)).then_some(0);
+    assert_eq!(ring.run(2 * SECOND, last_to_return), []);
+}
+
+#[test]
+fn each_relapse_lengthens_the_quarantine_up_to_a_limit() {
+    let (mut quarantine, mut now) = (Quarantine::new(5 * SECOND), some_instant());
+    let lengths = [(); 5].map(|()| {
+        quarantine.record_unwell(&host(0), now);
+        let length = (1..).find(|&seconds| quarantine.record_well(&host(0), now + seconds * SECOND)).unwrap();
+        now += length * SECOND;
+        length
+    });
+    assert_eq!(lengths, [5, 5, 15, 35, 35]);
+}
