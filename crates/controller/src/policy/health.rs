@@ -15,8 +15,10 @@ use crate::Settings;
 /// A link *complains* if its mean delay over one report interval passes this, plus a multiple of what is usual.
 const TOLERATED_DELAY: Duration = Duration::from_millis(5);
 const USUAL_FACTOR: u32 = 3;
+/// It complains twice of this many times as much. Stalls that are long and seldom would otherwise take long to count.
+const SEVERE_FACTOR: u32 = 4;
 const COMPLAINTS_KEPT_FOR: Duration = Duration::from_secs(5);
-/// One hiccup draws a complaint from each of a node's three observers, and two hiccups are forgiven.
+/// One hiccup draws a complaint from each of a node's three observers, and two small hiccups are forgiven, or one large.
 const TOLERATED_COMPLAINTS: f64 = 6.0;
 /// Each of its links may also complain this many times as often as the cluster's others do.
 const NOISE_FACTOR: f64 = 6.0;
@@ -83,9 +85,8 @@ impl Health {
             if let Some(delay) = link.end_interval(self.report_interval, now) {
                 let kind = report.subject.link_kind();
                 let usual = *usual.entry(kind).or_insert_with(|| usual_delay(self.links(), kind));
-                if is_late(delay, usual) {
-                    link.complaints.push_back((now, delay));
-                }
+                let degrees = [delay, delay / SEVERE_FACTOR].into_iter().filter(|it| is_late(*it, usual));
+                link.complaints.extend(degrees.map(|_| (now, delay)));
             }
             link
         }));

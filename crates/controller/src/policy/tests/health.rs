@@ -100,13 +100,15 @@ fn host_on_a_slow_network_is_found_and_those_that_it_accuses_are_not() {
 }
 
 #[test]
-fn two_hiccups_are_forgiven_and_a_third_is_not() {
-    let mut ring = Ring::new();
-    let found = [(); 3].map(|()| {
-        ring.run(STEP, |_, to| Some(if *to == host(2) { 200 } else { 0 }));
-        nodes(ring.run(SECOND, |_, _| Some(0)))
-    });
-    assert_eq!(found, [vec![], vec![], vec![host(2)]]);
+fn two_small_hiccups_or_one_large_are_forgiven_and_the_next_is_not() {
+    for (hiccup_ms, forgiven) in [(50, 2), (200, 1)] {
+        let mut ring = Ring::new();
+        let is_found = (0..5).map(|_| {
+            ring.run(STEP, |_, to| Some(if *to == host(2) { hiccup_ms } else { 0 }));
+            nodes(ring.run(SECOND, |_, _| Some(0))) == [host(2)]
+        });
+        assert_eq!(is_found.take_while(|is_found| !is_found).count(), forgiven);
+    }
 }
 
 #[test]
