@@ -42,6 +42,13 @@ fn load_leaves_a_host_and_a_log_server_that_stutter_together() {
 }
 
 #[test]
+fn load_leaves_two_neighbouring_machines_that_stutter_together() {
+    with_each_stutter(async |trial| {
+        stutter(trial, &[0, 1].map(|next| machine(trial, trial.victim() + next)).concat()).await;
+    });
+}
+
+#[test]
 fn load_leaves_two_machines_that_stutter_out_of_step() {
     with_each_stutter(async |trial| {
         let second = async {
