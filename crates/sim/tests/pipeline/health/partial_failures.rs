@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anabranch_sim::Chance;
 use anabranch_world::{Impairment, Node};
 
 use super::load::LARGE_BYTES;
@@ -100,5 +101,27 @@ fn load_leaves_a_host_that_alone_cannot_reach_long_term_storage() {
         trial.require(backlogs.is_empty(), || format!("these were not tiered: {backlogs:?}"));
         trial.require_no_stall(&trial.since(STORAGE_HEALS_WITHIN));
         require_whole_once_mended(trial).await;
+    });
+}
+
+/// The working set is a controller, two hosts and three log servers, which reach each other, the registry and storage.
+#[test]
+fn load_finds_the_nodes_that_still_work_when_random_links_break() {
+    at_seeds(12, async |trial| {
+        let mut rng = trial.world.rng();
+        let (mut servers, mut working) = (Vec::new(), Vec::new());
+        for (role, count) in [("registry", 1), ("files", 1), ("controller", 1), ("host", 2), ("log", 3)] {
+            let mut nodes = trial.all(role);
+            rng.shuffle(&mut nodes);
+            working.extend_from_slice(&nodes[..count]);
+            servers.extend(nodes);
+        }
+        let odds = rng.pick(&[4, 8]);
+        for (at, a) in servers.iter().enumerate() {
+            for b in servers[..at].iter().filter(|b| !(working.contains(a) && working.contains(b))) {
+                rng.one_in(odds).then(|| trial.world.cut(a, b));
+            }
+        }
+        require_healing(trial, 12 * SECOND).await;
     });
 }
