@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped};
 use anabranch_model::{Error, LogId, OwnerEpoch, Result};
@@ -51,6 +51,24 @@ struct Candidate {
     post: Post,
     /// How many times in a row it has been deposed by a controller that it never heard from.
     duels: u32,
+    slow_leaders: SlowLeaders,
+}
+
+/// Load follows the leader, and may be what makes it slow. So each that is found slow is given longer than the last.
+struct SlowLeaders {
+    spared_until: Instant,
+    pause: Duration,
+}
+
+impl SlowLeaders {
+    fn record(&mut self, verdict: Verdict, Surroundings { env, settings, .. }: &Surroundings) {
+        if verdict.still_serves() {
+            let is_relapse = env.now() < self.spared_until + self.pause + settings.settle_time;
+            self.pause =
+                if is_relapse { 2 * self.pause } else { Duration::ZERO }.max(2 * settings.settle_time);
+            self.spared_until = env.now() + self.pause;
+        }
+    }
 }
 
 /// Runs a controller. It ends only for a fault that no retry can mend, such as a log of a later release.
@@ -97,7 +115,8 @@ pub async fn run(
         .serve(move |StandbyCall::Follow(call)| {
             tasks.spawn(tell_standing(call, for_standbys.clone(), standbys.subscribe())).detach()
         });
-    let mut candidate = Candidate { around, node, term, post: Post::new(env), duels: 0 };
+    let slow_leaders = SlowLeaders { spared_until: env.now(), pause: Duration::ZERO };
+    let mut candidate = Candidate { around, node, term, post: Post::new(env), duels: 0, slow_leaders };
     tokio::select! {
         biased;
         never = server.run(listener) => match never {},
@@ -222,10 +241,12 @@ impl Candidate {
     /// Returns when the owner should be replaced, by what this controller sees or by what hosts do.
     async fn follow(&mut self, owner: &Owner) -> Option<Verdict> {
         let (around, standing) = (self.around.clone(), watch::Sender::new(Standing::Sound));
+        let slow_from = self.slow_leaders.spared_until;
         tokio::select! {
             biased;
             () = self.listen_to(owner, &standing) => None,
-            verdict = witnesses::find_fault(&around, &owner.address, standing.subscribe()) => {
+            verdict = witnesses::find_fault(&around, &owner.address, standing.subscribe(), slow_from) => {
+                self.slow_leaders.record(verdict, &around);
                 tracing::warn!("the leader at {} is sick: {verdict}", owner.address);
                 around.env.count("leader_found_sick");
                 Some(verdict)

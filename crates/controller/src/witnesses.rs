@@ -2,8 +2,10 @@
 //!
 //! The standby's own connection to the leader may be good while hosts are kept waiting, or broken while they are not.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use anabranch_model::{Address, Error, NodeName, TxnId};
 use anabranch_registry::records::HostRecord;
@@ -27,29 +29,33 @@ fn choose(hosts: impl IntoIterator<Item = HostRecord>) -> Vec<(NodeName, Address
 }
 
 /// Waits until most witnesses find that the leader should be replaced, and says why.
+///
+/// A leader that is only slow is spared before `slow_from`, and for as long as this controller is no quicker.
 pub async fn find_fault(
     around: &Surroundings,
     leader: &Address,
     standing: watch::Receiver<Standing>,
+    slow_from: Instant,
 ) -> Verdict {
-    let Surroundings { env, settings, snapshot_bytes, .. } = around;
-    let (leader, mut health) = (Component::Controller(leader.clone()), Health::new(settings));
+    let Surroundings { env, settings, snapshot_bytes, logs, .. } = around;
     let (mut records, (sender, mut reports)) =
         (pin!(host_records(around.clone())), mpsc::unbounded_channel());
-    let (mut witnesses, mut _tasks, mut isolated_since) = (Vec::new(), Vec::new(), None);
-    let follow = |(host, address): (NodeName, Address)| {
-        let sender = sender.clone();
-        env.spawn(follow_links(around.clone(), address, true, move |links| {
-            drop(sender.send((host.clone(), links)))
+    let have_probed = |controller: &Address, witnesses: &[(NodeName, Address)]| {
+        Vec::from_iter(witnesses.iter().cloned().map(|(host, address)| {
+            let sender = sender.clone();
+            let deliver = move |links| drop(sender.send((host.clone(), links)));
+            env.spawn(follow_links(around.clone(), address, Some(controller.clone()), deliver))
         }))
     };
+    let (mut witnesses, mut _leader_probes, mut own_probes) = (Vec::new(), Vec::new(), None);
+    let (mut health, mut isolated_since) = (Health::new(settings), None);
     loop {
         let (host, links) = tokio::select! {
             biased;
             Some(records) = records.next() => {
                 let chosen = choose(records);
                 if chosen != witnesses {
-                    (_tasks, witnesses) = (chosen.iter().cloned().map(follow).collect(), chosen);
+                    (_leader_probes, own_probes, witnesses) = (have_probed(leader, &chosen), None, chosen);
                 }
                 continue;
             }
@@ -57,11 +63,21 @@ pub async fn find_fault(
         };
         let now = env.now();
         health.record(Component::Host(host), &links, now);
-        let evidence = health.evidence(settings.silence_timeout(snapshot_bytes.load(Relaxed)), now);
-        if 2 * evidence.accusers(&leader) > witnesses.len()
-            && let Some(verdict) = evidence.verdict(&leader, &Default::default())
-        {
-            return verdict;
+        let evidence =
+            health.evidence(BTreeSet::new(), settings.silence_timeout(snapshot_bytes.load(Relaxed)), now);
+        let [leader, itself] = [leader, logs.address()].map(|it| Component::Controller(it.clone()));
+        let is_majority = |votes| 2 * votes > witnesses.len();
+        if is_majority(evidence.votes(&leader).against) {
+            let (since, _) = own_probes.get_or_insert_with(|| (now, have_probed(logs.address(), &witnesses)));
+            let is_quicker =
+                now > *since + 2 * settings.report_interval && is_majority(evidence.votes(&itself).in_favour);
+            if let Some(verdict) =
+                evidence.verdict(&leader).filter(|it| !it.still_serves() || (is_quicker && now >= slow_from))
+            {
+                return verdict;
+            }
+        } else {
+            own_probes = None;
         }
         // When hosts return, a leader may hear them a moment later than a standby.
         isolated_since =

@@ -18,7 +18,7 @@ const MAX_CALL_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Forwarder {
-    leader: watch::Sender<Option<Peer>>,
+    leader: Mutex<Option<Peer>>,
     /// The latest map of each stream that has just been asked about. After a scale every client asks for it at once,
     /// and one call serves them all.
     maps: Mutex<BTreeMap<StreamId, watch::Receiver<Option<Result<StreamMap>>>>>,
@@ -40,9 +40,9 @@ impl Forwarder {
                 let found = registry.get::<LogRecord>(&LogId::Controller).await?;
                 let found = found.ok_or(Error::NotLeader)?;
                 let address = found.value.owner.address;
-                if self.leader.borrow().as_ref().is_none_or(|leader| *leader.address() != address) {
+                if self.leader.lock().as_ref().is_none_or(|leader| *leader.address() != address) {
                     let leader = (address != *own_address).then(|| Peer::new(env, address, settings));
-                    let former = self.leader.send_replace(leader);
+                    let former = std::mem::replace(&mut *self.leader.lock(), leader);
                     former.iter().for_each(Peer::disconnect);
                 }
                 registry.watch_one::<LogRecord>(&LogId::Controller, found.revision).await
@@ -55,11 +55,7 @@ impl Forwarder {
     }
 
     pub fn leader(&self) -> Result<Peer> {
-        self.leader.borrow().clone().ok_or_else(|| Error::Unavailable("no controller leads yet".into()))
-    }
-
-    pub fn watch_leader(&self) -> watch::Receiver<Option<Peer>> {
-        self.leader.subscribe()
+        self.leader.lock().clone().ok_or_else(|| Error::Unavailable("no controller leads yet".into()))
     }
 
     pub async fn forward(self: &Arc<Self>, env: &Env, call: Unparsed) {

@@ -77,7 +77,7 @@ impl Probes {
                         Err(_) => sample.fail(),
                     }
                 }
-                env.sleep(SAMPLE_INTERVAL).await;
+                links.pause().await;
             }
         }
     }
@@ -98,7 +98,9 @@ impl Probes {
 impl Host {
     pub async fn report_links(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Observe>) {
         let Probes { env, links, .. } = &self.probes;
-        let _leader_probe = request.probe_leader.then(|| env.spawn(self.clone().probe_leader()));
+        // Several streams for one controller share a link, and so cost no more probes than one.
+        let _probe =
+            request.controller.map(|it| env.spawn(self.probes.probe(Component::Controller(it.clone()), it)));
         while responder.ready().await {
             if let Err(error) = responder.push(&links.report(), &[]) {
                 return responder.fail(&error);
@@ -106,17 +108,6 @@ impl Host {
             let pause = SAMPLE_INTERVAL / 2;
             env.sleep(pause).await;
             env.timeout(request.interval.saturating_sub(pause), links.overdue()).await;
-        }
-    }
-
-    /// Several of these share one link, and so cost no more probes than one.
-    async fn probe_leader(self: Arc<Self>) {
-        let mut leaders = self.forwarder.watch_leader();
-        loop {
-            let leader = leaders.borrow_and_update().as_ref().map(|leader| leader.address().clone());
-            let _probe =
-                leader.map(|it| self.env.spawn(self.probes.probe(Component::Controller(it.clone()), it)));
-            leaders.changed().await.expect("the host keeps its forwarder");
         }
     }
 }

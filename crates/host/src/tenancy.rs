@@ -31,7 +31,8 @@ pub(crate) struct Tenancies {
     routes: FxHashMap<ContainerId, Address>,
     own: BTreeMap<ContainerId, Tenancy>,
     successors: BTreeMap<ContainerId, Successor>,
-    log_probes: Option<Task<Infallible>>,
+    /// With whether they were started for a sick host.
+    log_probes: Option<(bool, Task<Infallible>)>,
 }
 
 struct Tenancy {
@@ -119,8 +120,12 @@ impl Host {
         self.surroundings.cache_bytes.store(self.settings.cache_bytes(own.len() as u64), Relaxed);
         self.logs.avoid(assign.sick_log_servers.clone());
         self.probes.follow_ring(&self.name, &assign.hosts);
-        tenancies.log_probes = (is_sick || !assign.sick_log_servers.is_empty())
-            .then(|| self.env.spawn(self.logs.clone().probe_idle_links(is_sick)));
+        let is_wanted = is_sick || !assign.sick_log_servers.is_empty();
+        tenancies.log_probes.take_if(|(was_sick, _)| !is_wanted || *was_sick != is_sick);
+        if is_wanted && tenancies.log_probes.is_none() {
+            tenancies.log_probes =
+                Some((is_sick, self.env.spawn(self.logs.clone().probe_idle_links(is_sick))));
+        }
         for (id, epoch) in own {
             let successor = tenancies.successors.remove(&id);
             tenancies.own.entry(id).or_insert_with(|| Tenancy {

@@ -8,7 +8,6 @@ use anabranch_model::{LogId, NodeName};
 use anabranch_registry::records::{LogServerRecord, Member};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Holdings, Survey};
-use anabranch_wire::links::SAMPLE_INTERVAL;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -103,7 +102,7 @@ impl LogClient {
         loop {
             let idle = self.preferred_servers().into_iter().filter(|it| is_sick || self.is_avoided(&it.name));
             join_all(idle.map(probe)).await;
-            self.env.sleep(SAMPLE_INTERVAL).await;
+            self.links.pause().await;
         }
     }
 }

@@ -6,7 +6,7 @@
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("the protocol", 12, 0x9338eb3751eeb5a7);
+pub const PROTOCOL: Format = Format::new("the protocol", 13, 0xfe10e1f28d805230);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
 pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 7, 0x586003cbbb2057db);

@@ -14,8 +14,10 @@ use tokio::sync::Notify;
 use crate::calls::health::{Component, LinkReport, PROBE_PADDING, Probe, ProbeReply};
 use crate::rpc::Inbound;
 
-/// The pause between two timed calls on a link. It is the grain of failure detection, and sets its cost.
-pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// The least pause between two timed calls on a link. It is the grain of failure detection, and sets its cost.
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// The runtime rounds each deadline up by as much.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// A link that has not been used for this long says nothing about the present.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
 
@@ -68,6 +70,17 @@ impl Links {
                 Sample { links: self.clone(), subject: subject.clone(), sent: now }
             })
         })
+    }
+
+    /// Waits until a probe is due again. The pause varies, or probes could keep in step with a stutter and always miss it.
+    pub async fn pause(&self) {
+        let env = &self.0.env;
+        let due = env.now() + SAMPLE_INTERVAL.mul_f64(1.0 + env.random_fraction() / 2.0);
+        env.sleep_until(due).await;
+        self.with_link(&Component::Timers, |link, now| {
+            link.samples += 1;
+            link.waited += now.saturating_duration_since(due + TIMER_RESOLUTION);
+        });
     }
 
     /// Records only whether a call was answered.

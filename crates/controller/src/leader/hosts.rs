@@ -11,13 +11,16 @@ use futures::future::select_ok;
 
 use super::monitor::{Monitor, find_hosts};
 use super::{Event, Events, Leader, Surroundings};
-use crate::policy::{Health, Meter, Quarantine, Roster, Spread};
+use crate::policy::{Flights, Health, Meter, Quarantine, Roster, Spread};
 use crate::state::{PlacementChange, Record, State};
 
 pub struct Hosts {
     pub roster: Roster,
     pub health: Health,
+    /// When its evidence was last gone through.
+    pub judged: Instant,
     pub quarantine: Quarantine,
+    pub flights: Flights,
     pub meter: Meter,
     pub spread: Spread,
     monitors: BTreeMap<NodeName, Task>,
@@ -33,7 +36,9 @@ impl Hosts {
         state.placement.sick.keys().for_each(|node| quarantine.record_unwell(node, around.env.now()));
         Self {
             health: Health::new(&around.settings),
+            judged: around.env.now(),
             quarantine,
+            flights: Flights::new(2 * around.settings.settle_time),
             roster: Roster::new(&around.settings, around.machine.clone(), around.env.now()),
             spread: Spread::measure(&state.streams, &meter),
             meter,

@@ -42,11 +42,11 @@ pub async fn find_hosts(around: Surroundings, events: Events) {
 pub async fn follow_links(
     around: Surroundings,
     host: Address,
-    probe_leader: bool,
+    controller: Option<Address>,
     deliver: impl Fn(Vec<LinkReport>),
 ) {
     let Surroundings { env, peers, settings, .. } = &around;
-    let request = Observe { interval: settings.tick, probe_leader };
+    let request = Observe { interval: settings.tick, controller };
     loop {
         let mut reports = peers.get(&host).subscribe(&request, REPORT_WINDOW_BYTES);
         while let Some(Ok((links, _))) = reports.next().await {
@@ -72,7 +72,7 @@ impl Monitor {
         let _links = self.around.env.spawn(follow_links(
             self.around.clone(),
             self.peer.address().clone(),
-            false,
+            None,
             deliver,
         ));
         let mut backoff = Backoff::new(self.around.settings.tick / 10, self.around.settings.patience / 4);

@@ -2,17 +2,21 @@
 //!
 //! A verdict is logged with the placement, so it outlasts its leader, and hosts hear of it with their containers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anabranch_wire::calls::health::{Component, LinkReport, Verdict};
 
-use super::Leader;
-use crate::policy::most_slow_nodes;
+use super::{Leader, Surroundings};
+use crate::policy::{SUSPICIONS_PER_TIMEOUT, most_slow_nodes};
 use crate::state::{Placement, PlacementChange, Record};
 
 impl Leader {
+    /// A link that is overdue cannot wait for the next tick, but all the links are gone through only once in a time slice.
     pub(super) fn record_links(&mut self, observer: Component, links: &[LinkReport]) {
-        if self.hosts.health.record(observer, links, self.now) {
+        let overdue = self.hosts.health.record(observer, links, self.now);
+        if overdue >= self.around.settings.silence_timeout(0) / SUSPICIONS_PER_TIMEOUT
+            && self.now >= self.hosts.judged + self.around.settings.time_slice
+        {
             self.judge_health();
             self.place_containers();
         }
@@ -20,47 +24,53 @@ impl Leader {
 
     pub(super) fn judge_health(&mut self) {
         let (placement, hosts, now) = (&self.journal.state().placement, &mut self.hosts, self.now);
-        let itself = Component::Controller(self.around.logs.address().clone());
-        hosts.health.record(itself, &self.around.logs.links().report(), now);
-        let timeout = self.around.settings.silence_timeout(hosts.roster.largest_snapshot_bytes());
-        let evidence = hosts.health.evidence(timeout, now);
-        let (accused, mut verdicts) = (evidence.accused(), placement.sick.clone());
-        let max_hosts = self.around.settings.max_sick_hosts;
-        let is_cautious = !hosts.roster.caution.grace(now).is_zero();
+        let Surroundings { settings, logs, .. } = &self.around;
+        hosts.judged = now;
+        hosts.health.record(Component::Controller(logs.address().clone()), &logs.links().report(), now);
+        let timeout = settings.silence_timeout(hosts.roster.largest_snapshot_bytes());
+        let mut evidence = hosts.health.evidence(placement.sick.keys().cloned().collect(), timeout, now);
 
-        let mut sick = BTreeSet::from_iter(verdicts.keys().cloned());
-        verdicts.retain(|node, _| {
-            let is_down = matches!(node, Component::Host(host) if placement.is_down(host));
-            let is_unwell = is_down || !evidence.is_prompt(node, &sick);
-            if is_unwell {
+        let (mut verdicts, mut changes) = (placement.sick.clone(), Vec::new());
+        for (node, standing) in &placement.sick {
+            let (verdict, votes) = (evidence.verdict(node), evidence.votes(node));
+            if verdict.is_some() || matches!(node, Component::Host(host) if placement.is_down(host)) {
                 hosts.quarantine.record_unwell(node, now);
+                // A slow host that then freezes must not be waited for.
+                changes.extend(
+                    verdict
+                        .filter(|it| standing.still_serves() && !it.still_serves())
+                        .map(|it| (node.clone(), Some(it))),
+                );
+            } else if votes.are_in_favour() && hosts.quarantine.record_well(node, now) {
+                changes.push((node.clone(), None));
             }
-            is_unwell || !hosts.quarantine.record_well(node, now)
-        });
-        for node in accused.iter().filter(|node| !is_cautious && !placement.sick.contains_key(node)) {
-            let verdict = evidence
-                .verdict(node, &sick)
-                .filter(|it| may_be_sick(node, *it, placement, &verdicts, max_hosts));
-            if let Some(verdict) = verdict {
-                sick.insert(node.clone());
+        }
+
+        let accused = if hosts.roster.caution.grace(now).is_zero() { evidence.accused() } else { Vec::new() };
+        hosts.roster.suspects =
+            accused.iter().copied().filter(|it| evidence.is_suspect(it)).cloned().collect();
+        let is_doubted = |node: &&Component| !evidence.votes(node).are_in_favour();
+        hosts.roster.doubted = accused.iter().copied().filter(is_doubted).cloned().collect();
+        for node in accused.into_iter().filter(|node| !placement.sick.contains_key(node)) {
+            let is_allowed =
+                |it: &Verdict| may_be_sick(node, *it, placement, &verdicts, settings.max_sick_hosts);
+            let is_to_blame = |verdict: &Verdict| match (verdict, node) {
+                (Verdict::Slow { .. }, Component::Host(host)) => {
+                    hosts.flights.blames_host(host, &placement.served_by(host), now)
+                }
+                _ => true,
+            };
+            if let Some(verdict) = evidence.verdict(node).filter(is_allowed).filter(is_to_blame) {
+                evidence.convict(node.clone());
                 verdicts.insert(node.clone(), verdict);
                 hosts.quarantine.record_unwell(node, now);
+                changes.push((node.clone(), Some(verdict)));
             }
         }
-        // A slow host that then freezes must not be waited for.
-        for (node, verdict) in verdicts.iter_mut().filter(|(_, verdict)| verdict.still_serves()) {
-            *verdict = evidence.verdict(node, &sick).filter(|it| !it.still_serves()).unwrap_or(*verdict);
-        }
-        let suspects = accused.into_iter().filter(|node| !is_cautious && evidence.is_suspect(node));
-        hosts.roster.suspects = suspects.collect();
-
-        let changed = sick.into_iter().filter(|node| verdicts.get(node) != placement.sick.get(node));
-        for node in Vec::from_iter(changed) {
-            self.log_verdict(verdicts.get(&node).copied(), node);
-        }
+        changes.into_iter().for_each(|(node, verdict)| self.log_verdict(node, verdict));
     }
 
-    fn log_verdict(&mut self, verdict: Option<Verdict>, node: Component) {
+    fn log_verdict(&mut self, node: Component, verdict: Option<Verdict>) {
         match verdict {
             Some(verdict) => tracing::warn!("{node} is sick: {verdict}"),
             None => tracing::info!("{node} is well again"),

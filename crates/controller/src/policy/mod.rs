@@ -2,7 +2,9 @@
 
 mod autoscale;
 mod caution;
+mod evidence;
 mod fair_queue;
+mod flights;
 mod health;
 mod hot_hosts;
 mod meter;
@@ -15,8 +17,10 @@ mod tests;
 mod timers;
 
 pub use autoscale::{Autoscaler, Sample};
+pub use evidence::{SUSPICIONS_PER_TIMEOUT, most_slow_nodes};
 pub use fair_queue::FairQueue;
-pub use health::{Health, most_slow_nodes};
+pub use flights::Flights;
+pub use health::Health;
 pub use hot_hosts::{HotHosts, Sampled};
 pub use meter::Meter;
 pub use pace::Pace;

@@ -30,6 +30,8 @@ pub struct Roster {
     pub caution: Caution,
     /// The nodes that may soon be found silent.
     pub suspects: BTreeSet<Component>,
+    /// Those, and the others that most observers have something against. They are given containers last.
+    pub doubted: BTreeSet<Component>,
     settings: Settings,
     own_machine: Machine,
     began: Instant,
@@ -104,10 +106,11 @@ impl Contact {
 
 impl Roster {
     pub fn new(settings: &Settings, own_machine: Machine, now: Instant) -> Self {
-        let (caution, suspects, contacts, unserved) = Default::default();
+        let (caution, suspects, doubted, contacts, unserved) = Default::default();
         Self {
             caution,
             suspects,
+            doubted,
             settings: settings.clone(),
             own_machine,
             began: now,
@@ -455,7 +458,7 @@ impl Roster {
             (
                 self.contacts[*host].missed.get(&container),
                 placement.verdict_on(host).is_some(),
-                self.suspects.contains(&Component::Host((*host).clone())),
+                self.doubted.contains(&Component::Host((*host).clone())),
                 placement.draining.contains(*host),
                 Some(*host) != seat.successor.as_ref(),
                 **host != seat.home,

@@ -79,6 +79,10 @@ impl Placement {
         self.seats.values().filter(|seat| seat.home == *host).count()
     }
 
+    pub fn served_by(&self, host: &NodeName) -> Vec<ContainerId> {
+        self.seats.iter().filter(|(_, seat)| seat.host == *host).map(|(&container, _)| container).collect()
+    }
+
     pub fn is_down(&self, host: &NodeName) -> bool {
         self.down_since.contains_key(host)
     }

@@ -30,8 +30,8 @@ pub struct ProbeReply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Observe {
     pub interval: Duration,
-    /// Has the host probe the controller that leads, too, for as long as the stream lasts.
-    pub probe_leader: bool,
+    /// Has the host probe this controller too, for as long as the stream lasts.
+    pub controller: Option<Address>,
 }
 
 /// One end of a link.
@@ -41,6 +41,8 @@ pub enum Component {
     LogServer(NodeName),
     Controller(Address),
     Storage,
+    /// The observer's own timers. Their lateness shows its pauses, which its calls miss if others pause in step with it.
+    Timers,
 }
 
 /// Links of one kind carry the same calls, so their delays can be compared.
@@ -49,6 +51,7 @@ pub enum LinkKind {
     Probes,
     Appends,
     Storage,
+    Timers,
 }
 
 impl Component {
@@ -58,6 +61,7 @@ impl Component {
             Self::Host(_) | Self::Controller(_) => LinkKind::Probes,
             Self::LogServer(_) => LinkKind::Appends,
             Self::Storage => LinkKind::Storage,
+            Self::Timers => LinkKind::Timers,
         }
     }
 }
@@ -69,6 +73,7 @@ impl fmt::Display for Component {
             Self::LogServer(name) => write!(f, "log server {name}"),
             Self::Controller(address) => write!(f, "the controller at {address}"),
             Self::Storage => f.write_str("long-term storage"),
+            Self::Timers => f.write_str("its own timers"),
         }
     }
 }

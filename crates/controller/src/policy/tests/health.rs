@@ -54,10 +54,13 @@ impl Ring {
                     Vec::from_iter(subjects.map(|it| self.step(observer, delay_ms(observer, &it), it)));
                 self.health.record(host(observer), &reports, self.now);
             }
-            let evidence = self.health.evidence(Settings::default().silence_timeout(0), self.now);
+            let sick = BTreeSet::from_iter(verdicts.keys().cloned());
+            let mut evidence = self.health.evidence(sick, Settings::default().silence_timeout(0), self.now);
             for node in evidence.accused() {
-                let sick = BTreeSet::from_iter(verdicts.keys().cloned());
-                verdicts.extend(evidence.verdict(&node, &sick).map(|verdict| (node, verdict)));
+                if let Some(verdict) = evidence.verdict(node) {
+                    evidence.convict(node.clone());
+                    verdicts.insert(node.clone(), verdict);
+                }
             }
         }
         verdicts.into_iter().collect()

@@ -182,7 +182,8 @@ fn host_that_is_back_first_after_a_cut_is_no_witness_against_the_rest() {
 #[test]
 fn suspects_container_is_preloaded_and_then_goes_to_that_host_without_waiting_for_it() {
     let mut hosts = Hosts::new();
-    hosts.roster.suspects = ["a", "b"].map(|host| Component::Host(name(host))).into();
+    hosts.roster.suspects = [Component::Host(name("a"))].into();
+    hosts.roster.doubted = ["a", "b"].map(|host| Component::Host(name(host))).into();
     assert_eq!((hosts.after(0), hosts.successor()), (vec![], Some(name("c"))));
     hosts.roster.suspects.clear();
     hosts.find_sick("a", Verdict::Silent);

@@ -3,6 +3,7 @@
 //! Every test runs the same load at several seeds, judges by what the clients saw, and ends by checking every promise.
 //! `SEED=3` runs one seed alone, for `WORLD_LOG`.
 
+mod damping;
 mod false_alarms;
 mod load;
 mod moves;

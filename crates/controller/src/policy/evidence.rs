@@ -1,0 +1,265 @@
+//! Which nodes are sick, judged from all the links at one moment.
+//!
+//! One bad link accuses both of its ends, so a verdict needs most of a node's links, and needs the cluster's other
+//! links to be good. That is why nothing is concluded when all are slow. A verdict then explains the node's bad
+//! links, which stop counting against their other ends.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anabranch_wire::calls::health::{Component, LinkKind, Verdict};
+
+use super::health::{Link, is_late};
+
+/// For each observer, since a hiccup draws a complaint from each. Two small ones are forgiven, or one large.
+const TOLERATED_COMPLAINTS: usize = 2;
+/// With fewer, chance alone would too often reach what is tolerated.
+const LEAST_OBSERVERS_COUNTED: usize = 3;
+/// Each of a node's links may also complain this many times as often as the cluster's others do.
+const NOISE_FACTOR: f64 = 6.0;
+/// Where links commonly have more complaints than this, a short silence means little.
+const CALM_COMPLAINTS: f64 = 1.0;
+/// A node is suspected after this share of the timeout, which leaves its successor time to prepare.
+pub const SUSPICIONS_PER_TIMEOUT: u32 = 3;
+/// Object stores now and then take a second over one request.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The links whose subjects can be found slow.
+const TIMED: [LinkKind; 2] = [LinkKind::Probes, LinkKind::Appends];
+
+/// How many hosts, and how many log servers, can be told apart as slow among so many hosts. If more are, the trouble
+/// is the cluster's.
+pub fn most_slow_nodes(hosts: usize) -> usize {
+    hosts.max(1).ilog2() as usize
+}
+
+/// A link, with its observer.
+#[derive(Clone, Copy)]
+pub(super) struct Edge<'a> {
+    pub observer: &'a Component,
+    pub reported: Instant,
+    pub link: &'a Link,
+}
+
+impl<'a> Edge<'a> {
+    fn subject(&self) -> &'a Component {
+        &self.link.report.subject
+    }
+
+    fn kind(&self) -> LinkKind {
+        self.subject().link_kind()
+    }
+
+    fn complaints(&self) -> f64 {
+        self.link.complaints.len() as f64
+    }
+
+    fn ago(&self, age: Option<Duration>) -> Option<Instant> {
+        self.reported.checked_sub(age?)
+    }
+}
+
+pub struct Evidence<'a> {
+    /// By subject, and by observer.
+    inbound: BTreeMap<&'a Component, Vec<Edge<'a>>>,
+    outbound: BTreeMap<&'a Component, Vec<Edge<'a>>>,
+    backgrounds: BTreeMap<LinkKind, Background>,
+    sick: BTreeSet<Component>,
+    silence_timeout: Duration,
+}
+
+/// How the cluster is doing apart from its few worst nodes, on a link's average.
+#[derive(Clone, Copy, Default)]
+struct Background {
+    complaints: f64,
+    delay: Duration,
+}
+
+impl<'a> Evidence<'a> {
+    pub(super) fn new(edges: &[Edge<'a>], sick: BTreeSet<Component>, silence_timeout: Duration) -> Self {
+        let (inbound, outbound, backgrounds) = Default::default();
+        let mut evidence = Self { inbound, outbound, backgrounds, sick, silence_timeout };
+        for &edge in edges {
+            evidence.inbound.entry(edge.subject()).or_default().push(edge);
+            evidence.outbound.entry(edge.observer).or_default().push(edge);
+        }
+        let worst = evidence.worst_nodes();
+        let counts = |node| !worst.contains(node) && !evidence.sick.contains(node);
+        let is_timed = |edge: &&Edge<'_>| edge.link.delay.is_some();
+        let rest = Vec::from_iter(
+            edges.iter().filter(is_timed).filter(|it| counts(it.observer) && counts(it.subject())),
+        );
+        let of_kind = |kind| rest.iter().filter(move |edge| edge.kind() == kind);
+        let delay = |kind| mean(of_kind(kind).filter_map(|it| it.link.delay).map(|it| it.as_secs_f64()));
+        // A small cluster has too few links of one kind to go by, and in a large one the others would dilute them.
+        let least_complaints = mean(TIMED.into_iter().flat_map(of_kind).map(|it| it.complaints()));
+        let background = |kind| {
+            let complaints = mean(of_kind(kind).map(|it| it.complaints())).max(least_complaints);
+            (
+                kind,
+                Background {
+                    complaints,
+                    delay: Duration::from_secs_f64(delay(kind).max(delay(LinkKind::Timers))),
+                },
+            )
+        };
+        evidence.backgrounds = TIMED.map(background).into();
+        evidence
+    }
+
+    /// Of each kind, as many as could be slow at once.
+    fn worst_nodes(&self) -> BTreeSet<&'a Component> {
+        let limit =
+            most_slow_nodes(self.inbound.keys().filter(|it| matches!(it, Component::Host(_))).count());
+        let of_kind = |kind| {
+            let nodes =
+                self.inbound.iter().filter(|(it, _)| it.link_kind() == kind && !self.sick.contains(it));
+            let mut drawn = Vec::from_iter(nodes.map(|(&node, edges)| {
+                (Reverse(edges.iter().map(|edge| edge.link.complaints.len()).sum::<usize>()), node)
+            }));
+            drawn.sort_unstable();
+            drawn.into_iter().take(limit).map(|(_, node)| node)
+        };
+        TIMED.into_iter().flat_map(of_kind).collect()
+    }
+
+    /// From now on its links count only against itself.
+    pub fn convict(&mut self, node: Component) {
+        self.sick.insert(node);
+    }
+
+    fn inbound(&self, node: &Component) -> Vec<Edge<'a>> {
+        self.inbound
+            .get(node)
+            .into_iter()
+            .flatten()
+            .copied()
+            .filter(|it| !self.sick.contains(it.observer))
+            .collect()
+    }
+
+    fn outbound(&self, node: &Component, kind: LinkKind) -> Vec<Edge<'a>> {
+        let edges = self.outbound.get(node).into_iter().flatten().copied();
+        edges.filter(|it| it.kind() == kind && !self.sick.contains(it.subject())).collect()
+    }
+
+    fn background(&self, node: &Component) -> Background {
+        self.backgrounds.get(&node.link_kind()).copied().unwrap_or_default()
+    }
+
+    fn suspicion_timeout(&self) -> Duration {
+        self.silence_timeout / SUSPICIONS_PER_TIMEOUT
+    }
+
+    /// The nodes with anything against them, the most accused first.
+    pub fn accused(&self) -> Vec<&'a Component> {
+        let mut counts = BTreeMap::<_, (usize, usize)>::new();
+        for edge @ Edge { link, .. } in self.inbound.values().flatten() {
+            let is_waiting = link.report.unanswered_age > Some(self.suspicion_timeout());
+            if is_waiting || !link.complaints.is_empty() {
+                for node in [edge.observer, edge.subject()] {
+                    let (waits, complaints) = counts.entry(node).or_default();
+                    *waits += usize::from(is_waiting);
+                    *complaints += link.complaints.len();
+                }
+            }
+        }
+        let mut accused = Vec::from_iter(counts);
+        accused.sort_by_key(|&(_, counts)| Reverse(counts));
+        accused.into_iter().map(|(node, _)| node).collect()
+    }
+
+    pub fn verdict(&self, node: &Component) -> Option<Verdict> {
+        let is_cut_off =
+            |kind, timeout| most(&self.outbound(node, kind), 1, |edge| self.waits_alone(edge, timeout));
+        if self.is_silent(node) {
+            Some(Verdict::Silent)
+        } else if is_cut_off(LinkKind::Appends, 2 * self.silence_timeout) {
+            Some(Verdict::CutOffFromLogServers)
+        } else if is_cut_off(LinkKind::Storage, STORAGE_TIMEOUT) {
+            Some(Verdict::CutOffFromStorage)
+        } else {
+            self.slowness(node)
+        }
+    }
+
+    /// A few connections can stall by chance, so this takes twice as long unless nothing at all is heard from the node.
+    fn is_silent(&self, node: &Component) -> bool {
+        let inbound = self.inbound(node);
+        let is_unheard = !self.outbound.contains_key(node)
+            && inbound.iter().all(|it| it.link.overdue >= self.suspicion_timeout());
+        let timeout = if is_unheard { self.silence_timeout } else { 2 * self.silence_timeout };
+        self.background(node).complaints < CALM_COMPLAINTS
+            && most(&inbound, 2, |edge| edge.link.overdue >= timeout)
+    }
+
+    /// Whether a link has waited for `timeout`, while its subject went on answering most of its other observers.
+    ///
+    /// One that has lately been stalled itself is no witness, since after an outage they come back one by one.
+    fn waits_alone(&self, edge: &Edge<'_>, timeout: Duration) -> bool {
+        let Some(since) = edge.ago(edge.link.report.unanswered_age.filter(|age| *age >= timeout)) else {
+            return false;
+        };
+        let mut witnesses = self.inbound(edge.subject());
+        witnesses.retain(|it| it.observer != edge.observer);
+        most(&witnesses, 1, |it| {
+            it.link.stalled.is_none() && it.ago(it.link.report.answered_age) >= Some(since + timeout / 2)
+        })
+    }
+
+    /// A host's own probes count too, since a bad network delays both. Its appends do not: they grow with its load.
+    fn slowness(&self, node: &Component) -> Option<Verdict> {
+        let (inbound, background) = (self.inbound(node), self.background(node));
+        let edges = [inbound.clone(), self.outbound(node, LinkKind::Probes)].concat();
+        let mut delays =
+            Vec::from_iter(edges.iter().flat_map(|it| &it.link.complaints).map(|&(_, delay)| delay));
+        delays.sort_unstable();
+        let (delay, usual) = (*delays.get(delays.len() / 2)?, background.delay);
+        let hiccups = TOLERATED_COMPLAINTS * inbound.len().max(LEAST_OBSERVERS_COUNTED);
+        let tolerated = hiccups as f64 + NOISE_FACTOR * background.complaints * edges.len() as f64;
+        let is_slow = delays.len() as f64 > tolerated
+            && is_late(delay, usual)
+            && most(&inbound, 2, |it| self.accuses(it));
+        is_slow.then_some(Verdict::Slow { delay, usual })
+    }
+
+    /// Whether a link is doing plainly worse than the background, though perhaps not badly enough for a verdict.
+    fn accuses(&self, edge: &Edge<'_>) -> bool {
+        edge.complaints() > NOISE_FACTOR / 2.0 * self.background(edge.subject()).complaints
+            || edge.link.overdue >= self.suspicion_timeout()
+    }
+
+    /// How many of its observers find it no worse than other nodes, and how many do not.
+    pub fn votes(&self, node: &Component) -> Votes {
+        let inbound = self.inbound(node);
+        let against = inbound.iter().filter(|edge| self.accuses(edge)).count();
+        Votes { in_favour: inbound.len() - against, against }
+    }
+
+    /// Whether it is on its way to being found silent, so that a successor should prepare.
+    pub fn is_suspect(&self, node: &Component) -> bool {
+        most(&self.inbound(node), 2, |edge| edge.link.overdue >= self.suspicion_timeout())
+    }
+}
+
+pub struct Votes {
+    pub in_favour: usize,
+    pub against: usize,
+}
+
+impl Votes {
+    pub fn are_in_favour(&self) -> bool {
+        self.in_favour >= self.against
+    }
+}
+
+/// Whether more than half of `edges` pass `test`, and at least `least` do.
+fn most<'a>(edges: &[Edge<'a>], least: usize, test: impl Fn(&Edge<'a>) -> bool) -> bool {
+    let passed = edges.iter().filter(|edge| test(edge)).count();
+    passed >= least && 2 * passed > edges.len()
+}
+
+fn mean(values: impl Iterator<Item = f64>) -> f64 {
+    let (count, sum) = values.fold((0, 0.0), |(count, sum), value| (count + 1, sum + value));
+    sum / f64::from(count.max(1))
+}
