@@ -70,7 +70,7 @@ impl Host {
     /// The owner of a container that is not served here, unless the request has been relayed once already.
     pub fn owner(&self, container: ContainerId, relayed: bool) -> Result<Peer> {
         let address = self.route(container).filter(|_| !relayed).ok_or(Error::NotOwner(container))?;
-        Ok(self.relay.bulk.get(&address))
+        self.unless_silent(address).map(|address| self.relay.bulk.get(&address))
     }
 
     pub fn relay_append(self: &Arc<Self>, pending: Pending) {
@@ -155,11 +155,15 @@ impl Host {
 
     fn peer_for(&self, Way { container, is_direct }: Way) -> Result<Peer> {
         let address = self.route(container).ok_or(Error::NotOwner(container))?;
+        Ok(if is_direct { &self.relay.prompt } else { &self.relay.bulk }.get(&self.unless_silent(address)?))
+    }
+
+    fn unless_silent(&self, address: Address) -> Result<Address> {
         if self.relay.silent.lock().contains(&address) {
             self.env.count("relay_refused_for_silent_owner");
             return Err(Error::Unreachable { address, reason: "it is still silent".into() });
         }
-        Ok(if is_direct { &self.relay.prompt } else { &self.relay.bulk }.get(&address))
+        Ok(address)
     }
 
     fn note_relay_failure(self: &Arc<Self>, peer: Peer, error: &Error, sent: Instant) {

@@ -105,6 +105,11 @@ impl Hosts {
         if is_lost {
             state.on_connection_lost(&route.peer, sent, &self.env);
         } else if !route.direct && state.routing.is_gateway(host) {
+            if let Error::Unreachable { address, .. } | Error::ConnectionLost { address, .. } = error
+                && route.container.is_some()
+            {
+                state.health.on_relay_failed(address, self.env.now());
+            }
             self.on_gateway_error(&mut state, route, sent);
         }
         drop(state);

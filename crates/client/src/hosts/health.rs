@@ -34,6 +34,8 @@ struct HostHealth {
     datagrams: Breaker,
     /// Writes in a row that were lost, each sent after the last loss was noticed, and when that was.
     losses: (u32, Option<Instant>),
+    /// The gateway has failed to reach it, so until then it gets a connection of its own.
+    direct_until: Option<Instant>,
     is_pinged: bool,
     next_ping: Option<Instant>,
     /// How many fresh connections have been tried against one that is slow, and when it was last found slow.
@@ -153,6 +155,16 @@ impl Health {
 
     pub fn on_connection_answered(&mut self, host: &Address) {
         self.host(host).connection = Breaker::default();
+    }
+
+    pub fn on_relay_failed(&mut self, owner: &Address, now: Instant) {
+        self.host(owner).direct_until = Some(now + TROUBLE_MEMORY);
+    }
+
+    /// `Some(false)` once, when the gateway should be tried again.
+    pub fn needs_direct_connection(&mut self, owner: &Address, now: Instant) -> Option<bool> {
+        let until = &mut self.hosts.get_mut(owner)?.direct_until;
+        until.map(|_| until.take_if(|until| now >= *until).is_none())
     }
 
     /// Returns whether a ping is due, in which case [`Health::end_ping`] must follow, and when the next may be.

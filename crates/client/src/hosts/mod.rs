@@ -267,7 +267,14 @@ impl Hosts {
         let known = state.routing.version();
         let owner = container.and_then(|id| state.routing.owner(id)).cloned();
         let is_unknown = container.is_some() && owner.is_none();
-        let owner = owner.filter(|_| heavy).filter(|owner| {
+        let is_direct = |owner: &Address| {
+            let is_needed = state.health.needs_direct_connection(owner, now);
+            if is_needed == Some(false) && !heavy && !state.routing.is_gateway(owner) {
+                state.peers.remove(owner);
+            }
+            heavy || is_needed == Some(true)
+        };
+        let owner = owner.filter(is_direct).filter(|owner| {
             let circuit = state.health.connection(owner, now);
             if circuit == Circuit::HalfOpen {
                 self.check_routes(self.peer(owner), known);
