@@ -6,10 +6,10 @@
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("the protocol", 13, 0xfe10e1f28d805230);
+pub const PROTOCOL: Format = Format::new("the protocol", 14, 0xedb71a8709c1ef72);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
-pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 7, 0x586003cbbb2057db);
+pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 8, 0x7b20e9a1470a1765);
 pub const CONTAINER_LOG: Format = Format::new("a container's log", 3, 0x795d0c7f7f7239e3);
 /// Their names, blocks, events and index pages.
 pub const OBJECTS: Format = Format::new("long-term objects", 2, 0xde2b79dd0bc56b8b);

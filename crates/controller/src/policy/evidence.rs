@@ -85,12 +85,12 @@ impl<'a> Evidence<'a> {
         }
         let worst = evidence.worst_nodes();
         let counts = |node| !worst.contains(node) && !evidence.sick.contains(node);
-        let is_timed = |edge: &&Edge<'_>| edge.link.delay.is_some();
+        let is_timed = |edge: &&Edge<'_>| !edge.link.delays.is_empty();
         let rest = Vec::from_iter(
             edges.iter().filter(is_timed).filter(|it| counts(it.observer) && counts(it.subject())),
         );
         let of_kind = |kind| rest.iter().filter(move |edge| edge.kind() == kind);
-        let delay = |kind| mean(of_kind(kind).filter_map(|it| it.link.delay).map(|it| it.as_secs_f64()));
+        let delay = |kind| mean(of_kind(kind).flat_map(|it| &it.link.delays).map(|(_, it)| it.as_secs_f64()));
         // A small cluster has too few links of one kind to go by, and in a large one the others would dilute them.
         let least_complaints = mean(TIMED.into_iter().flat_map(of_kind).map(|it| it.complaints()));
         let background = |kind| {

@@ -31,8 +31,8 @@ pub(super) struct Link {
     pub report: LinkReport,
     /// See [`LinkReport::overdue`].
     pub overdue: Duration,
-    /// The mean over the last interval that had samples.
-    pub delay: Option<Duration>,
+    /// The mean of each recent interval that had samples, and of those that it complained of.
+    pub delays: VecDeque<(Instant, Duration)>,
     pub complaints: VecDeque<(Instant, Duration)>,
     /// When it last had a call unanswered for a whole interval, if that was lately.
     pub stalled: Option<Instant>,
@@ -61,6 +61,7 @@ impl Health {
             (link.report, link.overdue) = (report.clone(), report.overdue(reports));
             let is_stalled = report.unanswered_age >= Some(self.report_interval);
             link.stalled = is_stalled.then_some(now).or(link.stalled.filter(|&at| is_recent(at)));
+            link.delays.retain(|&(at, _)| is_recent(at));
             link.complaints.retain(|&(at, _)| is_recent(at));
             if let Some(delay) =
                 link.end_interval(self.report_interval, now).filter(|it| *it > TOLERATED_DELAY)
@@ -82,7 +83,9 @@ impl Health {
     fn usual_delay(&self, kind: LinkKind) -> Duration {
         let links = self.observers.values().flat_map(|observer| &observer.links);
         let mut delays = Vec::from_iter(
-            links.filter(|it| it.report.subject.link_kind() == kind).filter_map(|it| it.delay),
+            links
+                .filter(|it| it.report.subject.link_kind() == kind)
+                .filter_map(|it| Some(it.delays.back()?.1)),
         );
         delays.sort_unstable();
         delays.get(delays.len() / 4).copied().unwrap_or_default()
@@ -105,9 +108,9 @@ impl Health {
 
 impl Link {
     fn new(report: &LinkReport, now: Instant) -> Self {
-        let (overdue, delay, complaints, stalled) = Default::default();
+        let (overdue, delays, complaints, stalled) = Default::default();
         let start = (now, report.samples, report.waited);
-        Self { report: report.clone(), overdue, delay, complaints, stalled, start }
+        Self { report: report.clone(), overdue, delays, complaints, stalled, start }
     }
 
     /// Returns the interval's mean delay, if it is over.
@@ -117,7 +120,8 @@ impl Link {
             return None;
         }
         self.start = (now, report.samples, report.waited);
-        self.delay = Some(report.waited.saturating_sub(waited).div_f64((report.samples - samples) as f64));
-        self.delay
+        let delay = report.waited.saturating_sub(waited).div_f64((report.samples - samples) as f64);
+        self.delays.push_back((now, delay));
+        Some(delay)
     }
 }
