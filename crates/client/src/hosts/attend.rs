@@ -108,6 +108,7 @@ impl Hosts {
             if let Error::Unreachable { address, .. } | Error::ConnectionLost { address, .. } = error
                 && route.container.is_some()
             {
+                self.env.count("gateway_bypassed");
                 state.health.on_relay_failed(address, self.env.now());
             }
             self.on_gateway_error(&mut state, route, sent);

@@ -108,7 +108,7 @@ fn a_client_that_cannot_reach_an_owner_relays_through_another_host() {
 }
 
 #[test]
-fn a_home_that_cannot_reach_an_owner_is_left() {
+fn a_gateway_that_cannot_reach_an_owner_is_bypassed() {
     run(3, async |cluster| {
         let stream = cluster.stream("events", 6).await;
         cluster.world.cut(&cluster.hosts[0], &cluster.hosts[1]);
@@ -119,7 +119,7 @@ fn a_home_that_cannot_reach_an_owner_is_left() {
             write(&terminal, index * 10..(index + 1) * 10).await;
         }
         require_exactly(&read(&stream).await, 0..80);
-        assert!(cluster.world.count("client_left_home") > 0);
+        assert!(cluster.world.count("gateway_bypassed") > 0);
     });
 }
 
