@@ -60,19 +60,20 @@ async fn follow(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
         }
     };
     loop {
-        if host.logs.reaches(log).await {
-            report(Readiness::Preparing);
-            // The first round may take long, and so leave a long tail.
-            let mut round = preload.catch_up(&host.logs, log).await;
-            while round.is_ok() {
-                round = preload.catch_up(&host.logs, log).await;
-                if round.is_ok() {
-                    report(Readiness::Ready);
-                    host.env.sleep(ROUND_INTERVAL).await;
-                }
-            }
-            tracing::info!(container = %id, ?round, "cannot prepare to take a container over");
+        // This lets the controller try another host at once. The replay goes on, since all may be as slow.
+        if !host.logs.reaches(log).await {
+            report(Readiness::OutOfReach);
         }
+        // The first round may take long, and so leave a long tail.
+        let mut round = preload.catch_up(&host.logs, log).await;
+        while round.is_ok() {
+            round = preload.catch_up(&host.logs, log).await;
+            if round.is_ok() {
+                report(Readiness::Ready);
+                host.env.sleep(ROUND_INTERVAL).await;
+            }
+        }
+        tracing::info!(container = %id, ?round, "cannot prepare to take a container over");
         report(Readiness::OutOfReach);
         backoff.wait(&host.env).await;
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anabranch_model::{LogId, NodeName};
 use anabranch_registry::records::{LogServerRecord, Member};
-use anabranch_wire::calls::health::Component;
+use anabranch_wire::calls::health::{Component, PROBE_PADDING};
 use anabranch_wire::calls::log_server::{Holdings, Survey};
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -94,7 +95,8 @@ impl LogClient {
         let probe = async |server: LogServerRecord| {
             let Ok(peer) = self.prompt_peer(&server.name) else { return };
             let Some(sample) = self.links.sample(&Component::LogServer(server.name)) else { return };
-            match peer.call(&Survey::of(LogId::Controller)).await {
+            match peer.call_with(&Survey::of(LogId::Controller), &[Bytes::from_static(&PROBE_PADDING)]).await
+            {
                 Ok(_) => sample.finish(false),
                 Err(_) => sample.fail(),
             }

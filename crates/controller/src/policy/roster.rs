@@ -21,6 +21,7 @@ const WITNESSES: usize = 3;
 /// A takeover that is stuck on a second host too is probably waiting for log servers, and moving it would only
 /// start the wait again. It is given this many times as long.
 const STUCK_AGAIN_FACTOR: u32 = 16;
+const MOST_SUCCESSORS_TRIED: usize = 4;
 /// An answer counts for one part in this many of a host's usual time.
 const ANSWERS_AVERAGED: u32 = 32;
 /// A host is slow if it takes this many times as long as one a quarter of the way down from the quickest.
@@ -452,11 +453,15 @@ impl Roster {
             *load += spread.load(container) as u64;
         }
         let others = placement.hosts.keys().filter(|&host| *host != seat.host && self.is_in_touch(host));
+        let missed = |host: &NodeName| self.contacts[host].missed.get(&container);
+        // If many have missed the log, it is probably slow for all, and one of them must be given time.
+        let misses = others.clone().filter(|host| missed(host).is_some()).count();
+        let is_hard_to_reach = misses >= others.clone().count().min(MOST_SUCCESSORS_TRIED);
         let is_strained = self.strained();
         let rank = |host: &&NodeName| {
             let (guests, load) = loads.get(host).copied().unwrap_or_default();
             (
-                self.contacts[*host].missed.get(&container),
+                missed(host).filter(|_| !is_hard_to_reach),
                 placement.verdict_on(host).is_some(),
                 self.doubted.contains(&Component::Host((*host).clone())),
                 placement.draining.contains(*host),

@@ -92,3 +92,35 @@ fn a_container_whose_load_makes_its_owner_slow_does_not_move_for_ever() {
         trial.require(moves <= 6, || format!("{moves} moves in {:?}", trial.world.elapsed() - trial.began));
     });
 }
+
+#[test]
+fn a_container_stays_away_from_a_host_whose_large_packets_to_log_servers_are_lost() {
+    at_seeds(1, async |trial| {
+        let small = Impairment { largest_packet_bytes: Some(1000), ..Impairment::default() };
+        trial.all("log").iter().for_each(|log| trial.world.impair(&trial.host(0).node, log, small));
+        trial.world.sleep(30 * SECOND).await;
+        let before = trial.world.count("container_moved");
+        trial.world.sleep(120 * SECOND).await;
+        let moves = trial.world.count("container_moved") - before;
+        trial.require(moves == 0, || format!("{moves} more moves in 120 s"));
+        trial.require_waits_under(&[super::waits::Kind::Write], ms(100), &trial.since(30 * SECOND));
+    });
+}
+
+#[test]
+fn a_container_returns_though_the_registry_is_slow() {
+    at_seeds(1, async |trial| {
+        let host = trial.host(0);
+        host.crash();
+        trial.world.sleep(3 * SECOND).await;
+        host.start();
+        trial.world.sleep(SECOND).await;
+        trial.impair_sending(
+            &trial.world.node("registry"),
+            Impairment { delay: ms(300), ..Impairment::default() },
+        );
+        trial.world.sleep(60 * SECOND).await;
+        let away = away(trial).await;
+        trial.require(away.is_empty(), || format!("after 60 s without containers: {away:?}"));
+    });
+}
