@@ -41,7 +41,10 @@ impl Leader {
                         .filter(|it| standing.still_serves() && !it.still_serves())
                         .map(|it| (node.clone(), Some(it))),
                 );
-            } else if votes.are_in_favour() && hosts.quarantine.record_well(node, now) {
+            } else if votes.are_in_favour()
+                && hosts.quarantine.record_well(node, now)
+                && !matches!(node, Component::Host(host) if hosts.flights.is_undecided(host, now))
+            {
                 changes.push((node.clone(), None));
             }
         }

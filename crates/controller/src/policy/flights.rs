@@ -33,4 +33,10 @@ impl Flights {
         }
         is_to_blame
     }
+
+    /// Whether a container has left `host` too lately to tell if the slowness has gone with it.
+    pub fn is_undecided(&self, host: &NodeName, now: Instant) -> bool {
+        let mut recent = self.left.values().filter(|(_, at)| now < *at + self.memory);
+        recent.any(|(hosts, _)| hosts.len() <= MOST_HOSTS_LEFT && hosts.contains(host))
+    }
 }
