@@ -57,13 +57,17 @@ impl Hosts {
         result
     }
 
-    /// Returns once a direct request's container has another owner. A relay looks after its own requests.
+    /// Returns once a direct request's container has another owner, or a former gateway has left the routes. A relay
+    /// looks after its own requests, and a connection that is in use is closed when its host leaves.
     async fn until_moved(self: &Arc<Self>, route: &Route, wait: Wait, sent: Instant) -> Error {
         let Route { peer, direct, container } = route;
         loop {
             let (version, now) = (self.routes_version(), self.env.now());
             {
-                let State { routing, health, .. } = &*self.state.lock();
+                let state @ State { routing, health, .. } = &*self.state.lock();
+                if !state.is_in_use(peer) && !routing.lists(peer.address()) {
+                    return Error::Interrupted(format!("{} has left the routes", peer.address()));
+                }
                 if let Some(id) = container.filter(|id| *direct && routing.owner(*id) != Some(peer.address()))
                 {
                     return Error::Interrupted(format!("container {id} has moved"));

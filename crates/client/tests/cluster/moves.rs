@@ -255,6 +255,41 @@ fn a_terminal_with_many_writes_held_is_as_quick_as_ever_to_leave_a_frozen_owner(
 }
 
 #[test]
+fn a_write_that_still_waits_at_a_former_gateway_leaves_it_with_the_routes() {
+    run_with(false, 3, 1, async |cluster| {
+        let (world, admin) = (&cluster.world, cluster.client("admin").await);
+        cluster.stream("events", 1).await;
+        let settings = Settings { patience: 60 * SECOND, ..Settings::default() };
+        let terminals = (0..30).map(async |_| {
+            let client = cluster.client_on(&world.node("terminal").env(), settings.clone()).await;
+            client.stream("events").await.unwrap()
+        });
+        let streams = join_all(terminals).await;
+        write(&streams[0], 0..1).await;
+        let stall =
+            |is_stalled| (0..3).for_each(|it| world.node(&format!("log-{it}")).disk().stall(is_stalled));
+        let trouble = async {
+            // Some terminals hear of the new host, and take it as their gateway while their writes are held.
+            cluster.start_host(3);
+            cluster.until(async || admin.routes().await.unwrap().hosts.len() == 4).await;
+            stall(true);
+            world.sleep(8 * SECOND).await;
+            assert!(world.count("client_moved_to_new_host") > 0);
+            stall(false);
+            cluster.hosts[0].pause();
+            when_left_out(&cluster, &cluster.hosts[..1]).await
+        };
+        let writes = streams.iter().map(async |stream| {
+            world.sleep(SECOND).await;
+            write(stream, 0..1).await;
+        });
+        let moved_at = futures::join!(trouble, join_all(writes)).0;
+        // Those whose gateway it still is look elsewhere after a tenth of their timeout. None may wait for all of it.
+        assert!(world.elapsed() - moved_at < 10 * SECOND, "{:?}", world.elapsed() - moved_at);
+    });
+}
+
+#[test]
 fn a_reader_leaves_a_connection_that_crawls_within_three_seconds() {
     run_with(false, 3, 3, async |cluster| {
         let (source, world) = (cluster.stream("events", 3).await, &cluster.world);
