@@ -78,4 +78,5 @@ About half concern batching and workers, and were only moved.
 - A client without datagrams whose gateway is cut off, but still answers, leaves it after a second. Asking elsewhere sooner would have every such client open a connection whenever the store is slow.
 - If UDP to an owner is suddenly blocked, one write waits a second before it goes by a connection. It used to wait 200 ms.
 - Only clients' connections are pinged. One that crawls between two servers is left to the verdicts on those servers.
+- In one run of `slow-storage.toml` on a busy machine, a backlog of 737,000 events drained steadily in 18 s after the throttle. Retries were not counted in that run.
 - No client has run with this on separate machines.
