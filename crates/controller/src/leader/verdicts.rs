@@ -63,7 +63,7 @@ impl Leader {
                 }
                 _ => true,
             };
-            if let Some(verdict) = evidence.verdict(node).filter(is_allowed).filter(is_to_blame) {
+            if let Some(verdict) = evidence.verdict(node).filter(is_to_blame).filter(is_allowed) {
                 evidence.convict(node.clone());
                 verdicts.insert(node.clone(), verdict);
                 hosts.quarantine.record_unwell(node, now);

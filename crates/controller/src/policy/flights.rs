@@ -22,7 +22,8 @@ impl Flights {
     /// Records that `host` is slow while it serves `containers`, and returns whether the host is to blame.
     pub fn blames_host(&mut self, host: &NodeName, containers: &[ContainerId], now: Instant) -> bool {
         self.left.retain(|_, (_, at)| now < *at + self.memory);
-        let mut is_to_blame = true;
+        // The complaints that such a container has caused outlast its stay.
+        let mut is_to_blame = self.left.values().all(|(hosts, _)| hosts.get(MOST_HOSTS_LEFT) != Some(host));
         for &container in containers {
             let (hosts, at) = self.left.entry(container).or_insert((Vec::new(), now));
             hosts.push(host.clone());
