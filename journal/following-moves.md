@@ -73,6 +73,10 @@ git grep -hE '^(pub )?const \w+: (Duration|u[0-9]+|usize|f64|\(f64)|(patience|ti
 That counts numeric constants, and lines with an inline multiple of a timeout. It gives 65 at 743b04d, 86 after detours and warnings had been added, and 58 now, all of them constants in `tuning.rs`.
 About half concern batching and workers, and were only moved.
 
+For `crates/host/src` the same command gives 75 at 743b04d, 84 after probes, successors and tickets had been added, and 70 now. So the two crates have 128 where they had 140.
+Of the host's, 62 are in its `tuning.rs`, six belong to stored formats, and two are fractions of its timeout. Those that went were merged with others that had the same reason.
+A relay that has left the beat now tries it again after a fixed time, and not a doubling one. No mechanism was deleted, since that needs its cost measured on a quiet machine.
+
 ## What is left
 
 - A client without datagrams whose gateway is cut off, but still answers, leaves it after a second. Asking elsewhere sooner would have every such client open a connection whenever the store is slow.

@@ -42,6 +42,9 @@ In the simulator, with 16 segments on four hosts ([the tests](../crates/sim/test
 | One host has a third more load, or the hot spot moves every 15 s | Nothing moved in 100 s. |
 | A host is down for 45 s | Its stand-in went from 8 segments to 6. When it was back, each host had 4 again. |
 
+On real processes, with four hosts and three streams of 16 segments, one key took 40% of the events. The hosts tiered 6.9, 1.9, 1.8 and 1.8 MB/s for the first minute, and 3.1, 3.6, 2.2 and 3.6 after it.
+No acknowledgement or commit took over 30 ms, and every event was verified. That is one run, with data in memory.
+
 ## Left alone
 
 Load is bytes appended. Readers, and the higher cost of small events for each byte, are not counted. New segments go by count, so a hot host that has shed is the first to get the halves of a split, and may have to shed again.

@@ -10,7 +10,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anabranch_model::{Checksum, ClusterId, Error, Result};
 use anabranch_platform::{Backoff, Env};
@@ -21,6 +20,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::sync::SetOnce;
+
+use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL};
 
 const BADGES: &str = "badges/";
 
@@ -98,7 +99,7 @@ impl Badged {
 
 /// Tries until there is an answer. "Not found" is one.
 async fn persist<T, F: Future<Output = Result<T>>>(env: &Env, attempt: impl Fn() -> F) -> Result<T> {
-    let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+    let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
     loop {
         match attempt().await {
             Ok(answer) => return Ok(answer),

@@ -8,13 +8,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_wire::calls::events::Ticks;
 
-/// A burst takes at most this share of the interval between ticks. Meanwhile the cache holds it and the next.
-const SPREAD_OVER: f64 = 0.35;
-const LONGEST_SPREAD: Duration = Duration::from_secs(4);
-/// It ends at least this share of the interval before the tick.
-const ENDS_BEFORE: f64 = 0.25;
-/// Less than this is no burst.
-const LEAST_BYTES: u64 = 64 << 10;
+use crate::tuning::{ENDS_BEFORE, LEAST_DIVIDED_BYTES, LONGEST_SPREAD, SPREAD_OVER};
 
 pub(crate) struct Burst {
     some_tick: Instant,
@@ -34,7 +28,7 @@ impl Burst {
 
     /// How long to hold back the next `bytes` of `unread_bytes`. `chance`, from 0 to 1, keeps segments out of step.
     pub fn pause(&mut self, now: Instant, bytes: u64, unread_bytes: u64, chance: f64) -> Duration {
-        if self.ends_at.is_none() && unread_bytes >= LEAST_BYTES {
+        if self.ends_at.is_none() && unread_bytes >= LEAST_DIVIDED_BYTES {
             let spare = self.until_tick(now).saturating_sub(self.interval.mul_f64(ENDS_BEFORE));
             self.ends_at = Some(now + spare.min(self.interval.mul_f64(SPREAD_OVER)).min(LONGEST_SPREAD));
         }
@@ -98,6 +92,6 @@ mod tests {
         let mut end = |came_at, bytes| times(came_at, bytes, &mut rng).pop().unwrap();
         assert!((SECOND..=SECOND * 3 / 2).contains(&end(SECOND * 6, 100 << 20)));
         assert_eq!(end(SECOND * 18, 100 << 20), Duration::ZERO);
-        assert_eq!(end(SECOND, LEAST_BYTES - 1), Duration::ZERO);
+        assert_eq!(end(SECOND, LEAST_DIVIDED_BYTES - 1), Duration::ZERO);
     }
 }

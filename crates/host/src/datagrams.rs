@@ -22,12 +22,8 @@ use rustc_hash::FxHashSet;
 use crate::host::Host;
 use crate::state::Holdings;
 use crate::tickets::Bearer;
+use crate::tuning::{DATAGRAMS_PER_TURN, PENDING_OVERHEAD_BYTES};
 use crate::write::{Relaying, record_latency, require_whole, with_their_events};
-
-/// So many are taken before other work gets a turn.
-const DATAGRAMS_PER_TURN: usize = 1024;
-/// Roughly what one costs until it is answered.
-const HELD_BYTES: u64 = 2 * MAX_DATAGRAM_BYTES as u64;
 
 pub(crate) struct Datagrams {
     mailbox: Box<dyn Mailbox>,
@@ -245,7 +241,7 @@ impl Host {
 
     /// In a secure cluster one client cannot take all the room, and so keep the others' datagrams out.
     fn has_room_for(&self, unanswered: &Holdings, from: &Sender) -> bool {
-        let most = self.settings.queue_bytes() / HELD_BYTES + 1;
+        let most = self.settings.queue_bytes() / (MAX_DATAGRAM_BYTES as u64 + PENDING_OVERHEAD_BYTES) + 1;
         match from.bearer {
             Some(_) => !unanswered.has_its_share(from.client(), most),
             None => unanswered.total() < most,

@@ -10,34 +10,23 @@ use anabranch_platform::Env;
 
 use crate::Settings;
 use crate::beat::Beat;
-
-/// A call leaves this share of a beat before the owner will write.
-const LEADS_PER_BEAT: u32 = 4;
-const HASTY_CALLS_PER_BEAT: u32 = 8;
-/// How long it is until the beat is tried again. That doubles each time that it fails at once.
-const SHORTEST_HASTE: Duration = Duration::from_secs(1);
-const LONGEST_HASTE: Duration = Duration::from_secs(16);
-/// It takes this many punctual calls to make up for a late one.
-const LATE_DEBT: u32 = 8;
-const MOST_DEBT: u32 = 2 * LATE_DEBT;
+use crate::tuning::{HASTY_CALLS_PER_BEAT, HASTY_FOR, LATE_DEBT, MOST_DEBT, RELAY_LEADS_PER_BEAT};
 
 pub(crate) struct Departures {
     beat: Beat,
     hasty_beat: Beat,
     late_after: Duration,
     debt: u32,
-    haste: Duration,
     hasty_until: Option<Instant>,
 }
 
 impl Departures {
     pub fn new(&Settings { gather, relay_gather, .. }: &Settings) -> Self {
         Self {
-            beat: Beat::new(relay_gather, gather / LEADS_PER_BEAT),
+            beat: Beat::new(relay_gather, gather / RELAY_LEADS_PER_BEAT),
             hasty_beat: Beat::new(relay_gather / HASTY_CALLS_PER_BEAT, Duration::ZERO),
             late_after: gather,
             debt: 0,
-            haste: SHORTEST_HASTE,
             hasty_until: None,
         }
     }
@@ -56,12 +45,9 @@ impl Departures {
     pub fn note_answer(&mut self, env: &Env, took: Duration) {
         let debt = if took > self.late_after { self.debt + LATE_DEBT } else { self.debt.saturating_sub(1) };
         self.debt = debt.min(MOST_DEBT);
-        if debt == 0 {
-            self.haste = SHORTEST_HASTE;
-        } else if debt > MOST_DEBT && !self.is_hasty(env.now()) {
+        if debt > MOST_DEBT && !self.is_hasty(env.now()) {
             env.count("relay_left_the_beat");
-            self.hasty_until = Some(env.now() + self.haste);
-            self.haste = LONGEST_HASTE.min(2 * self.haste);
+            self.hasty_until = Some(env.now() + HASTY_FOR);
         }
     }
 }

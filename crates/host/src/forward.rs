@@ -13,8 +13,7 @@ use anabranch_wire::rpc::{Call, Inbound, Peer, PeerSettings, Unparsed};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-/// The controller decodes a call in one go, and can do nothing else meanwhile. A receipt for 400,000 shadows fits.
-const MAX_CALL_BYTES: usize = 4 << 20;
+use crate::tuning::MAX_CONTROL_CALL_BYTES;
 
 #[derive(Default)]
 pub(crate) struct Forwarder {
@@ -59,7 +58,7 @@ impl Forwarder {
     }
 
     pub async fn forward(self: &Arc<Self>, env: &Env, call: Unparsed) {
-        let size = Error::require_size("a call to the controller", call.head_bytes(), MAX_CALL_BYTES);
+        let size = Error::require_size("a call to the controller", call.head_bytes(), MAX_CONTROL_CALL_BYTES);
         let leader = match size.and_then(|()| self.leader()) {
             Ok(leader) => leader,
             Err(error) => return call.fail(&error),

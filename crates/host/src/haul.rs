@@ -8,8 +8,7 @@ use std::sync::Arc;
 use anabranch_model::{KeyRange, Offset, Result, SegmentId};
 
 use crate::container::{Container, Origin, Selection};
-
-const MOST_READS: usize = 32;
+use crate::tuning::READS_PER_REPLY;
 
 pub(crate) struct Haul {
     pub selection: Selection,
@@ -32,7 +31,7 @@ impl Haul {
         let mut haul =
             Self { selection: Selection::default(), range: unread.start..unread.start, has_commit: false };
         let mut left_bytes = limit_bytes;
-        for _ in 0..MOST_READS {
+        for _ in 0..READS_PER_REPLY {
             let rest = haul.range.end..unread.end;
             let events = match is_in_turn {
                 true => container.read_events(origin, rest, left_bytes, by_key).await?,

@@ -26,6 +26,7 @@ mod subscription;
 mod successor;
 mod tenancy;
 mod tickets;
+mod tuning;
 mod write;
 
 pub use host::run;

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anabranch_model::{Address, NodeName};
 use anabranch_platform::{Env, Task};
@@ -19,13 +18,7 @@ use parking_lot::Mutex;
 
 use crate::badge::Badged;
 use crate::host::Host;
-
-/// The fewest that can outvote one which is itself at fault.
-const OBSERVERS: usize = 3;
-/// A wait is put down to work if either end was on its CPU for more than this share of the time since the last answer.
-const BUSY_SHARE: f64 = 2.0 / 3.0;
-/// Each look at long-term storage may be charged for.
-const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+use crate::tuning::{BUSY_SHARE, OBSERVERS, STORAGE_PROBE_INTERVAL};
 
 pub(crate) struct Probes {
     env: Env,

@@ -22,11 +22,8 @@ use tokio::sync::oneshot;
 use crate::container::Container;
 use crate::host::Host;
 use crate::state::State;
+use crate::tuning::{LEAST_DIVIDED_BYTES, PIECES_PER_CALL};
 use crate::write::Relaying;
-
-const PIECES_PER_CALL: usize = 512;
-/// The holders share the window, but a call is not worth making for less than this.
-const LEAST_CALL_BYTES: u64 = 64 << 10;
 
 impl Host {
     pub async fn pull_pieces(self: &Arc<Self>, container: &Container) -> Infallible {
@@ -52,7 +49,8 @@ impl Host {
         while let holders = container.inspect(State::holders)
             && holders.contains(&holder)
         {
-            let share_bytes = (self.settings.bulk_window_bytes / holders.len() as u64).max(LEAST_CALL_BYTES);
+            let share_bytes =
+                (self.settings.bulk_window_bytes / holders.len() as u64).max(LEAST_DIVIDED_BYTES);
             let pieces = container
                 .inspect(|state| Vec::from_iter(state.pulls_from(holder, first).take(PIECES_PER_CALL)));
             first = pieces.first().map_or(first, |(piece, ..)| piece.stream.next());

@@ -21,10 +21,8 @@ use tokio::sync::Notify;
 
 use crate::departures::Departures;
 use crate::host::Host;
+use crate::tuning::STEP_BYTES;
 use crate::write::{Pending, Slot};
-
-/// A call is sent without waiting for more once it has this much.
-const CALL_BYTES: usize = 256 << 10;
 
 pub(crate) struct Relay {
     /// Transactions and reads have connections of their own, so that they never hold up a terminal.
@@ -98,7 +96,7 @@ impl Host {
         let (appends, bytes) = &mut *lane.gathered.lock();
         *bytes += pending.events.len();
         appends.push(pending);
-        if *bytes >= CALL_BYTES {
+        if *bytes >= STEP_BYTES as usize {
             *bytes = 0;
             self.send(lane, way, std::mem::take(appends), false);
         } else if appends.len() == 1 {

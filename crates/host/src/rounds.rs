@@ -9,14 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::beat::Beat;
-
-/// A host is busy for a while after a write of this many appends. Moving sockets in and out of the lull is not free.
-const BUSY_APPENDS: usize = 8;
-const BUSY_FOR: Duration = Duration::from_millis(500);
-/// Sockets are looked at this share of a beat early, so that no container writes first.
-const LEADS_PER_BEAT: u32 = 32;
-/// A shorter beat is not worth waiting for.
-const SHORTEST_PERIOD: Duration = Duration::from_millis(2);
+use crate::tuning::{BUSY_APPENDS, BUSY_FOR, SOCKET_LEADS_PER_BEAT, TIMER_GRAIN};
 
 pub(crate) struct Rounds {
     pub lull: Arc<Lull>,
@@ -33,7 +26,7 @@ impl Rounds {
     }
 
     pub fn note_write(&self, appends: usize) {
-        if appends >= BUSY_APPENDS && self.period >= SHORTEST_PERIOD {
+        if appends >= BUSY_APPENDS && self.period >= TIMER_GRAIN {
             *self.busy_until.lock() = self.env.now() + BUSY_FOR;
             self.got_busy.notify_one();
         }
@@ -46,7 +39,7 @@ impl Rounds {
     }
 
     pub async fn keep_time(&self) -> Infallible {
-        let mut beat = Beat::new(self.period, self.period / LEADS_PER_BEAT);
+        let mut beat = Beat::new(self.period, self.period / SOCKET_LEADS_PER_BEAT);
         loop {
             self.got_busy.notified().await;
             self.lull.begin();

@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use anabranch_ledger::LogSettings;
 
-/// A writer costs a few hundred bytes, with its place in a snapshot.
-const MEMORY_BYTES_PER_WRITER: u64 = 2000;
-/// A shadow is two entries in maps, and a run with an extent or more.
-const MEMORY_BYTES_PER_SHADOW: u64 = 1000;
+use crate::tuning::{MEMORY_BYTES_PER_SHADOW, MEMORY_BYTES_PER_WRITER};
 
 #[derive(Clone, Debug)]
 pub struct Settings {

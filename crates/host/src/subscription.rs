@@ -13,14 +13,7 @@ use crate::burst::Burst;
 use crate::container::{Container, Selection};
 use crate::haul::Haul;
 use crate::host::Host;
-
-/// How much one delivery holds, as far as the reader has room.
-const DELIVERY_BYTES: u64 = 256 << 10;
-const MIN_DELIVERY_BYTES: u64 = 16 << 10;
-/// Timers are no finer than this.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
-/// A reader that has reached the tail counts as there until it is this far behind.
-const TAIL_BYTES: u64 = 2 << 20;
+use crate::tuning::{SMALL_BYTES, STEP_BYTES, TAIL_BYTES, TIMER_GRAIN};
 
 /// Tells a reader that follows writers as they write, and so must not wait in line with those that catch up. Commits
 /// come in bursts, which must take turns whoever reads them.
@@ -84,7 +77,7 @@ impl Host {
             }
             let mut selection = Selection::default();
             if next < length {
-                let limit_bytes = responder.credit_bytes().clamp(MIN_DELIVERY_BYTES, DELIVERY_BYTES);
+                let limit_bytes = responder.credit_bytes().clamp(SMALL_BYTES, STEP_BYTES);
                 let unread = next..until.map_or(length, |until| until.min(length));
                 let is_in_turn = request.linger_ms > 0 || !follower.is_at_tail(length - next);
                 let keys = by_key.then_some(keys);
@@ -115,7 +108,7 @@ impl Host {
     async fn spread(&self, burst: &mut Burst, haul: &Haul, length: Offset) {
         let (Range { start, end }, chance) = (haul.range.clone(), self.env.random_fraction());
         let pause = haul.has_commit.then(|| burst.pause(self.env.now(), end - start, length - start, chance));
-        if let Some(pause) = pause.filter(|pause| *pause >= SHORTEST_PAUSE) {
+        if let Some(pause) = pause.filter(|pause| *pause >= TIMER_GRAIN) {
             self.env.count("burst_spread");
             self.env.sleep(pause).await;
         }
@@ -129,7 +122,7 @@ impl Host {
 async fn relay(owner: &Peer, request: &Subscribe, responder: &Responder<Subscribe>) -> Result<()> {
     let mut request = Subscribe { relayed: true, ticks: None, ..request.clone() };
     while responder.ready().await {
-        let mut deliveries = owner.subscribe(&request, DELIVERY_BYTES as u32);
+        let mut deliveries = owner.subscribe(&request, STEP_BYTES as u32);
         loop {
             let Some((delivery, body)) = deliveries.next().await.transpose()? else { return Ok(()) };
             responder.push(&delivery, &[body])?;

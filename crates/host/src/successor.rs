@@ -1,7 +1,6 @@
 //! Prepares for a container that the controller means to move here, by replaying its log while its owner still serves.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anabranch_ledger::Preload;
 use anabranch_model::{ContainerId, LogId};
@@ -10,9 +9,7 @@ use parking_lot::Mutex;
 
 use crate::host::Host;
 use crate::state::State;
-
-/// The takeover replays whatever has been written since the last round.
-const ROUND_INTERVAL: Duration = Duration::from_millis(50);
+use crate::tuning::POLL_INTERVAL;
 
 pub(crate) struct Successor {
     shared: Arc<Shared>,
@@ -70,7 +67,7 @@ async fn follow(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
             round = preload.catch_up(&host.logs, log).await;
             if round.is_ok() {
                 report(Readiness::Ready);
-                host.env.sleep(ROUND_INTERVAL).await;
+                host.env.sleep(POLL_INTERVAL).await;
             }
         }
         tracing::info!(container = %id, ?round, "cannot prepare to take a container over");

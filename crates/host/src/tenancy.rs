@@ -21,8 +21,7 @@ use crate::container::Container;
 use crate::host::Host;
 use crate::lobby::Lobby;
 use crate::successor::{Readiness, Successor};
-
-const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(10);
+use crate::tuning::TIMER_GRAIN;
 
 #[derive(Default)]
 pub(crate) struct Tenancies {
@@ -233,7 +232,7 @@ impl Host {
     }
 
     pub async fn report(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Report>) {
-        let interval = Duration::from_millis(request.interval_ms.into()).max(MIN_REPORT_INTERVAL);
+        let interval = Duration::from_millis(request.interval_ms.into()).max(TIMER_GRAIN);
         while responder.ready().await {
             let changed = self.surroundings.report_due.notified();
             if let Err(error) = responder.push(&self.host_report(), &[]) {

@@ -26,11 +26,7 @@ use siphasher::sip::SipHasher13;
 use crate::access::Access;
 use crate::host::Host;
 use crate::state::Holdings;
-
-/// A request may be overtaken by some 200 later ones of its client's.
-const REQUEST_WINDOW_WORDS: usize = 4;
-/// A process has one ticket at a time, but may use two or three of one master key.
-const TICKETS_PER_CONNECTION: u64 = 4;
+use crate::tuning::{REQUEST_WINDOW_WORDS, TICKETS_PER_CONNECTION};
 
 pub(crate) struct Tickets {
     env: Env,

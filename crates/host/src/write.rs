@@ -14,10 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::host::Host;
-
-/// Roughly what a waiting append costs beyond its events, with its part of a read buffer.
-const PENDING_OVERHEAD_BYTES: u64 = 1024;
-const TRICKLE_BYTES: usize = 16 << 10;
+use crate::tuning::{PENDING_OVERHEAD_BYTES, SMALL_BYTES};
 
 /// Whether an append for another host's container may be passed on to it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -166,7 +163,7 @@ pub(crate) fn record_latency(env: &Env, written: &Written, arrived: Instant) {
 /// A small call that a writer has brought to the owner. More of the same will follow, and wait for the beat.
 fn is_a_trickle(write: &Write, body: &Bytes) -> bool {
     let is_direct = |append: &Append| matches!(append.source, Source::Writer(_));
-    write.relayed && body.len() < TRICKLE_BYTES && write.appends.iter().all(is_direct)
+    write.relayed && body.len() < SMALL_BYTES as usize && write.appends.iter().all(is_direct)
 }
 
 /// If it overtook one that is waiting for the beat, it would have to be sent again.

@@ -10,9 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::fair_lock::FairLock;
 use crate::forward::Forwarder;
-
-const MAX_NAMES: usize = 100_000;
-const MAX_OWNERS: usize = 20_000;
+use crate::tuning::DIRECTORY_ENTRIES;
 
 pub(super) struct Directory {
     forwarder: Arc<Forwarder>,
@@ -42,7 +40,7 @@ impl Directory {
         }
         let found = self.forwarder.leader()?.call(&part).await?;
         let mut names = self.names.lock();
-        if names.len() >= MAX_NAMES {
+        if names.len() >= DIRECTORY_ENTRIES {
             names.clear();
         }
         let parts = found.segments.into_iter().map(Identify::Segment).chain([part]);
@@ -56,7 +54,7 @@ impl Directory {
         }
         let owner = self.forwarder.leader()?.call(&GetOwner { txn }).await?;
         let mut owners = self.owners.lock();
-        if owners.len() >= MAX_OWNERS {
+        if owners.len() >= DIRECTORY_ENTRIES {
             owners.pop_first();
         }
         owners.insert(txn, owner.clone());

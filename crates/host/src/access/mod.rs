@@ -25,9 +25,7 @@ use async_trait::async_trait;
 
 use self::directory::Directory;
 use crate::forward::Forwarder;
-
-/// Without its events. A call is decoded in one go, before anything else about it is known.
-const MAX_EVENTS_CALL_BYTES: usize = 256 * MAX_CALL_ITEMS;
+use crate::tuning::MAX_EVENTS_CALL_BYTES;
 
 pub(crate) struct Access {
     env: Env,

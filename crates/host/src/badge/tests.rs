@@ -1,5 +1,7 @@
 //! Hosts' badges, on a simulated registry and file stores.
 
+use std::time::Duration;
+
 use anabranch_registry::Location;
 use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};

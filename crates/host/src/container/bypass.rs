@@ -12,16 +12,8 @@ use anabranch_model::{KeyHash, Participant, SegmentId, StreamId, TxnId};
 use bytes::Bytes;
 
 use crate::state::ObjectNumber;
+use crate::tuning::{LEAST_WAIT_SHARE, LONGEST_COUNTED_UPLOAD, UPLOAD_SLACK, UPLOADS_AVERAGED};
 use crate::write::Pending;
-
-/// An upload begins this long before it is due, on top of twice what one takes.
-const SLACK: Duration = Duration::from_millis(100);
-/// But appends get this share of their leisure to gather in, or no object would be large enough.
-const LEAST_WAIT_SHARE: f64 = 0.4;
-/// An upload counts for one part in this many of what is usual, since each may go to another machine.
-const UPLOADS_AVERAGED: u32 = 4;
-/// An outage says nothing of the uploads that follow it.
-const LONGEST_COUNTED: Duration = Duration::from_secs(2);
 
 /// One participant's appends to one stream. They stay in order, so they take the log all together or not at all.
 pub(super) type Party = (StreamId, TxnId, Participant);
@@ -65,13 +57,13 @@ impl Bypass {
     /// How long an append may wait for company before its upload begins, unless that would be late anyway.
     pub fn time_to_ripen(&self, leisure: Duration) -> Option<Duration> {
         let (spare, least) =
-            (leisure.checked_sub(self.usual_upload_time + SLACK)?, leisure.mul_f64(LEAST_WAIT_SHARE));
+            (leisure.checked_sub(self.usual_upload_time + UPLOAD_SLACK)?, leisure.mul_f64(LEAST_WAIT_SHARE));
         (spare >= least).then(|| spare.saturating_sub(self.usual_upload_time).max(least))
     }
 
     pub fn note_upload_time(&mut self, took: Duration) {
         let earlier = self.usual_upload_time * (UPLOADS_AVERAGED - 1);
-        self.usual_upload_time = (earlier + took.min(LONGEST_COUNTED)) / UPLOADS_AVERAGED;
+        self.usual_upload_time = (earlier + took.min(LONGEST_COUNTED_UPLOAD)) / UPLOADS_AVERAGED;
     }
 
     pub fn hold(&mut self, party: Party, mut held: Held) {

@@ -15,11 +15,7 @@ use tokio::sync::OnceCell;
 
 use super::object::{BLOCK_BYTES, blocks_of};
 use crate::state::{Located, ObjectNumber, Whereabouts};
-
-/// One part in this many is for what was fetched.
-const FETCHED_SHARE: u64 = 4;
-/// So many fetched blocks are kept beyond that. A share that held none would fetch one again for each event in it.
-const SPARE_BLOCKS: u64 = 4;
+use crate::tuning::{FETCHED_SHARE, SPARE_BLOCKS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct BlockId {

@@ -14,9 +14,7 @@ use anabranch_model::{Offset, Result, StreamId};
 use super::Container;
 use super::object::ObjectName;
 use crate::state::{Archived, ObjectNumber, PageRef, State};
-
-/// Storage is listed once in this many rounds, for what earlier owners have left there, and after a stream's deletion.
-const ROUNDS_PER_LISTING: u32 = 120;
+use crate::tuning::ROUNDS_PER_LISTING;
 
 pub(super) async fn collect(container: Arc<Container>) {
     let mut collector = Collector { container: &container, floors: BTreeMap::new(), rounds_until_listing: 0 };

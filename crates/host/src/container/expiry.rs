@@ -9,9 +9,7 @@ use anabranch_model::{CallerId, Timestamp};
 
 use super::Container;
 use crate::state::{Expiry, Record};
-
-/// Going through all the marks is worth it this many times in their lifetime.
-const SCANS_PER_LIFETIME: u32 = 8;
+use crate::tuning::SCANS_PER_LIFETIME;
 
 pub(super) async fn expire_marks(container: Arc<Container>) {
     let Container { env, settings, .. } = &*container;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anabranch_ledger::{LogReader, Parts};
 use anabranch_model::{Error, Lsn, Result};
@@ -15,9 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use super::Container;
-
-/// Whoever has waited this long gets every other read, so that one backlog does not hold up readers far ahead of it.
-const LONG_WAIT: Duration = Duration::from_millis(100);
+use crate::tuning::LONG_FETCH_WAIT;
 
 pub(super) struct Fetches {
     reader: LogReader,
@@ -75,7 +73,8 @@ pub(super) async fn fetch_entries(container: Arc<Container>) {
     let mut is_turn_of_overdue = false;
     loop {
         is_turn_of_overdue = !is_turn_of_overdue;
-        let Some(lsn) = fetches.next(env.now().checked_sub(LONG_WAIT).filter(|_| is_turn_of_overdue)) else {
+        let Some(lsn) = fetches.next(env.now().checked_sub(LONG_FETCH_WAIT).filter(|_| is_turn_of_overdue))
+        else {
             fetches.added.notified().await;
             continue;
         };

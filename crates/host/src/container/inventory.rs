@@ -9,10 +9,7 @@ use anabranch_model::{OwnerEpoch, StreamId};
 
 use super::object::ObjectName;
 use crate::state::ObjectNumber;
-
-/// A listing leaves the sizes of so many of a stream's oldest objects, which are the next to be deleted. Of the rest
-/// it leaves only the sum, so that memory does not grow with a stream's history.
-const OLDEST_KEPT: usize = 4096;
+use crate::tuning::OLDEST_KEPT;
 
 #[derive(Default)]
 pub(super) struct Inventory {

@@ -3,8 +3,7 @@
 use anabranch_model::{KeyHash, Offset, SegmentId};
 use anabranch_wire::calls::orders::{Appended, SegmentReport};
 
-/// The hottest key's share is estimated over this many events.
-const SAMPLE_EVENTS: u64 = 256;
+use crate::tuning::SAMPLE_EVENTS;
 
 /// Each sample elects a key by majority vote, and the next one counts it. A key with more than half the events is
 /// always found. That is the one that matters, because splitting cannot help it.

@@ -57,10 +57,8 @@ pub(crate) use self::turns::Turns;
 use crate::Settings;
 use crate::rounds::Rounds;
 use crate::state::State;
+use crate::tuning::BLOCK_FETCHES;
 use crate::write::Pending;
-
-/// How many blocks of long-term objects are fetched at once, and how many reads may be waiting for them.
-const BLOCK_FETCHES: usize = 32;
 
 /// What a host gives each of its containers.
 #[derive(Clone)]

@@ -12,9 +12,7 @@ use bytes::Bytes;
 
 use super::core::Core;
 use super::{Container, Origin};
-
-/// A shadow of any size may have few events for the puller, and each read is no larger than the room left in the reply.
-const MOST_READS_PER_PIECE: usize = 16;
+use crate::tuning::READS_PER_REPLY;
 
 impl Container {
     pub async fn serve_pull(self: &Arc<Self>, request: &Pull) -> Result<(Vec<Pulled>, Vec<Bytes>)> {
@@ -45,7 +43,7 @@ impl Container {
         body: &mut Vec<Bytes>,
     ) -> Result<(Offset, u64)> {
         let (mut through, mut bytes) = (from, 0);
-        for _ in 0..MOST_READS_PER_PIECE {
+        for _ in 0..READS_PER_REPLY {
             if through >= to || bytes >= limit_bytes.max(1) {
                 break;
             }

@@ -14,9 +14,7 @@ use super::Container;
 use super::cache::BlockId;
 use super::object::{BLOCK_BYTES, ObjectName, blocks_of};
 use crate::state::{Located, ObjectNumber, Page, PageRef, State, Whereabouts, locate_in};
-
-/// A read that must go to long-term storage also starts fetching up to this much of what follows.
-const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
+use crate::tuning::MAX_READ_AHEAD_BYTES;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Origin {

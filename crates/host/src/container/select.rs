@@ -9,9 +9,7 @@ use bytes::Bytes;
 
 use super::read::Chunk;
 use super::{Container, Origin};
-
-/// A read of this much takes turns.
-const BULK_BYTES: u64 = 16 << 10;
+use crate::tuning::SMALL_BYTES;
 
 /// Consecutive whole events.
 pub(crate) struct Events {
@@ -38,7 +36,7 @@ impl Container {
         limit_bytes: u64,
         by_key: bool,
     ) -> Result<Events> {
-        if let bytes @ BULK_BYTES.. = limit_bytes.min(range.end - range.start) {
+        if let bytes @ SMALL_BYTES.. = limit_bytes.min(range.end - range.start) {
             self.turns.wait(bytes).await;
         }
         self.read_events_out_of_turn(origin, range, limit_bytes, by_key).await

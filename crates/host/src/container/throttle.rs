@@ -12,18 +12,7 @@ use std::time::{Duration, Instant};
 use anabranch_ledger::Room;
 
 use super::admission::Kind;
-
-const LIMITED_BELOW: f64 = 0.5;
-/// The curve alone would let a trickle through for ever.
-const STOPPED_BELOW: f64 = 1.0 / 64.0;
-/// The rate at which limiting starts would use up what is left in this long.
-const HORIZON_S: f64 = 2.0;
-/// The most that may be saved up.
-const BURST_S: f64 = 0.05;
-/// However low the rate, it is looked at again within this time.
-const MAX_WAIT_S: f64 = 0.1;
-const MIN_WAIT_S: f64 = 0.001;
-const WRITERS_SHARE: f64 = 0.75;
+use crate::tuning::{HORIZON_S, LIMITED_BELOW, POLL_INTERVAL, STOPPED_BELOW, TIMER_GRAIN, WRITERS_SHARE};
 
 pub(super) struct Throttle {
     bytes_per_s: Option<f64>,
@@ -47,7 +36,9 @@ impl Throttle {
         let rate = (free < LIMITED_BELOW).then(|| total_bytes * free / HORIZON_S * free / LIMITED_BELOW);
         let elapsed_s = now.duration_since(self.updated).as_secs_f64();
         for (bytes, share) in [(&mut self.credit_bytes, 1.0), (&mut self.reserved_bytes, WRITERS_SHARE)] {
-            *bytes = rate.map_or(0.0, |rate| (*bytes + rate * share * elapsed_s).min(rate * share * BURST_S));
+            *bytes = rate.map_or(0.0, |rate| {
+                (*bytes + rate * share * elapsed_s).min(rate * share * POLL_INTERVAL.as_secs_f64())
+            });
         }
         self.updated = now;
         std::mem::replace(&mut self.bytes_per_s, rate).is_none() && rate.is_some()
@@ -70,7 +61,8 @@ impl Throttle {
         let rate = self.bytes_per_s.filter(|rate| *rate > 0.0 && self.credit_bytes <= 0.0)?;
         let writers_owe_bytes = if self.reserved_bytes > 0.0 { f64::MAX } else { -self.reserved_bytes };
         let owed_bytes = (writers_owe_bytes / WRITERS_SHARE).min(-self.credit_bytes);
-        Some(self.updated + Duration::from_secs_f64((owed_bytes / rate).clamp(MIN_WAIT_S, MAX_WAIT_S)))
+        let wait = Duration::from_secs_f64((owed_bytes / rate).min(POLL_INTERVAL.as_secs_f64()));
+        Some(self.updated + wait.max(TIMER_GRAIN))
     }
 
     pub fn spend(&mut self, kind: Kind, bytes: usize) {

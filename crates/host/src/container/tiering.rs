@@ -19,13 +19,9 @@ use super::core::Core;
 use super::object::{BLOCK_BYTES, Draft, Object, ObjectName, contents};
 use super::uploads::Uploads;
 use crate::state::{ObjectNumber, Plan, State, Tiered};
-
-/// A backlog is looked at this many times in `tier_after`, and at least this often, since it may be growing fast.
-const LOOKS_PER_WAIT: u32 = 200;
-const LONGEST_BETWEEN_LOOKS: Duration = Duration::from_millis(50);
-/// Appends that would make an object of less than this part of the usual size take the log instead.
-const SMALLEST_OBJECT_SHARE: u64 = 16;
-const MOST_EARLINESS: f64 = 0.4;
+use crate::tuning::{
+    LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MOST_EARLINESS, POLL_INTERVAL, SMALLEST_OBJECT_SHARE,
+};
 
 /// How far one stream's uploads have been planned.
 struct Cursor {
@@ -82,7 +78,7 @@ pub(super) async fn tier(container: Arc<Container>) {
             }
             () = container.held.notified() => {}
             _ = progress.changed(), if is_idle => {}
-            () = env.sleep((settings.tier_after / LOOKS_PER_WAIT).min(LONGEST_BETWEEN_LOOKS)), if !is_idle => {}
+            () = env.sleep((settings.tier_after / LOOKS_PER_WAIT).min(POLL_INTERVAL)), if !is_idle => {}
         }
     }
 }
@@ -163,7 +159,7 @@ async fn upload(
     let name = ObjectName { container: container.id, stream, number, maker };
     // The log is read once through, however the object is ordered.
     plan.copies.sort_by_key(|copy| copy.within);
-    let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+    let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
     let mut object = Object::default();
     while container.inspect(|state| state.shelves().contains_key(&stream)) {
         let attempt = async {

@@ -7,11 +7,7 @@
 use anabranch_platform::Env;
 use tokio::sync::Mutex;
 
-/// How much bulk work is done between two looks.
-const TURN_BYTES: u64 = 256 << 10;
-/// After a long look it is more, or an overloaded host would take events in faster than it could tier them.
-const LEAST_BYTES_PER_S: f64 = 200e6;
-const LONGEST_TURN_BYTES: u64 = 4 << 20;
+use crate::tuning::{LEAST_BULK_BYTES_PER_S, LONGEST_TURN_BYTES, STEP_BYTES};
 
 pub(crate) struct Turns {
     env: Env,
@@ -29,8 +25,8 @@ impl Turns {
         if *left_bytes < bytes {
             let began = self.env.now();
             tokio::task::yield_now().await;
-            let earned_bytes = (self.env.now() - began).as_secs_f64() * LEAST_BYTES_PER_S;
-            *left_bytes = (earned_bytes as u64).clamp(TURN_BYTES, LONGEST_TURN_BYTES);
+            let earned_bytes = (self.env.now() - began).as_secs_f64() * LEAST_BULK_BYTES_PER_S;
+            *left_bytes = (earned_bytes as u64).clamp(STEP_BYTES, LONGEST_TURN_BYTES);
         }
         *left_bytes = left_bytes.saturating_sub(bytes);
     }

@@ -12,9 +12,7 @@ use super::cache::BlockId;
 use super::core::Core;
 use super::object::blocks_of;
 use crate::state::Holder;
-
-/// A reader that reads nothing between two sweeps may lose its blocks.
-const SWEEPS_PER_UPKEEP: u32 = 2;
+use crate::tuning::SWEEPS_PER_UPKEEP;
 
 pub(super) async fn drop_read_blocks(container: Arc<Container>) {
     loop {

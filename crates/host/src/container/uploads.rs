@@ -12,9 +12,7 @@ use anabranch_platform::{Env, Task};
 use futures::FutureExt;
 
 use crate::Settings;
-
-/// An object is small if it is within one part in this many of the usual size.
-const SMALL_SHARE: usize = 4;
+use crate::tuning::SMALL_OBJECT_SHARE;
 
 pub(super) struct Uploads<T> {
     env: Env,
@@ -39,7 +37,7 @@ impl<T: Send + 'static> Uploads<T> {
     pub fn has_room(&self) -> bool {
         let bytes: u64 = self.all.iter().map(|upload| upload.bytes).sum();
         let large_would_fit = bytes + self.object_bytes <= self.most_large as u64 * self.object_bytes;
-        self.all.len() < self.most_large * if large_would_fit { SMALL_SHARE } else { 1 }
+        self.all.len() < self.most_large * if large_would_fit { SMALL_OBJECT_SHARE } else { 1 }
     }
 
     pub fn begin(&mut self, stream: StreamId, bytes: u64, upload: impl Future<Output = T> + Send + 'static) {
@@ -62,7 +60,7 @@ impl<T: Send + 'static> Uploads<T> {
         })
         .await;
         let Upload { bytes, began, .. } = self.all.remove(index);
-        let in_small_ones = (bytes * SMALL_SHARE as u64) as f64 / self.object_bytes as f64;
+        let in_small_ones = (bytes * SMALL_OBJECT_SHARE as u64) as f64 / self.object_bytes as f64;
         (output, (self.env.now() - began).div_f64(in_small_ones.max(1.0)))
     }
 }

@@ -11,12 +11,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::Lsn;
 
-/// An entry is late if it takes this much more than two best times. It may have to wait for one sync before its own.
-const BULK_DELAY: Duration = Duration::from_millis(2);
-/// The window is within this factor of its usual size.
-const WINDOW_RANGE: u64 = 4;
-/// The window grows, and the best time rises, by one part in this many for each entry.
-const WINDOW_STEPS: u32 = 8;
+use crate::tuning::{BULK_DELAY, WINDOW_RANGE, WINDOW_STEPS};
 
 pub(super) struct Window {
     narrowest_bytes: u64,

@@ -7,11 +7,7 @@ use anabranch_model::{ClientId, Error, QuotaTable, Resource, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-/// Each writer and shadow is in every snapshot, at some 40 to 60 bytes. A log server must keep room for two snapshots
-/// of each of its logs, so a container holds one of each kind for this much of a server's budget.
-const BUDGET_BYTES_PER_ENTRY: u64 = 2000;
-/// A server whose disk has filled early may report next to no budget, and that must not stop ordinary work.
-const MIN_ENTRIES: u64 = 4000;
+use crate::tuning::{BUDGET_BYTES_PER_ENTRY, MIN_ENTRIES};
 
 /// What a container may hold, in total and for each client.
 pub(crate) struct Limits {

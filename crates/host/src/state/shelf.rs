@@ -11,9 +11,7 @@ use anabranch_model::{Lsn, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
 use super::ObjectNumber;
-
-/// An object is planned and recorded in one go, at a cost for each run, and nothing else is served meanwhile.
-const MOST_SHADOWS_PER_OBJECT: u32 = 4096;
+use crate::tuning::MOST_SHADOWS_PER_OBJECT;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Shelf {

@@ -1,0 +1,162 @@
+//! The host's fixed timers and thresholds, each with its reason. What an operator can change is in [`crate::Settings`].
+//!
+//! Numbers that are part of a stored format are not here, since they cannot be changed alone. They are beside the
+//! objects' layout, and in the state that the log's records are replayed into.
+
+use std::time::Duration;
+
+use anabranch_wire::calls::events::MAX_CALL_ITEMS;
+
+// Time.
+
+/// Timers are no finer than this, so nothing shorter is waited for.
+pub const TIMER_GRAIN: Duration = Duration::from_millis(2);
+/// What changes without notice is looked at this often: a backlog, a throttle's rate, and a log that a successor follows.
+/// In this time a busy container takes a few megabytes at most. A throttle saves up what it earns between two looks.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+// Sharing the thread.
+
+/// Bulk work goes in steps of this much: a turn, a delivery, a relayed call. One takes a fraction of a millisecond.
+pub const STEP_BYTES: u64 = 256 << 10;
+/// A read, a write or a delivery of less than this costs mostly its overhead, and so is not bulk work.
+pub const SMALL_BYTES: u64 = 16 << 10;
+/// Bulk work is not divided further than this, over time or among holders, since each part costs a call.
+pub const LEAST_DIVIDED_BYTES: u64 = 64 << 10;
+/// A turn grows with the wait for it, or an overloaded host would take events in faster than it could tier them.
+pub const LEAST_BULK_BYTES_PER_S: f64 = 200e6;
+/// But no turn holds up writers for more than a few milliseconds.
+pub const LONGEST_TURN_BYTES: u64 = 4 << 20;
+/// A flood of datagrams must not keep the thread. This is more than a busy host gets between two writes to its log.
+pub const DATAGRAMS_PER_TURN: usize = 1024;
+/// A segment or a shadow of any size may have few events in the keys that are wanted, so the search for them is bounded.
+pub const READS_PER_REPLY: usize = 32;
+/// A holder reads a call's pieces in one go, and small ones take no turns.
+pub const PIECES_PER_CALL: usize = 512;
+/// An object is planned and recorded in one go, at a cost for each run, and nothing else is served meanwhile.
+pub const MOST_SHADOWS_PER_OBJECT: u32 = 4096;
+/// Without its events. A call is decoded in one go, before anything else about it is known.
+pub const MAX_EVENTS_CALL_BYTES: usize = 256 * MAX_CALL_ITEMS;
+/// The controller decodes a call in one go, and can do nothing else meanwhile. A receipt for 400,000 shadows fits.
+pub const MAX_CONTROL_CALL_BYTES: usize = 4 << 20;
+
+// Batching writes.
+
+/// After a write of this many appends, reading writers' sockets once for each write saves more than it costs.
+pub const BUSY_APPENDS: usize = 8;
+/// That goes on for this long, since moving sockets from one way of waiting to the other is not free.
+pub const BUSY_FOR: Duration = Duration::from_millis(500);
+/// Sockets are looked at this share of a beat early, so that no container writes first.
+pub const SOCKET_LEADS_PER_BEAT: u32 = 32;
+/// A relayed call leaves this share of a beat before the owner will write, which is enough to cross a data centre.
+pub const RELAY_LEADS_PER_BEAT: u32 = 4;
+/// A relay that cannot keep to the beat sends this often, so that it adds about a millisecond.
+pub const HASTY_CALLS_PER_BEAT: u32 = 8;
+/// It tries the beat again after this long. Each try that fails makes a few calls late, which must not show in a p99.
+pub const HASTY_FOR: Duration = Duration::from_secs(16);
+/// It takes this many punctual calls to make up for a late one, so the beat is kept only if nearly all make it.
+pub const LATE_DEBT: u32 = 8;
+/// Two late calls in a row may be one hiccup of the log, and are forgiven.
+pub const MOST_DEBT: u32 = 2 * LATE_DEBT;
+
+// The window for transactions and pulls.
+
+/// An entry is late if it takes this much more than two best times. It may have to wait for one sync before its own.
+pub const BULK_DELAY: Duration = Duration::from_millis(2);
+/// The window is within this factor of its usual size. At its narrowest it holds one of a client's largest appends.
+pub const WINDOW_RANGE: u64 = 4;
+/// The window grows, and the best time rises, by one part in this many for each entry, so one odd entry changes little.
+pub const WINDOW_STEPS: u32 = 8;
+
+// Throttling.
+
+/// While this share of the room is free there is no limit, so bursts and short outages of storage slow no one.
+pub const LIMITED_BELOW: f64 = 0.5;
+/// The curve alone would let a trickle through for ever.
+pub const STOPPED_BELOW: f64 = 1.0 / 64.0;
+/// The rate at which limiting starts would use up what is left in this long, which is time for several objects to free room.
+pub const HORIZON_S: f64 = 2.0;
+/// Of a throttled log's rate, this is reserved for writers. The rest keeps stages and pulls moving.
+pub const WRITERS_SHARE: f64 = 0.75;
+/// Roughly what a waiting append costs beyond its events, with its part of a read buffer.
+pub const PENDING_OVERHEAD_BYTES: u64 = 1024;
+
+// Reading.
+
+/// A reader that has reached the tail counts as there until it is this far behind, so a burst of writes does not put it in line.
+pub const TAIL_BYTES: u64 = 2 << 20;
+/// A burst takes at most this share of the interval between ticks. Meanwhile the cache holds it and the next.
+pub const SPREAD_OVER: f64 = 0.35;
+/// However rare the ticks, a burst is delivered well before the cache drops it.
+pub const LONGEST_SPREAD: Duration = Duration::from_secs(4);
+/// A burst ends at least this share of the interval before the tick, so that the worker can finish with it.
+pub const ENDS_BEFORE: f64 = 0.25;
+/// A read that must go to long-term storage also starts fetching up to this much of what follows, to hide its latency.
+pub const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
+/// So many blocks are fetched at once, and so many reads may wait for them. It bounds the memory of readers that catch up.
+pub const BLOCK_FETCHES: usize = 32;
+/// Whoever has waited this long gets every other read of the log, so that one backlog does not hold up readers far ahead of it.
+pub const LONG_FETCH_WAIT: Duration = Duration::from_millis(100);
+/// One part in this many of the cache is for what was fetched. Most reads are of what this owner wrote.
+pub const FETCHED_SHARE: u64 = 4;
+/// So many fetched blocks are kept beyond that. A share that held none would fetch one again for each event in it.
+pub const SPARE_BLOCKS: u64 = 4;
+/// The cache is swept this often, so that its memory is soon used again. A reader that reads nothing between two sweeps may lose its blocks.
+pub const SWEEPS_PER_UPKEEP: u32 = 2;
+
+// Tiering.
+
+/// A backlog is looked at this many times in `tier_after` at least, so that a short setting is kept to.
+pub const LOOKS_PER_WAIT: u32 = 200;
+/// An object is made up to this share early, at random, or hosts with like loads would all upload together.
+pub const MOST_EARLINESS: f64 = 0.4;
+/// An object is small if it is within one part in this many of the usual size. So many times more of those go at once.
+pub const SMALL_OBJECT_SHARE: usize = 4;
+/// Appends that would make an object of less than this part of the usual size take the log instead, since each object has a price.
+pub const SMALLEST_OBJECT_SHARE: u64 = 16;
+/// An upload begins this long before it is due, on top of twice what one takes, since it waits for a look and then for a record.
+pub const UPLOAD_SLACK: Duration = Duration::from_millis(100);
+/// But appends get this share of their leisure to gather in, or no object would be large enough.
+pub const LEAST_WAIT_SHARE: f64 = 0.4;
+/// An upload counts for one part in this many of what is usual, since each may go to another machine.
+pub const UPLOADS_AVERAGED: u32 = 4;
+/// No upload counts as longer than this, since an outage says nothing of the uploads that follow it.
+pub const LONGEST_COUNTED_UPLOAD: Duration = Duration::from_secs(2);
+/// Storage that has failed is tried again at least this often, so the log starts to drain soon after it is back.
+pub const LONGEST_STORAGE_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Storage is listed once in this many rounds of collection, for what earlier owners have left there. A listing may be charged for.
+pub const ROUNDS_PER_LISTING: u32 = 120;
+/// A listing leaves the sizes of so many of a stream's oldest objects, which are the next to be deleted. Of the rest
+/// it leaves only the sum, so that memory does not grow with a stream's history.
+pub const OLDEST_KEPT: usize = 4096;
+
+// Health and load.
+
+/// Each host is probed by this many, which is the fewest that can outvote one that is itself at fault.
+pub const OBSERVERS: usize = 3;
+/// A wait is put down to work if either end was on its CPU for more than this share of the time since the last answer.
+pub const BUSY_SHARE: f64 = 2.0 / 3.0;
+/// Each look at long-term storage may be charged for.
+pub const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// The hottest key's share is estimated over this many events, which gives it to within a few percent.
+pub const SAMPLE_EVENTS: u64 = 256;
+
+// Memory.
+
+/// A writer costs a few hundred bytes, with its place in a snapshot.
+pub const MEMORY_BYTES_PER_WRITER: u64 = 2000;
+/// A shadow is two entries in maps, and a run with an extent or more.
+pub const MEMORY_BYTES_PER_SHADOW: u64 = 1000;
+/// Each writer and shadow is in every snapshot, at some 40 to 60 bytes. A log server must keep room for two snapshots
+/// of each of its logs, so a container holds one of each kind for this much of a server's budget.
+pub const BUDGET_BYTES_PER_ENTRY: u64 = 2000;
+/// A server whose disk has filled early may report next to no budget, and that must not stop ordinary work.
+pub const MIN_ENTRIES: u64 = 4000;
+/// Going through all the marks is worth it this many times in their lifetime.
+pub const SCANS_PER_LIFETIME: u32 = 8;
+/// So many names, and so many owners, are remembered for checking rights. Any other is asked of the controller again.
+pub const DIRECTORY_ENTRIES: usize = 100_000;
+/// A request may be overtaken by some 200 later ones of its client's.
+pub const REQUEST_WINDOW_WORDS: usize = 4;
+/// A process has one ticket at a time, but may use two or three of one master key.
+pub const TICKETS_PER_CONNECTION: u64 = 4;
