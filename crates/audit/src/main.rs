@@ -15,6 +15,7 @@ mod rights;
 mod run;
 mod schedule;
 mod storm;
+mod stutter;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

@@ -1,5 +1,6 @@
 //! Whole runs: a cluster, the load, a storm of faults, and the verdict. Each is a process of its own.
 
+use std::collections::BTreeMap;
 use std::env;
 use std::path::PathBuf;
 use std::process::Command;
@@ -16,7 +17,7 @@ use crate::storm::Storm;
 use crate::{check, record};
 
 /// Paths that the load aims at, as the nodes' metrics name them. Whether a short run reaches one is a matter of chance.
-const AIMED_AT: [&str; 9] = [
+const AIMED_AT: [&str; 12] = [
     "log_bypassed",
     "bypass_given_up",
     "pieces_pulled",
@@ -26,6 +27,9 @@ const AIMED_AT: [&str; 9] = [
     "throttle_engaged",
     "append_awaited_takeover",
     "detour_pulled",
+    "takeover_preloaded",
+    "leader_found_sick",
+    "segments_moved",
 ];
 
 #[derive(clap::Args)]
@@ -34,8 +38,11 @@ pub struct Run {
     #[arg(long)]
     seed: Option<u64>,
     /// How many faults each cluster gets. By default, one of every kind
-    #[arg(long, default_value_t = Kind::VARIANTS.len())]
+    #[arg(long, default_value_t = Kind::count(false))]
     faults: usize,
+    /// How many more follow those, aimed at verdicts and planned moves. By default, a third as many
+    #[arg(long)]
+    failover_faults: Option<usize>,
     /// How many clusters to run side by side, on consecutive seeds
     #[arg(long, default_value_t = 1)]
     clusters: u64,
@@ -61,6 +68,14 @@ impl Run {
         }
     }
 
+    fn failover_faults(&self) -> usize {
+        self.failover_faults.unwrap_or(self.faults.div_ceil(3))
+    }
+
+    fn fault_flags(&self) -> String {
+        format!("--faults {} --failover-faults {}", self.faults, self.failover_faults())
+    }
+
     fn run_all(&self, first_seed: u64, binary: PathBuf) -> Result<bool> {
         let (program, is_isolated) = (env::current_exe()?, cluster::can_isolate());
         if !is_isolated {
@@ -77,8 +92,7 @@ impl Run {
         let python = self.python.as_ref().map(|python| format!("--python={}", python.display()));
         let start = |seed: u64| {
             let mut command = if is_isolated { cluster::isolated(&program) } else { Command::new(&program) };
-            let flags =
-                format!("run --seed {seed} --faults {} --isolated {is_isolated} --binary", self.faults);
+            let flags = format!("run --seed {seed} {} --isolated {is_isolated} --binary", self.fault_flags());
             command.args(flags.split(' ')).arg(&binary).args(&python);
             Ok((seed, Process::start(command)?))
         };
@@ -90,16 +104,16 @@ impl Run {
         }
         for seed in &failed {
             println!(
-                "FAILED. To repeat its faults: {} run --seed {seed} --faults {} {}",
+                "FAILED. To repeat its faults: {} run --seed {seed} {} {}",
                 program.display(),
-                self.faults,
+                self.fault_flags(),
                 python.as_deref().unwrap_or_default()
             );
         }
         if failed.is_empty() {
             println!(
                 "Passed: {} faults, with progress after every healing.",
-                self.faults as u64 * self.clusters
+                (self.faults + self.failover_faults()) as u64 * self.clusters
             );
         }
         Ok(failed.is_empty())
@@ -112,6 +126,7 @@ impl Run {
         let schedule = Schedule::draw(
             seed,
             self.faults,
+            self.failover_faults(),
             &Kind::VARIANTS.iter().copied().filter(possible).collect::<Vec<_>>(),
         );
         let evidence = tempfile::Builder::new().prefix(&format!("anabranch-audit-{seed}-")).tempdir()?.keep();
@@ -126,7 +141,14 @@ impl Run {
         let tap = start_tap(&cluster, seed);
         let load = Load::start(cluster.access(self.python.clone())?, &evidence, seed)?;
         let is_secure = schedule.shape.is_secure;
-        let mut storm = Storm { seed, cluster: &mut cluster, load: &load, chore: None, tap: tap.as_ref() };
+        let mut storm = Storm {
+            seed,
+            cluster: &mut cluster,
+            load: &load,
+            chore: None,
+            stutters: BTreeMap::new(),
+            tap: tap.as_ref(),
+        };
         let counts = storm.run(&schedule)?;
         // A copy may rightly be stored at any time, so none may come once the stages are catching up.
         if let Some(seen) = tap.map(Tap::stop).transpose()? {

@@ -12,6 +12,7 @@ use crate::cluster::{Cluster, Disk, End, Network, Node, Tap, Weather};
 use crate::load::{Load, STALLED_AFTER};
 use crate::record::Fact;
 use crate::schedule::{Fault, Harm, Kind, Schedule};
+use crate::stutter::Stutter;
 
 const WATCH_EVERY: Duration = Duration::from_millis(200);
 /// So an old copy is from the round before, or from up to this many rounds ago.
@@ -22,6 +23,8 @@ pub struct Storm<'a> {
     pub cluster: &'a mut Cluster,
     pub load: &'a Load,
     pub chore: Option<Chore>,
+    /// By their faults' places in the round.
+    pub stutters: BTreeMap<usize, Stutter>,
     /// Without one, datagrams are left alone.
     pub tap: Option<&'a Tap>,
 }
@@ -139,7 +142,7 @@ impl Storm<'_> {
         for (at, heals, id) in steps {
             while let Some(left) = at.checked_sub(start.elapsed()) {
                 self.watch()?;
-                thread::sleep(left.min(WATCH_EVERY));
+                self.stutter_for(left.min(WATCH_EVERY))?;
             }
             let Fault { kind, harm, lasts, .. } = &round[id];
             if heals {
@@ -156,6 +159,17 @@ impl Storm<'_> {
         })
     }
 
+    /// It only waits if no node stutters.
+    fn stutter_for(&mut self, span: Duration) -> Result<()> {
+        let end = Instant::now() + span;
+        while Instant::now() < end {
+            self.stutters.values_mut().try_for_each(|it| it.stall_if_due(&mut self.cluster.nodes))?;
+            let next = self.stutters.values().map(|it| it.next_stall).fold(end, Instant::min);
+            thread::sleep(next.saturating_duration_since(Instant::now()));
+        }
+        Ok(())
+    }
+
     fn inflict(&mut self, id: usize, harm: &Harm) -> Result<()> {
         let all = &mut self.cluster.nodes;
         match *harm {
@@ -165,6 +179,17 @@ impl Storm<'_> {
                 nodes.iter().try_for_each(|&node| all[node].kill())
             }
             Harm::Freeze(ref nodes) => nodes.iter().try_for_each(|&node| all[node].freeze()),
+            Harm::Stutter(ref nodes, rhythm) => {
+                self.stutters.insert(id, Stutter::new(nodes.clone(), rhythm));
+                Ok(())
+            }
+            Harm::StutterLeader(rhythm) => {
+                let leaders = self.cluster.leaders()?;
+                if leaders.is_empty() {
+                    self.say("NOT TESTED: no controller says that it leads".into());
+                }
+                self.inflict(id, &Harm::Stutter(leaders, rhythm))
+            }
             Harm::Cut { ref from, ref to, both_ways } => {
                 let mut pairs: Vec<_> =
                     from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect();
@@ -217,6 +242,10 @@ impl Storm<'_> {
             Harm::Kill(ref nodes) | Harm::Freeze(ref nodes) => {
                 nodes.iter().try_for_each(|&node| all[node].revive())
             }
+            Harm::Stutter(..) | Harm::StutterLeader(_) => {
+                self.stutters.remove(&id);
+                Ok(())
+            }
             Harm::Cut { .. } => self.network()?.mend(id),
             Harm::Wipe(node) | Harm::Restore(node) | Harm::Damage { node, .. } => all[node].revive(),
             Harm::Fill(ref nodes) => {
@@ -245,6 +274,8 @@ impl Storm<'_> {
         match harm {
             Harm::Kill(nodes) => format!("kill {}", list(nodes)),
             Harm::Freeze(nodes) => format!("freeze {}", list(nodes)),
+            Harm::Stutter(nodes, rhythm) => format!("{}, {rhythm:?}", list(nodes)),
+            Harm::StutterLeader(rhythm) => format!("{rhythm:?}"),
             Harm::Fill(nodes) => list(nodes),
             Harm::Cut { from, to, .. } => format!("from {} to {}", side(from), side(to)),
             Harm::Damage { node, while_running: true, .. } => format!("{}, running", name(node)),
@@ -258,6 +289,10 @@ impl Storm<'_> {
     fn describe_step(&self, step: Step) -> String {
         let (verb, node) = match step {
             Step::Tell(verb, node) => (verb, node),
+            Step::Begin(verb, node, span) => {
+                return format!("{span:?} of {verb} {}", self.cluster.nodes[node].name);
+            }
+            Step::Freeze(node) => ("freeze", node),
             Step::Stop(node) => ("stop", node),
             Step::Wipe(node) => ("wipe", node),
             Step::Start(node) => ("start", node),

@@ -18,7 +18,6 @@ pub use self::clock::Clock;
 pub use self::datagrams::{Tap, Weather};
 pub use self::disk::Disk;
 pub use self::network::{End, Network, can_isolate, isolated};
-use self::node::State;
 pub use self::node::{Node, Role};
 use crate::load::Access;
 use crate::record::{Fact, Recorder};
@@ -27,6 +26,8 @@ use crate::record::{Fact, Recorder};
 const BUDGET_BYTES: u64 = 24 << 20;
 const TRIES_TO_SET: u32 = 10;
 const TOKEN_FILE: &str = "operator.token";
+/// In the line that a leader logs as a drain begins, and as any change to a node is complete.
+const NODE_CHANGED: &str = "a node has ";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
@@ -144,7 +145,7 @@ impl Cluster {
     pub fn set_storage(&self, flags: &[String]) -> Result<()> {
         let store = self.shape.places().iter().position(|&(role, _)| role == Role::FileStore);
         let store = store.expect("there is a file store");
-        ensure!(self.nodes[store].state == State::Running, "the file store is not running");
+        ensure!(self.nodes[store].is_running(), "the file store is not running");
         let [address, _] = &self.addresses[store];
         let set = || {
             let mut command = self.command(store, &self.binary);
@@ -183,25 +184,49 @@ impl Cluster {
 
     /// Records which uncommon paths the nodes have taken. What one counted just before it was killed is missed.
     pub fn record_occurrences(&mut self, recorder: &Recorder) -> Result<()> {
-        let places = self.shape.places().into_iter().zip(&self.addresses).zip(&mut self.nodes);
-        for (((role, _), [_, http]), node) in places {
-            if matches!(role, Role::Etcd | Role::FileStore) {
+        for node in 0..self.nodes.len() {
+            if matches!(self.nodes[node].role, Role::Etcd | Role::FileStore) {
                 continue;
             }
-            let mut curl = Command::new("curl");
-            if let Some(certs) = &self.certs {
-                let token = fs::read_to_string(self.folder.join(TOKEN_FILE))?;
-                curl.args(["--oauth2-bearer", token.trim(), "--cacert"]).arg(certs.join("ca.pem"));
-            }
-            let url = format!("{}://{http}/metrics", self.shape.scheme());
-            let page = curl.args(["-s", "--noproxy", "*", "-m", "2", &url]).output()?.stdout;
-            for (what, total) in String::from_utf8(page)?.lines().filter_map(occurrence) {
-                let before = node.occurrences.insert(what.into(), total).unwrap_or(0);
+            for (what, total) in self.metrics(node)?.lines().filter_map(occurrence) {
+                let before = self.nodes[node].occurrences.insert(what.into(), total).unwrap_or(0);
                 let times = total.checked_sub(before).unwrap_or(total);
                 recorder.add(Fact::Occurred { what: what.into(), times });
             }
         }
         Ok(())
+    }
+
+    /// The controllers that say that they lead. Other faults may leave none, or two.
+    pub fn leaders(&self) -> Result<Vec<usize>> {
+        let mut leaders = Vec::new();
+        for (number, node) in self.nodes.iter().enumerate() {
+            if node.role == Role::Controller
+                && node.is_running()
+                && self.metrics(number)?.lines().any(|line| line == "anabranch_controller_leading 1")
+            {
+                leaders.push(number);
+            }
+        }
+        Ok(leaders)
+    }
+
+    /// How many steps of drains, undrains and removals the controllers have logged.
+    pub fn node_changes(&self) -> Result<usize> {
+        let controllers = self.nodes.iter().filter(|node| node.role == Role::Controller);
+        controllers.map(|node| Ok(fs::read_to_string(&node.log)?.matches(NODE_CHANGED).count())).sum()
+    }
+
+    /// Empty if the node does not answer.
+    fn metrics(&self, node: usize) -> Result<String> {
+        let mut curl = Command::new("curl");
+        if let Some(certs) = &self.certs {
+            let token = fs::read_to_string(self.folder.join(TOKEN_FILE))?;
+            curl.args(["--oauth2-bearer", token.trim(), "--cacert"]).arg(certs.join("ca.pem"));
+        }
+        let [_, http] = &self.addresses[node];
+        let url = format!("{}://{http}/metrics", self.shape.scheme());
+        Ok(String::from_utf8(curl.args(["-s", "--noproxy", "*", "-m", "2", &url]).output()?.stdout)?)
     }
 
     fn start_node(&mut self, role: Role, index: usize) -> Result<()> {
@@ -229,7 +254,7 @@ impl Cluster {
             name,
             role,
             process,
-            state: State::Running,
+            state: node::State::Running,
             log,
             disk,
             clock,

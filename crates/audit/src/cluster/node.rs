@@ -53,6 +53,10 @@ pub struct Node {
 }
 
 impl Node {
+    pub fn is_running(&self) -> bool {
+        self.state == State::Running
+    }
+
     pub fn kill(&mut self) -> Result<()> {
         self.state = State::Dead;
         self.process.kill()

@@ -12,6 +12,7 @@ use strum::VariantArray;
 
 use crate::chore::Step;
 use crate::cluster::{End, Role, Shape, Weather};
+use crate::stutter::Rhythm;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
 pub enum Kind {
@@ -41,6 +42,15 @@ pub enum Kind {
     RemoveLogServer,
     RollingRestart,
     ReplaceEveryDisk,
+    StutteringHost,
+    StutteringLogServer,
+    StutteringMachine,
+    StutteringLeader,
+    HostCutFromLogServers,
+    HostCutFromStorage,
+    HostCutFromHosts,
+    MoveLosesOwner,
+    MoveLosesSuccessor,
 }
 
 use Kind::*;
@@ -48,6 +58,16 @@ use Kind::*;
 impl Kind {
     pub fn needs_root(self) -> bool {
         matches!(self, Partition | OneWayPartition | FullDisk)
+            || matches!(self, HostCutFromLogServers | HostCutFromStorage | HostCutFromHosts)
+    }
+
+    /// Whether it aims at verdicts and planned moves. Those need the rest of the cluster to be fairly well.
+    pub fn aims_at_failover(self) -> bool {
+        self >= StutteringHost
+    }
+
+    pub fn count(aims_at_failover: bool) -> usize {
+        Self::VARIANTS.iter().filter(|kind| kind.aims_at_failover() == aims_at_failover).count()
     }
 }
 
@@ -56,6 +76,9 @@ impl Kind {
 pub enum Harm {
     Kill(Vec<usize>),
     Freeze(Vec<usize>),
+    Stutter(Vec<usize>, Rhythm),
+    /// Whichever controller leads as it begins.
+    StutterLeader(Rhythm),
     /// Nothing gets from the first side to the second, nor back if `both_ways`.
     Cut {
         from: Vec<End>,
@@ -115,29 +138,20 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Every kind comes up once before any comes up again.
-    pub fn draw(seed: u64, faults: usize, kinds: &[Kind]) -> Self {
+    /// The faults that aim at failover come last, in rounds of their own, so their number changes none of the others.
+    pub fn draw(seed: u64, faults: usize, failover_faults: usize, kinds: &[Kind]) -> Self {
         let mut rng = Rng::with_seed(seed);
         let shape = Shape::draw(&mut rng);
         let mut draw = Draw { rng, shape, frail: Vec::new() };
         draw.frail = draw.some(Role::LogServer, shape.copies / 2);
-        let (mut deck, mut rounds) = (Vec::new(), Vec::<Vec<Fault>>::new());
-        for _ in 0..faults {
-            if deck.is_empty() {
-                deck = kinds.to_vec();
-                draw.rng.shuffle(&mut deck);
-            }
-            let fault = draw.fault(deck.pop().expect("there are kinds to draw from"));
-            let has_room = |round: &[Fault]| {
-                round.len() < 3 && !round.iter().any(|other| other.harm.clashes_with(&fault.harm))
-            };
-            match rounds.last_mut().filter(|round| has_room(round) && draw.rng.u8(..3) > 0) {
-                Some(round) => round.push(fault),
-                None => rounds.push(vec![fault]),
-            }
+        let (failover, others): (Vec<_>, Vec<_>) = kinds.iter().partition(|kind| kind.aims_at_failover());
+        let (mut rounds, mut weathers, mut resets) = (Vec::new(), Vec::new(), Vec::new());
+        for (faults, kinds, most_at_once) in [(faults, others, 3), (failover_faults, failover, 2)] {
+            let drawn = draw.rounds(faults, &kinds, most_at_once);
+            weathers.extend(drawn.iter().map(|_| Weather::draw(&mut draw.rng)));
+            resets.extend(drawn.iter().map(|_| draw.rng.u8(..3) == 0));
+            rounds.extend(drawn);
         }
-        let weathers = rounds.iter().map(|_| Weather::draw(&mut draw.rng)).collect();
-        let resets = rounds.iter().map(|_| draw.rng.u8(..3) == 0).collect();
         Self { shape, frail: draw.frail, rounds, weathers, resets }
     }
 }
@@ -149,12 +163,33 @@ struct Draw {
 }
 
 impl Draw {
+    /// Every kind comes up once before any comes up again.
+    fn rounds(&mut self, faults: usize, kinds: &[Kind], most_at_once: usize) -> Vec<Vec<Fault>> {
+        let (mut deck, mut rounds) = (Vec::new(), Vec::<Vec<Fault>>::new());
+        for _ in 0..faults {
+            if deck.is_empty() {
+                deck = kinds.to_vec();
+                self.rng.shuffle(&mut deck);
+            }
+            let fault = self.fault(deck.pop().expect("there are kinds to draw from"));
+            let has_room = |round: &[Fault]| {
+                round.len() < most_at_once && !round.iter().any(|other| other.harm.clashes_with(&fault.harm))
+            };
+            match rounds.last_mut().filter(|round| has_room(round) && self.rng.u8(..3) > 0) {
+                Some(round) => round.push(fault),
+                None => rounds.push(vec![fault]),
+            }
+        }
+        rounds
+    }
+
     /// The longest is the brief's pause of 20 s, which leaves a margin below the 30 s of `--believe-after`.
     fn fault(&mut self, kind: Kind) -> Fault {
         let lasts_ms = match (kind, self.rng.u8(..10)) {
             (FailingStorage | SlowStorage | FullDisk | DrainLogServer | RemoveLogServer, 0..5)
             | (ReplaceEveryDisk, _)
             | (_, 0) => self.rng.u64(8000..=20_000),
+            _ if kind.aims_at_failover() => self.rng.u64(4000..12_000),
             (_, 1..3) => self.rng.u64(0..1000),
             _ => self.rng.u64(1000..5000),
         };
@@ -205,6 +240,17 @@ impl Draw {
                 Harm::Chore(self.restart_in_turn([Role::Host, Role::LogServer, Role::Controller][few - 1]))
             }
             ReplaceEveryDisk => Harm::DiskChore(self.replace_disks()),
+            StutteringHost => Harm::Stutter(self.some(Role::Host, 1), Rhythm::draw(&mut self.rng)),
+            StutteringLogServer => Harm::Stutter(self.some(Role::LogServer, 1), Rhythm::draw(&mut self.rng)),
+            StutteringMachine => {
+                let pair = |role, index| index == few - 1 && matches!(role, Role::Host | Role::LogServer);
+                Harm::Stutter(self.nodes(pair), Rhythm::draw(&mut self.rng))
+            }
+            StutteringLeader => Harm::StutterLeader(Rhythm::draw(&mut self.rng)),
+            HostCutFromLogServers => self.cut_host_from(Role::LogServer),
+            HostCutFromStorage => self.cut_host_from(Role::FileStore),
+            HostCutFromHosts => self.cut_host_from(Role::Host),
+            MoveLosesOwner | MoveLosesSuccessor => Harm::Chore(self.interrupt_moves(kind == MoveLosesOwner)),
         }
     }
 
@@ -229,6 +275,17 @@ impl Draw {
         self.rng.shuffle(&mut sides);
         let [from, to] = sides;
         Harm::Cut { from, to, both_ways }
+    }
+
+    /// The host still reaches the clients, and every other role.
+    fn cut_host_from(&mut self, role: Role) -> Harm {
+        let host = self.some(Role::Host, 1)[0];
+        let others = self.nodes(|other, _| other == role).into_iter().filter(|&node| node != host);
+        Harm::Cut {
+            from: vec![End::Node(host)],
+            to: others.map(End::Node).collect(),
+            both_ways: self.rng.bool(),
+        }
     }
 
     fn machine(&mut self) -> Vec<usize> {
@@ -257,7 +314,7 @@ mod tests {
 
     #[test]
     fn a_seed_decides_the_faults_and_a_deck_has_every_kind() {
-        let draw = |seed| Schedule::draw(seed, Kind::VARIANTS.len(), Kind::VARIANTS).rounds;
+        let draw = |seed| Schedule::draw(seed, Kind::count(false), Kind::count(true), Kind::VARIANTS).rounds;
         assert_eq!(draw(1), draw(1));
         assert_ne!(draw(1), draw(2));
         assert_eq!(
@@ -268,7 +325,7 @@ mod tests {
 
     #[test]
     fn nothing_else_loses_data_while_a_chore_trusts_the_stores_word() {
-        for round in (0..100).flat_map(|seed| Schedule::draw(seed, 200, Kind::VARIANTS).rounds) {
+        for round in (0..100).flat_map(|seed| Schedule::draw(seed, 200, 50, Kind::VARIANTS).rounds) {
             let count = |kinds: &[Kind]| round.iter().filter(|fault| kinds.contains(&fault.kind)).count();
             let chores = round
                 .iter()
@@ -280,7 +337,7 @@ mod tests {
 
     #[test]
     fn only_a_minority_of_copies_loses_data_unannounced() {
-        for schedule in (0..100).map(|seed| Schedule::draw(seed, 200, Kind::VARIANTS)) {
+        for schedule in (0..100).map(|seed| Schedule::draw(seed, 200, 50, Kind::VARIANTS)) {
             let losers = schedule.rounds.concat().into_iter().filter_map(|fault| match fault.harm {
                 Harm::Wipe(node) | Harm::Restore(node) | Harm::Damage { node, .. } => Some(node),
                 _ => None,

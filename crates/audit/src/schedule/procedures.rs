@@ -24,6 +24,29 @@ impl Draw {
         }
     }
 
+    /// Drains a host and gives it its containers back, and strikes one end of each move while it is under way.
+    /// Nothing public names the successor of a drained host, so that is some or all of the others.
+    pub(super) fn interrupt_moves(&mut self, strikes_owner: bool) -> Vec<Step> {
+        let mut others = self.some(Role::Host, self.shape.hosts);
+        let host = others.remove(0);
+        let mut steps = Vec::new();
+        for (verb, strikes_host) in [("drain", strikes_owner), ("undrain", !strikes_owner)] {
+            let struck = if strikes_host { &[host] } else { &others[..self.rng.usize(1..=others.len())] };
+            let most_ms = [5, 30, 150][self.rng.usize(..3)];
+            // Nothing would move to a host that is still sick.
+            steps.extend([Wait, Begin(verb, host, Duration::from_millis(self.rng.u64(..most_ms)))]);
+            steps.extend(struck.iter().copied().map(Freeze));
+            if self.rng.bool() {
+                steps.extend(struck.iter().copied().map(Wipe));
+            }
+            steps.push(Pause(Duration::from_millis(self.rng.u64(..2500))));
+            steps.extend(struck.iter().copied().map(Start));
+            steps.push(Tell(verb, host));
+        }
+        steps.push(Wait);
+        steps
+    }
+
     pub(super) fn restart_in_turn(&self, wanted: Role) -> Vec<Step> {
         let nodes = self.nodes(|role, _| role == wanted);
         nodes.into_iter().flat_map(|node| [Wait, Stop(node), Start(node)]).chain([Wait]).collect()
