@@ -105,6 +105,7 @@ impl Load {
                 for pace in (0..TERMINALS).map(Pace::Terminal) {
                     self.producers.add(temper, writers::Anonymous { topic, pace });
                 }
+                self.producers.add(temper, writers::Named::terminal(topic, self.shared.new_author()));
             }
         }
     }

@@ -63,6 +63,7 @@ pub struct Named {
     topic: Topic,
     author: Author,
     name: String,
+    pace: Pace,
     /// Another client's, if it is a namesake.
     token: Option<Secret>,
     /// All events up to this one have been acknowledged.
@@ -71,7 +72,11 @@ pub struct Named {
 
 impl Named {
     pub fn new(topic: Topic, author: Author) -> Self {
-        Self { topic, author, name: format!("author-{}", author.0), token: None, saved: 0 }
+        Self { topic, author, name: format!("author-{}", author.0), pace: Pace::Easy, token: None, saved: 0 }
+    }
+
+    pub fn terminal(topic: Topic, author: Author) -> Self {
+        Self { pace: Pace::Terminal(0), ..Self::new(topic, author) }
     }
 
     /// Another client's writer of the same name, whose numbers must not be taken for this one's.
@@ -91,12 +96,17 @@ impl Actor for Named {
 
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         let mut writer = life.stream(self.topic).named_writer(&self.name).await?;
-        let needlessly = if life.one_in(8) { life.rng.u32(..2000) } else { life.rng.u32(..100) };
+        let needlessly = match self.pace {
+            // At its pace, a short life would never get past more.
+            Pace::Terminal(_) => life.rng.u32(..4),
+            _ if life.one_in(8) => life.rng.u32(..2000),
+            _ => life.rng.u32(..100),
+        };
         let first = EventId { author: self.author, number: self.saved.saturating_sub(needlessly) + 1 };
         let write = async |id: EventId| {
             writer.write(Sequence(id.number.into()), id.key().bytes(), id.payload()).await
         };
-        write_from(life, self.topic, Pace::Easy, first, &mut self.saved, write).await
+        write_from(life, self.topic, self.pace, first, &mut self.saved, write).await
     }
 }
 
