@@ -234,3 +234,37 @@ fn a_named_writers_datagram_that_finds_no_room_is_not_refused_since_a_copy_may_f
         assert!(world.count("client_append_failed") > 0);
     });
 }
+
+/// With datagrams both would count it as stored, since a copy of one that was turned down might have been.
+#[test]
+fn of_two_processes_without_datagrams_that_are_turned_down_at_first_one_counts_the_event_as_skipped() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning { hosts: 1, ..Tuning::default() }, 1).await;
+        let (hosts, mut writers, mut acks) = (rig.deployment.host_addresses(), Vec::new(), Vec::new());
+        for name in ["terminal-0", "terminal-1"] {
+            let settings = Settings { datagrams: false, ..Settings::default() };
+            let client = Client::connect_with(&world.node(name).env(), &hosts, settings).await.unwrap();
+            let stream = client.stream("payments").await.unwrap();
+            for _ in 0..FIRST_EVENTS {
+                rig.send(&mut stream.writer(), 0..1, 0).await.await.unwrap();
+                world.sleep(SECOND).await;
+            }
+            writers.push(stream.named_writer("till").await.unwrap());
+        }
+        let host = rig.deployment.hosts().swap_remove(0);
+        rig.deployment.cluster.surviving_log_servers().for_each(|server| world.cut(&host.node, &server.node));
+        host.crash();
+        host.start();
+        world.sleep(5 * SECOND).await;
+        for writer in &mut writers {
+            acks.push(writer.write(Sequence(1), "key", "once").await.unwrap());
+        }
+        world.sleep(3 * SECOND).await;
+        assert!(world.count("client_append_failed") > 0);
+        world.heal();
+        try_join_all(acks).await.unwrap();
+        let mut counts = Vec::from_iter(writers.iter().map(|writer| writer.counts()));
+        counts.sort_by_key(|counts| counts.stored);
+        assert_eq!(counts, [WriteCounts { stored: 0, skipped: 1 }, WriteCounts { stored: 1, skipped: 0 }]);
+    });
+}
