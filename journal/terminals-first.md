@@ -60,9 +60,23 @@ Having the host delay its refusals would have needed a second queue, and would h
 In a quiet run before these changes, storage came back at 60 s, when terminals were about 33 s behind: some 730 MB, allowing for what had got through. All of it was acknowledged by 64.3 s, with the 107 MB that came meanwhile.
 That is 195 MB/s, or eight times the load, so the wait until then is the backlog's alone. The p99 of the next six seconds was 22 to 58 ms, against a usual 13. That was the stages catching up, which the two rules above are for.
 
+## On real processes, afterwards
+
+Each is one run, with data in memory, on cores that builds were also using. Old and new ran at the same time where both are given.
+
+| workload | result |
+| --- | --- |
+| `slow-storage` | Passed. Terminals were about 32 s behind, less what three quarters of 20 MB/s had let through: some 500 MB. It was gone 3.1 s after the throttle, which is 185 MB/s with what came meanwhile. The next six seconds had a p99 of 16 to 23 ms. From 75 to 87 s it was 21 to 84 ms, when the machine had few or no idle cores, and the catch-up reader ran. |
+| `commit-crash-scale` | Passed, with a p99 of 12.5 ms. In a second run, with no idle core, acknowledgements took 14 s, logs changed hands 26 times, and the pipeline did not drain. |
+| `pipeline`, at half its load | The score was 14,417 against 14,348. The commit p99 was 69 ms against 38. |
+| Workers that commit together, on log servers capped at 60 MB/s | The acknowledgement p99.9 was 20 ms against 37, and the p99 12.4 against 13.5. |
+| `bursts` | **Missed,** with a p99 of 25.5 ms, most of it from one second. It missed before too. |
+| `scale-under-load` with a commit every second, for 50 s | **Missed,** with an acknowledgement p99 of 34 ms, a commit p99 of 154 ms and a stall of 0.31 s. Its slow seconds were mostly those with 16 segments. |
+
 ## Not settled
 
-- **None of this has been timed on a quiet machine.** On a log whose syncs are slow for other reasons, the window stays at 256 KB where it was 1 MB, and stages catch up more slowly.
+- **None of this has been timed on a quiet machine, or on a real disk.** On a log whose syncs are slow for other reasons, the window stays at 256 KB where it was 1 MB, and stages catch up more slowly.
 - **The miss in `commit-crash-scale` is not explained.** Its slow seconds came when a log server or a controller restarted, in both quiet runs, and in one spell of three seconds that only one run had.
+  Restarts show with data in memory too. The benchmark forks to start a server, which may stop its own terminals, but a small run with and without the fork showed no difference.
 - **A catch-up reader's first second** had a p99 of 49 ms in the quiet run, and its next 14 ms. No step of the host's thread was found to be long then.
 - **A snapshot is still made in one step,** and goes through the log ahead of later appends. It grows with the backlog, by the number of appends in it.
