@@ -27,7 +27,8 @@ pub enum Connect {
     Never,
     /// The client's only connection is silent.
     ForThisWatch,
-    /// The client has sockets to owners anyway.
+    /// The client has sockets to owners anyway. Such a watch never goes as a datagram, since nothing shows that one
+    /// was lost, and a request that goes straight to a former owner fails until the routes are known.
     ForGood,
 }
 
@@ -53,7 +54,8 @@ impl Hosts {
         if now < due {
             return due;
         }
-        let has_datagrams = state.health.cluster().is_some() && self.has_ticket();
+        let has_datagrams =
+            connect != Connect::ForGood && state.health.cluster().is_some() && self.has_ticket();
         let Some(host) = state.choose_watcher(suspect, connect, has_datagrams, self.env.random()) else {
             return now + PROBE_INTERVAL;
         };

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::cluster::{Cluster, PORT, run_on, run_with};
-use crate::events::{key, payload, write};
+use crate::events::{key, payload, read, require_exactly, write};
 use crate::meter::Meter;
 use crate::{MILLISECOND, SECOND};
 
@@ -209,6 +209,24 @@ fn terminals_follow_a_frozen_owner_without_using_a_connection() {
         assert_eq!((meter.connections(), meter.received_bytes()), before);
         assert!(cluster.world.count("datagram_unanswered") > 0);
     });
+}
+
+/// A former owner that is up refuses at once, so no request is ever late enough to check its connection.
+#[test]
+fn a_reader_whose_datagrams_have_stopped_getting_through_follows_a_planned_move() {
+    for drained in ["host-0", "host-1", "host-2"] {
+        run_with(true, 3, 2, async |cluster| {
+            cluster.stream("events", 1).await;
+            let (meter, env) = Meter::on(cluster.world.node("reader").env());
+            let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+            for number in 0..20 {
+                write(&stream, number..number + 1).await;
+            }
+            meter.drop_datagrams();
+            cluster.client("admin").await.drain_node(NodeRole::Host, drained, |_| {}).await.unwrap();
+            require_exactly(&env.timeout(SECOND / 10, read(&stream)).await.expect("it is stuck"), 0..20);
+        });
+    }
 }
 
 #[test]
