@@ -1,5 +1,7 @@
 # Deciding that a host or a leader has failed
 
+*Most failures are now found sooner, by [other hosts](health.md). The rules here remain for when those cannot agree.*
+
 Fencing makes a wrong verdict safe, but it still costs a takeover. Appends and commits may stall for 3 s at most, takeover included, and a run
 without faults must have none. The hard case is a fault of the controller's own: if it is paused or cut off, every host looks dead.
 
