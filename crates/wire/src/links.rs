@@ -37,7 +37,7 @@ struct Link {
     in_flight: Option<Instant>,
     /// When the first of the calls that have failed since the last answer was sent.
     failed: Option<Instant>,
-    /// When the latest call that has been answered was sent.
+    /// When the latest timed call that has been answered was sent.
     answered: Option<Instant>,
     next_sample: Instant,
     last_used: Instant,
@@ -83,19 +83,11 @@ impl Links {
         });
     }
 
-    /// Records only whether a call was answered.
+    /// For a call that is not timed. Its answer proves only that the link works, and not that the subject's disk does.
     pub fn record(&self, subject: &Component, sent: Instant, is_answered: bool) {
-        self.with_link(subject, |link, _| match is_answered {
-            true => (link.answered, link.failed) = (link.answered.max(Some(sent)), None),
-            false => link.failed = link.unanswered().into_iter().chain([sent]).min(),
+        self.with_link(subject, |link, _| {
+            link.failed = link.unanswered().into_iter().chain([sent]).min().filter(|_| !is_answered);
         });
-        let is_overtaken = |(other, link): (&Component, &Link)| {
-            other.link_kind() == subject.link_kind()
-                && link.unanswered().is_some_and(|since| since + SAMPLE_INTERVAL < sent)
-        };
-        if is_answered && self.0.links.lock().iter().any(is_overtaken) {
-            self.0.overdue.notify_waiters();
-        }
     }
 
     /// For a subject that is no longer watched. What was measured would otherwise be held against its next life.
@@ -143,9 +135,15 @@ impl Sample {
         self.links.with_link(&self.subject, |link, now| {
             link.samples += 1;
             link.waited += if is_excused { Duration::ZERO } else { now - self.sent };
-            link.next_sample = now + SAMPLE_INTERVAL;
+            (link.answered, link.failed, link.next_sample) = (Some(self.sent), None, now + SAMPLE_INTERVAL);
         });
-        self.links.record(&self.subject, self.sent, true);
+        let is_overtaken = |(other, link): (&Component, &Link)| {
+            other.link_kind() == self.subject.link_kind()
+                && link.unanswered().is_some_and(|since| since + SAMPLE_INTERVAL < self.sent)
+        };
+        if self.links.0.links.lock().iter().any(is_overtaken) {
+            self.links.0.overdue.notify_waiters();
+        }
     }
 
     pub fn fail(self) {
