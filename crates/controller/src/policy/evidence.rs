@@ -22,8 +22,8 @@ const NOISE_FACTOR: f64 = 6.0;
 const CALM_COMPLAINTS: f64 = 1.0;
 /// A node is suspected after this share of the timeout, which leaves its successor time to prepare.
 pub const SUSPICIONS_PER_TIMEOUT: u32 = 3;
-/// Object stores now and then take a second over one request.
-const STORAGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Storage that is overloaded for all may fail one host's probe, or two, by chance.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(6);
 /// The links whose subjects can be found slow.
 const TIMED: [LinkKind; 2] = [LinkKind::Probes, LinkKind::Appends];
 
