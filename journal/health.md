@@ -65,4 +65,4 @@ a standby that has lost only its own link to the leader asks through the hosts b
 - The simulator gives work no CPU time, so only runs on real processes exercise the excuse for busy nodes. A burst of work under 100 ms is not excused, so a client that can cause many might have a host found slow.
 - A host whose uploads fail while its reads succeed is not found cut off from storage.
 - A successor's copy of the state is not counted toward `--memory`.
-- Standbys ask the first five hosts by name. If three of those are down, a frozen leader is found only by the standby's own timeout, after a second.
+- Standbys ask the first seven hosts by name. If four of those are down, a frozen leader is found only by the standby's own timeout, after a second.

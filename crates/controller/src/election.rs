@@ -62,7 +62,7 @@ struct SlowLeaders {
 
 impl SlowLeaders {
     fn record(&mut self, verdict: Verdict, Surroundings { env, settings, .. }: &Surroundings) {
-        if verdict.still_serves() {
+        if verdict != Verdict::Silent {
             let is_relapse = env.now() < self.spared_until + self.pause + settings.settle_time;
             self.pause =
                 if is_relapse { 2 * self.pause } else { Duration::ZERO }.max(2 * settings.settle_time);

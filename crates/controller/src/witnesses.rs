@@ -19,8 +19,8 @@ use tokio::sync::{mpsc, watch};
 use crate::leader::{Surroundings, follow_links, host_records};
 use crate::policy::Health;
 
-/// A majority is left when two of them fail.
-const WITNESSES: usize = 5;
+/// A majority is left when three of them fail.
+const WITNESSES: usize = 7;
 
 /// Every controller chooses the same. So two cannot each find a majority that reaches it and not the other.
 fn choose(hosts: impl IntoIterator<Item = HostRecord>) -> Vec<(NodeName, Address)> {
@@ -30,7 +30,7 @@ fn choose(hosts: impl IntoIterator<Item = HostRecord>) -> Vec<(NodeName, Address
 
 /// Waits until most witnesses find that the leader should be replaced, and says why.
 ///
-/// A leader that is only slow is spared before `slow_from`, and for as long as this controller is no quicker.
+/// A leader that is only slow, or cut off from a few, is spared before `slow_from`, and while this controller is no better.
 pub async fn find_fault(
     around: &Surroundings,
     leader: &Address,
@@ -78,6 +78,12 @@ pub async fn find_fault(
             }
         } else {
             own_probes = None;
+        }
+        // Each such change leaves fewer witnesses without a leader, so there can be no duel.
+        if evidence.cut_links(&leader) > witnesses.len().saturating_sub(evidence.observers())
+            && now >= slow_from
+        {
+            return Verdict::CutOffFromHosts;
         }
         // When hosts return, a leader may hear them a moment later than a standby.
         isolated_since =

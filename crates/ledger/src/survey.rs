@@ -19,6 +19,8 @@ use crate::window::{Follower, Health};
 
 /// How long after it began a survey that has enough answers still waits for the rest.
 const STRAGGLERS_WAIT: Duration = Duration::from_millis(50);
+/// A caller that would make do with a bare quorum has writers waiting. Once it could fill a ledger, it waits only this long.
+const HURRIED_WAIT: Duration = Duration::from_millis(10);
 
 pub(crate) type Answers = BTreeMap<NodeName, Holdings>;
 
@@ -33,7 +35,9 @@ impl LogClient {
         let mut awaited = BTreeSet::from_iter(servers.iter().filter(|it| !self.is_avoided(it)).cloned());
         let mut calls: FuturesUnordered<_> = servers.into_iter().filter_map(call).collect();
         let mut answers = Answers::new();
-        let mut stragglers_wait = self.env.sleep(STRAGGLERS_WAIT);
+        let [mut stragglers_wait, mut hurried_wait] =
+            [STRAGGLERS_WAIT, HURRIED_WAIT].map(|span| self.env.sleep(span));
+        let copies = self.settings.copies;
         loop {
             tokio::select! {
                 biased;
@@ -43,11 +47,12 @@ impl LogClient {
                     if let Some(holdings) = reply.ok().filter(|it| self.is_current(&name, it.identity)) {
                         answers.insert(name, holdings);
                     }
-                    if awaited.is_empty() && answers.len() >= enough.max(self.settings.copies) {
+                    if awaited.is_empty() && answers.len() >= enough.max(copies) {
                         return answers;
                     }
                 }
                 () = &mut stragglers_wait, if answers.len() >= enough => return answers,
+                () = &mut hurried_wait, if enough < copies && answers.len() >= copies => return answers,
             }
         }
     }

@@ -236,6 +236,15 @@ impl<'a> Evidence<'a> {
         Votes { in_favour: inbound.len() - against, against }
     }
 
+    /// How many observers have long had no answer from it, while others answered them.
+    pub fn cut_links(&self, node: &Component) -> usize {
+        self.inbound(node).iter().filter(|edge| edge.link.overdue >= 2 * self.silence_timeout).count()
+    }
+
+    pub fn observers(&self) -> usize {
+        self.outbound.len()
+    }
+
     /// Whether it is on its way to being found silent, so that a successor should prepare.
     pub fn is_suspect(&self, node: &Component) -> bool {
         most(&self.inbound(node), 2, |edge| edge.link.overdue >= self.suspicion_timeout())

@@ -21,7 +21,9 @@ const WITNESSES: usize = 3;
 /// A takeover that is stuck on a second host too is probably waiting for log servers, and moving it would only
 /// start the wait again. It is given this many times as long.
 const STUCK_AGAIN_FACTOR: u32 = 16;
+/// Hosts that have missed a container's log are tried in turn. After so many, each is given a while.
 const MOST_SUCCESSORS_TRIED: usize = 4;
+const MISSES_KEPT_FOR: Duration = Duration::from_secs(60);
 /// An answer counts for one part in this many of a host's usual time.
 const ANSWERS_AVERAGED: u32 = 32;
 /// A host is slow if it takes this many times as long as one a quarter of the way down from the quickest.
@@ -179,8 +181,9 @@ impl Roster {
     ) -> bool {
         let Some(contact) = self.contacts.get_mut(host) else { return false };
         let has_changed = (&contact.ready_for, &contact.out_of_reach) != (&ready_for, &out_of_reach);
-        contact.missed.retain(|_, at| now < *at + self.settings.settle_time);
-        contact.missed.extend(out_of_reach.iter().map(|&container| (container, now)));
+        let news = out_of_reach.iter().filter(|container| !contact.out_of_reach.contains(container));
+        contact.missed.extend(news.map(|&container| (container, now)));
+        contact.missed.retain(|container, at| !ready_for.contains(container) && now < *at + MISSES_KEPT_FOR);
         (contact.ready_for, contact.out_of_reach) = (ready_for, out_of_reach);
         has_changed
     }
@@ -369,7 +372,7 @@ impl Roster {
         let is_stuck = matches!(phase, Some(Phase::TakingOver(_) | Phase::WithoutQuorum) | None)
             && self.is_in_touch(&seat.host)
             && self.is_stuck(container, seat, now);
-        let other = || self.replacement(container, seat, placement, spread);
+        let other = || self.replacement(container, seat, placement, spread, now);
         let is_fit =
             |host: &NodeName| !placement.draining.contains(host) && placement.verdict_on(host).is_none();
         let verdict = placement.verdict_on(&seat.host);
@@ -444,6 +447,7 @@ impl Roster {
         seat: &Seat,
         placement: &Placement,
         spread: &Spread,
+        now: Instant,
     ) -> Option<NodeName> {
         let mut loads = BTreeMap::<_, (usize, u64)>::new();
         for (&container, seat) in &placement.seats {
@@ -453,18 +457,25 @@ impl Roster {
             *load += spread.load(container) as u64;
         }
         let others = placement.hosts.keys().filter(|&host| *host != seat.host && self.is_in_touch(host));
-        let missed = |host: &NodeName| self.contacts[host].missed.get(&container);
-        // If many have missed the log, it is probably slow for all, and one of them must be given time.
-        let misses = others.clone().filter(|host| missed(host).is_some()).count();
-        let is_hard_to_reach = misses >= others.clone().count().min(MOST_SUCCESSORS_TRIED);
+        let last_miss = |host: &NodeName| self.contacts[host].missed.get(&container).copied();
+        let is_recent = |miss: Option<Instant>| miss.is_some_and(|at| now < at + self.settings.settle_time);
+        // If many have missed the log, it is probably slow for all, and the latest must be given time.
+        let misses = others.clone().filter(|host| last_miss(host).is_some()).count();
+        let is_slow_for_all = misses >= others.clone().count().min(MOST_SUCCESSORS_TRIED);
+        let missed = |host: &NodeName| {
+            let is_excused =
+                is_slow_for_all && Some(host) == seat.successor.as_ref() && is_recent(last_miss(host));
+            last_miss(host).filter(|_| !is_excused)
+        };
         let is_strained = self.strained();
         let rank = |host: &&NodeName| {
             let (guests, load) = loads.get(host).copied().unwrap_or_default();
             (
-                missed(host).filter(|_| !is_hard_to_reach),
+                is_recent(missed(host)),
                 placement.verdict_on(host).is_some(),
                 self.doubted.contains(&Component::Host((*host).clone())),
                 placement.draining.contains(*host),
+                missed(host),
                 Some(*host) != seat.successor.as_ref(),
                 **host != seat.home,
                 guests,
