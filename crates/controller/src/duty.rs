@@ -38,7 +38,7 @@ impl Post {
 impl Duty {
     fn checkup(&self) -> Checkup {
         let obstacle = match self {
-            Self::Following | Self::Leading(Standing::Sound) => None,
+            Self::Following | Self::Leading(Standing::Sound | Standing::WithoutOwner) => None,
             Self::Seeking => Some("it hears from no leader".into()),
             Self::TakingOver(None) => Some("it is taking over".into()),
             Self::TakingOver(Some(what)) => Some(format!("it is taking over, and waiting for {what}")),

@@ -79,10 +79,12 @@ pub async fn find_fault(
         } else {
             own_probes = None;
         }
-        // Each such change leaves fewer witnesses without a leader, so there can be no duel.
-        if evidence.cut_links(&leader) > witnesses.len().saturating_sub(evidence.observers())
-            && now >= slow_from
-        {
+        // This controller must reach more of them than the leader does, unless those of the leader are no use to it.
+        let unheard = match *standing.borrow() {
+            Standing::WithoutOwner => 0,
+            _ => witnesses.len().saturating_sub(evidence.observers()),
+        };
+        if evidence.cut_links(&leader) > unheard && now >= slow_from {
             return Verdict::CutOffFromHosts;
         }
         // When hosts return, a leader may hear them a moment later than a standby.

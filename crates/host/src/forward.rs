@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anabranch_model::{Address, Epoch, Error, LogId, Result, StreamId, StreamMap};
+use anabranch_model::{Address, Epoch, Error, LogId, OwnerEpoch, Result, StreamId, StreamMap};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
-use anabranch_registry::records::LogRecord;
+use anabranch_registry::records::{LogRecord, Owner};
 use anabranch_wire::calls::control::GetMap;
 use anabranch_wire::rpc::{Call, Inbound, Peer, PeerSettings, Unparsed};
 use parking_lot::Mutex;
@@ -18,6 +18,7 @@ use crate::tuning::MAX_CONTROL_CALL_BYTES;
 #[derive(Default)]
 pub(crate) struct Forwarder {
     leader: Mutex<Option<Peer>>,
+    leader_epoch: Mutex<OwnerEpoch>,
     /// The latest map of each stream that has just been asked about. After a scale every client asks for it at once,
     /// and one call serves them all.
     maps: Mutex<BTreeMap<StreamId, watch::Receiver<Option<Result<StreamMap>>>>>,
@@ -38,18 +39,30 @@ impl Forwarder {
             let follow = async {
                 let found = registry.get::<LogRecord>(&LogId::Controller).await?;
                 let found = found.ok_or(Error::NotLeader)?;
-                let address = found.value.owner.address;
-                if self.leader.lock().as_ref().is_none_or(|leader| *leader.address() != address) {
-                    let leader = (address != *own_address).then(|| Peer::new(env, address, settings));
-                    let former = std::mem::replace(&mut *self.leader.lock(), leader);
-                    former.iter().for_each(Peer::disconnect);
-                }
+                let Owner { epoch, address, .. } = found.value.owner;
+                self.set_leader(env, epoch, (address != *own_address).then_some(address), settings);
                 registry.watch_one::<LogRecord>(&LogId::Controller, found.revision).await
             };
             match follow.await {
                 Ok(()) => backoff.reset(),
                 Err(_) => backoff.wait(env).await,
             }
+        }
+    }
+
+    /// A leader also names itself to each host, which may be unable to reach the registry.
+    pub fn learn_of_leader(&self, env: &Env, epoch: OwnerEpoch, address: Address, settings: PeerSettings) {
+        if epoch > *self.leader_epoch.lock() {
+            self.set_leader(env, epoch, Some(address), settings);
+        }
+    }
+
+    fn set_leader(&self, env: &Env, epoch: OwnerEpoch, address: Option<Address>, settings: PeerSettings) {
+        *self.leader_epoch.lock() = epoch;
+        let leader = &mut *self.leader.lock();
+        if leader.as_ref().map(Peer::address) != address.as_ref() {
+            let former = std::mem::replace(leader, address.map(|address| Peer::new(env, address, settings)));
+            former.iter().for_each(Peer::disconnect);
         }
     }
 

@@ -50,6 +50,7 @@ pub(crate) struct Host {
     pub tickets: Option<Tickets>,
     pub forwarder: Arc<Forwarder>,
     pub probes: Probes,
+    peers: PeerSettings,
 }
 
 /// Serves until the process ends. Fails only if the registry refuses it, or `storage` is not the cluster's.
@@ -96,6 +97,7 @@ pub async fn run(
         },
         probes: Probes::new(env, logs.links().clone(), peers),
         logs,
+        peers,
         datagrams: Datagrams::open(env, &listener.address(), cluster),
         settings,
         tenancies: Mutex::default(),
@@ -195,6 +197,8 @@ impl Host {
             OrdersCall::Report(report) => {
                 // A host that is replaced for being busy only makes the others busier.
                 report.responder.hasten();
+                let (epoch, address) = report.request.leader.clone();
+                self.forwarder.learn_of_leader(&self.env, epoch, address, self.peers);
                 self.env.spawn(self.clone().report(report)).detach();
             }
             OrdersCall::Obey(obey) => self.obey(obey),

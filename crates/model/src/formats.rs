@@ -6,7 +6,7 @@
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("the protocol", 14, 0xedb71a8709c1ef72);
+pub const PROTOCOL: Format = Format::new("the protocol", 15, 0x622b1cea09d449a0);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
 pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 8, 0x7b20e9a1470a1765);

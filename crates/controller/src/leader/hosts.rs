@@ -21,6 +21,7 @@ pub struct Hosts {
     pub judged: Instant,
     pub quarantine: Quarantine,
     pub flights: Flights,
+    pub lacks_an_owner: bool,
     pub meter: Meter,
     pub spread: Spread,
     monitors: BTreeMap<NodeName, Task>,
@@ -38,7 +39,8 @@ impl Hosts {
             health: Health::new(&around.settings),
             judged: around.env.now(),
             quarantine,
-            flights: Flights::new(2 * around.settings.settle_time),
+            lacks_an_owner: false,
+            flights: Flights::new(4 * around.settings.settle_time),
             roster: Roster::new(&around.settings, around.machine.clone(), around.env.now()),
             spread: Spread::measure(&state.streams, &meter),
             meter,
@@ -64,7 +66,7 @@ impl Leader {
             if self.hosts.roster.enrol(record) {
                 let (around, events, assign) =
                     (self.around.clone(), self.events.clone(), self.couriers.assignments());
-                let monitor = Monitor { around, events, host: host.clone(), peer, assign };
+                let monitor = Monitor { around, events, epoch: self.epoch, host: host.clone(), peer, assign };
                 self.hosts.monitors.insert(host, self.around.env.spawn(monitor.run()));
             }
         }
@@ -151,5 +153,6 @@ impl Leader {
             }
             self.propose(Record::Placement(change));
         }
+        self.hosts.lacks_an_owner = self.hosts.roster.lacks_an_owner(&self.state().placement, self.now);
     }
 }

@@ -32,7 +32,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
-use anabranch_model::{ContainerId, Error, Machine, NodeName, Result};
+use anabranch_model::{ContainerId, Error, Machine, NodeName, OwnerEpoch, Result};
 use anabranch_platform::{Env, Timing};
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
@@ -95,6 +95,7 @@ type Events = mpsc::UnboundedSender<Event>;
 
 struct Leader {
     around: Surroundings,
+    epoch: OwnerEpoch,
     journal: Journal,
     events: Events,
     /// When this turn began.
@@ -175,6 +176,7 @@ impl Leader {
         let (env, now, state) = (&around.env, around.env.now(), replicated.state());
         let mut leader = Self {
             around: around.clone(),
+            epoch: replicated.log().epoch(),
             now,
             dispatched: now,
             slice_ends: now + around.settings.time_slice,
@@ -220,6 +222,7 @@ impl Leader {
         match self.has_quorum {
             false => Standing::WithoutQuorum,
             true if self.hosts.roster.is_isolated(self.now) => Standing::WithoutHosts,
+            true if self.hosts.lacks_an_owner => Standing::WithoutOwner,
             true => Standing::Sound,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{Address, NodeName};
+use anabranch_model::{Address, NodeName, OwnerEpoch};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::health::{LinkReport, Observe};
@@ -59,6 +59,7 @@ pub async fn follow_links(
 pub struct Monitor {
     pub around: Surroundings,
     pub events: Events,
+    pub epoch: OwnerEpoch,
     pub host: NodeName,
     pub peer: Peer,
     pub assign: watch::Receiver<Arc<Assign>>,
@@ -91,7 +92,10 @@ impl Monitor {
     /// Follows one stream of reports to its end, and says whether there were any.
     async fn listen(&mut self) -> bool {
         let Surroundings { env, settings, .. } = &self.around;
-        let request = Report { interval_ms: settings.report_interval.as_millis() as u32 };
+        let request = Report {
+            interval_ms: settings.report_interval.as_millis() as u32,
+            leader: (self.epoch, self.around.logs.address().clone()),
+        };
         let mut reports = self.peer.subscribe(&request, REPORT_WINDOW_BYTES);
         let mut next = loop {
             let asked = env.now();

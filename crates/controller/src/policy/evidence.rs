@@ -217,7 +217,12 @@ impl<'a> Evidence<'a> {
         let (delay, usual) = (*delays.get(delays.len() / 2)?, background.delay);
         let hiccups = TOLERATED_COMPLAINTS * inbound.len().max(LEAST_OBSERVERS_COUNTED);
         let tolerated = hiccups as f64 + NOISE_FACTOR * background.complaints * edges.len() as f64;
+        // In a trouble's first interval, the other links may not have been reported yet.
+        let has_lasted = |it: &Edge<'_>| {
+            it.link.complaints.front().map(|it| it.0) != it.link.complaints.back().map(|it| it.0)
+        };
         let is_slow = delays.len() as f64 > tolerated
+            && edges.iter().any(has_lasted)
             && is_late(delay, usual)
             && most(&inbound, 2, |it| self.accuses(it));
         is_slow.then_some(Verdict::Slow { delay, usual })

@@ -400,6 +400,17 @@ impl Roster {
         }
     }
 
+    /// Whether some container's log has been missed by its own host, and by as many others as are tried at once.
+    pub fn lacks_an_owner(&self, placement: &Placement, now: Instant) -> bool {
+        placement.seats.iter().any(|(container, seat)| {
+            let others =
+                || placement.hosts.keys().filter(|&host| *host != seat.host && self.is_in_touch(host));
+            let has_missed = |host: &&NodeName| self.contacts[*host].missed.contains_key(container);
+            self.is_out_of_reach(*container, seat, now)
+                && others().filter(has_missed).count() >= others().count().min(MOST_SUCCESSORS_TRIED)
+        })
+    }
+
     /// Whether its host cannot reach its log. After an outage, all have a while to find the log servers again.
     fn is_out_of_reach(&self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
         let says_so = self.phase(container, seat) == Some(Phase::WithoutQuorum)

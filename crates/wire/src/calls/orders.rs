@@ -61,6 +61,8 @@ impl Assignment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub interval_ms: u32,
+    /// The controller that asks, to which clients' calls should go unless a later one is known.
+    pub leader: (OwnerEpoch, Address),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

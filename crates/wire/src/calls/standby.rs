@@ -23,4 +23,6 @@ pub enum Standing {
     WithoutQuorum,
     /// It is in touch with none of the hosts.
     WithoutHosts,
+    /// None of the hosts that it is in touch with can reach some container's log.
+    WithoutOwner,
 }

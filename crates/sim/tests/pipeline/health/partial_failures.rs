@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_sim::Chance;
+use anabranch_wire::calls::log_server::LimitWrites;
+use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Impairment, Node};
 
 use super::load::LARGE_BYTES;
@@ -123,5 +125,38 @@ fn load_finds_the_nodes_that_still_work_when_random_links_break() {
             }
         }
         require_healing(trial, 12 * SECOND).await;
+    });
+}
+
+#[test]
+fn hosts_that_cannot_reach_the_registry_follow_a_change_of_leader() {
+    at_seeds(2, async |trial| {
+        let leader = trial.rig.leader().await;
+        trial.all("host").iter().for_each(|host| cut_off(trial, host, "registry"));
+        leader.crash();
+        trial.world.sleep(2 * HEALS_WITHIN).await;
+        trial.require_no_stall(&trial.since(HEALS_WITHIN));
+    });
+}
+
+#[test]
+fn no_host_is_blamed_when_every_log_servers_disk_stalls() {
+    at_seeds(3, async |trial| {
+        let limit_all = async |bytes_per_second| {
+            for server in trial.all("log") {
+                let peer = Peer::new(
+                    &trial.world.env(),
+                    server.address(7400),
+                    PeerSettings { cluster: None, patience: SECOND },
+                );
+                peer.call(&LimitWrites { bytes_per_second }).await.unwrap();
+            }
+        };
+        limit_all(Some(0)).await;
+        trial.world.sleep(3 * SECOND).await;
+        limit_all(None).await;
+        trial.world.sleep(3 * SECOND).await;
+        let verdicts = trial.world.count("host_found_sick");
+        trial.require(verdicts == 0, || format!("{verdicts} hosts were found sick"));
     });
 }
