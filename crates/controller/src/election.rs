@@ -242,10 +242,18 @@ impl Candidate {
     async fn follow(&mut self, owner: &Owner) -> Option<Verdict> {
         let (around, standing) = (self.around.clone(), watch::Sender::new(Standing::Sound));
         let slow_from = self.slow_leaders.spared_until;
+        // Whatever is wrong with the leader, a claim that could not be followed through would be worse.
+        let find_fault = async || loop {
+            let verdict =
+                witnesses::find_fault(&around, &owner.address, standing.subscribe(), slow_from).await;
+            if around.logs.reaches(LogId::Controller).await {
+                return verdict;
+            }
+        };
         tokio::select! {
             biased;
             () = self.listen_to(owner, &standing) => None,
-            verdict = witnesses::find_fault(&around, &owner.address, standing.subscribe(), slow_from) => {
+            verdict = find_fault() => {
                 self.slow_leaders.record(verdict, &around);
                 tracing::warn!("the leader at {} is sick: {verdict}", owner.address);
                 around.env.count("leader_found_sick");
@@ -264,7 +272,7 @@ impl Candidate {
             // It may be only the link between the two controllers that has failed.
             let is_serving = env.spawn(witnesses::reach_leader(self.around.clone()));
             let Some(Some(Ok((first, _)))) = env.timeout(chance, standings.next()).await else {
-                if is_serving.now_or_never() != Some(true) {
+                if is_serving.now_or_never().is_none() {
                     return;
                 }
                 self.post.take_up(Duty::Seeking);

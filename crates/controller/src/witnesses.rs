@@ -96,13 +96,16 @@ pub async fn find_fault(
     }
 }
 
-/// Whether a question through any witness is answered. Only a leader that can write its log answers one.
-pub async fn reach_leader(around: Surroundings) -> bool {
-    let Ok(hosts) = around.registry.list::<HostRecord>().await else { return false };
-    let ask = |(_, host): (_, Address)| around.peers.get(&host).call(&GetOutcome { txn: TxnId::default() });
-    let witnesses = choose(hosts.entries.into_iter().map(|(_, stored)| stored.value));
-    let answers = FuturesUnordered::from_iter(witnesses.into_iter().map(ask));
-    answers
-        .any(|it| std::future::ready(matches!(it, Ok(_) | Err(Error::NotFound(_) | Error::Forgotten(_)))))
-        .await
+/// Waits until a question through some witness is answered. Only a leader that can write its log answers one.
+pub async fn reach_leader(around: Surroundings) {
+    let hosts = pin!(host_records(around.clone())).next().await.unwrap_or_default();
+    let ask = async |(_, host): (_, Address)| loop {
+        match around.peers.get(&host).call(&GetOutcome { txn: TxnId::default() }).await {
+            Ok(_) | Err(Error::NotFound(_) | Error::Forgotten(_)) => return,
+            Err(_) => around.env.sleep(around.settings.tick).await,
+        }
+    };
+    if FuturesUnordered::from_iter(choose(hosts).into_iter().map(ask)).next().await.is_none() {
+        std::future::pending().await
+    }
 }
