@@ -43,6 +43,8 @@ The tests in `crates/sim/tests/pipeline/health` were written from the requiremen
 | Small calls show that a cut-off host is well again | One that lost only large packets got its container back, and stalled it for 0.7 s, every 36 s | Every probe fills a packet |
 | A standby replaces any slow leader | With all controllers 8 ms away there were 52 leaders in a minute | Hosts must find the standby quicker, and each further change waits twice as long |
 | A slow host always loses its containers | A container whose own load slowed its host moved 50 times in 3 minutes | The third slow host in a row keeps it |
+| A log server that answers anything is a witness against a host that waits for it | When every disk stalled, hosts were blamed | Only a stored append counts |
+| 3 s without storage is enough | On separate machines, three hosts of six were blamed when one file store was slow for all | 6 s |
 | The background is worked out for each accused node | 13 ms of the leader's time for each look at 80 hosts, and 91 ms at 200 | It is worked out once for each look |
 
 ## Moves
@@ -56,8 +58,15 @@ A successor applies only entries that a log server has been told are acknowledge
 registry's record, it could lie in a later ledger, and the successor would then read entries from the old one that a takeover has discarded.
 
 Replaying also shows that the successor can reach the registry and a quorum. That replaced a guess. A takeover that was stuck used to move blindly after 5 s, and its first host was shunned for 80 s, which is why
-`node wait` blocked for over a minute after a cut had been mended. With random links broken, this and two more rules were needed before all twelve seeds healed within 3 s:
-a standby that has lost only its own link to the leader asks through the hosts before it claims the log, and a client goes straight to an owner that its gateway cannot reach.
+`node wait` blocked for over a minute after a cut had been mended. With random links broken, that was not enough. Twelve seeds once all healed within 3 s, but that was luck: after a
+rebase and with more seeds, one in five still stalled, some until the links were mended. Each of these rules cured one such seed:
+
+- A standby that has lost only its own link to the leader asks through the hosts before it claims the log.
+- A standby takes over if it reaches more hosts than the leader, or if none of the leader's hosts can reach some container's log.
+- The leader names itself to the hosts, since one that is cut off from the registry went on forwarding commits to the last leader.
+- A client goes straight to an owner that its gateway cannot reach.
+
+In 4 of 24 seeds a write still waits for up to a second after the limit ([bugs](bugs.md#still-open)).
 
 ## What is left
 
