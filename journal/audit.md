@@ -184,3 +184,21 @@ Seed 2 took 89 s, against 91 s before. Seed 3 of 743b04d also showed [a client t
 **A check that assumed too much.** Seed 2 of 743b04d once saw a revoked token write, 72 ms after its revocation, while connections were being reset. The check had taken a denial for the word of the host that the client
 was pointed at. But a client that has connected goes on to any host, so one that had not yet heard of the revocation could be counted as having turned the token away. The record does not say who denied, so
 that cause is inferred. The check now also waits until each host refuses a connection with the token, and then requires what it did before.
+
+
+## Faults that aim at failover
+
+A fourth independent check listed what verdicts, successors, pushed routes and encrypted datagrams had added to the promises. The audit's faults were all or nothing, and none was timed to fall inside a move.
+It now also has nodes that stutter, a host that is cut from one role, moves whose owner or successor is frozen or killed, and named terminals. The new faults are drawn last, so old seeds begin with the faults that they always had.
+
+A move is over in tens of milliseconds, so the audit watches the controllers' logs for the drain, and strikes within 150 ms of that. At first it struck four times in a row, but most hosts were then sick, and little moved. It now waits for a whole cluster before each strike.
+
+All runs had `--faults 0 --failover-faults 9`, on debug builds and a shared machine. The last two came after that change and the fix, so 1701 had other faults the second time, and its pass is no proof of the fix.
+
+| seed | 1700, TLS | 1701 | 1701 | 1702, TLS |
+| --- | --- | --- | --- | --- |
+| longest wait until every actor had progressed | 11.5 s | over 120 s | 12.5 s | 27.4 s |
+| violations | none | [`Progress`](bugs.md#found-by-aiming-the-audit-at-failover) | none | none |
+
+Seed 1700 counted 95 moves, 68 takeovers by a successor that had replayed the log, and verdicts on six hosts, two log servers and a leader. Its hosts also counted 1,906 datagrams as forged, though the audit only repeats them. By the code, those are probes in the clear from the clients whose calls are delivered late.
+The audit adds their TLS itself, so they take the cluster for an insecure one, and in a secure run only the other clients write by datagram.

@@ -307,6 +307,15 @@ An independent check looked for a packet that could be used twice, and for a suc
 - A successor counted toward its next snapshot everything since it had begun to replay, later snapshots included. After three snapshots it took its state for 28 times the true size. It had the log servers keep that much room,
   and took a needless snapshot just after the takeover. It now keeps a count from each snapshot, and uses the checkpoint's. `a_successor_that_has_followed_several_snapshots_counts_only_what_came_after_the_checkpoint`.
 
+## Found by aiming the audit at failover
+
+- **A reader kept going to a former owner for ever.** Seed 1701 of [the audit](audit.md#faults-that-aim-at-failover) stalled one client for 120 s, from the moment of a planned move, while all answers to datagrams were being lost.
+  A client that had once had a datagram answered left every watch for new routes by datagram, and a watch that is lost looks like one with no news. The former owner refused at once, so no request was late enough to ping it.
+  The record does not say which call waited, so that was inferred, and then shown in the simulator: `a_reader_whose_datagrams_have_stopped_getting_through_follows_a_planned_move`.
+  A request that goes straight to an owner now has the routes watched by a connection. Our tests had blocked datagrams only for writers, whose own losses stop them from sending more.
+- **The guarantees promised too much of named writers' counts.** Two processes wrote one event under one name during a takeover, with nothing lost or delayed. By connections, one counted it as skipped. By datagrams both counted it as stored,
+  since a datagram that is turned down has an unknown outcome, and a client cannot tell its own late copy from another process. No event is harmed. The guarantees now say so, which is weaker than before named writers used datagrams.
+
 ## Still open
 
 | where | what happens |
