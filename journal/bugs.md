@@ -316,6 +316,12 @@ An independent check looked for a packet that could be used twice, and for a suc
 - **The guarantees promised too much of named writers' counts.** Two processes wrote one event under one name during a takeover, with nothing lost or delayed. By connections, one counted it as skipped. By datagrams both counted it as stored,
   since a datagram that is turned down has an unknown outcome, and a client cannot tell its own late copy from another process. No event is harmed. The guarantees now say so, which is weaker than before named writers used datagrams.
 
+## A leader that moved a container for ever
+
+A container whose host could not reach its log was handed to a host that had been found silent, and at once failed over back again, all on reports from before the first move. The leader's thread never returned.
+It hung 5 of the first 160 `pipeline` seeds, and was on the main branch for an hour. The sweep over seeds had no limit in real time and printed nothing, so its silence was twice taken for a busy machine.
+Now only a report of the container's present epoch can start such a move, and a host that has failed is never its target. `container_whose_log_only_a_silent_host_reaches_does_not_go_back_and_forth` guards it.
+
 ## Still open
 
 | where | what happens |

@@ -375,20 +375,22 @@ impl Roster {
         let other = || self.replacement(container, seat, placement, spread, now);
         let is_fit =
             |host: &NodeName| !placement.draining.contains(host) && placement.verdict_on(host).is_none();
-        let verdict = placement.verdict_on(&seat.host);
+        let has_failed = |host: &NodeName| placement.verdict_on(host).is_some_and(|it| !it.still_serves());
         match phase {
             _ if !placement.hosts.contains_key(&seat.host) => other().map(Plan::FailOver),
             // It would halt anywhere, so it moves only to let its host be drained.
             Some(Phase::Halted(_)) => {
                 other().filter(|it| placement.draining.contains(&seat.host) && is_fit(it)).map(Plan::FailOver)
             }
-            _ if verdict.is_some_and(|it| !it.still_serves()) && other().is_some_and(|it| is_fit(&it)) => {
+            _ if has_failed(&seat.host) && other().is_some_and(|it| is_fit(&it)) => {
                 other().map(Plan::FailOver)
             }
             Some(Phase::Lost(owner)) => Some(Plan::Reclaim(owner)),
             None if is_stuck => Some(other().map_or(Plan::Reclaim(seat.epoch), Plan::FailOver)),
             _ if is_stuck => other().map(Plan::FailOver),
-            _ if self.is_out_of_reach(container, seat, now) => other().map(Plan::HandOver),
+            _ if self.is_out_of_reach(container, seat, now) => {
+                other().filter(|it| !has_failed(it)).map(Plan::HandOver)
+            }
             Some(Phase::Serving) if !is_fit(&seat.host) => other().filter(is_fit).map(Plan::HandOver),
             Some(Phase::Serving)
                 if seat.host != seat.home && is_fit(&seat.home) && self.has_settled(&seat.home, now) =>
@@ -413,8 +415,10 @@ impl Roster {
 
     /// Whether its host cannot reach its log. After an outage, all have a while to find the log servers again.
     fn is_out_of_reach(&self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
-        let says_so = self.phase(container, seat) == Some(Phase::WithoutQuorum)
-            || self.contacts.get(&seat.host).is_some_and(|it| it.out_of_reach.contains(&container));
+        // A report from before the last move has no phase for it, and must not cause another.
+        let says_so = self.phase(container, seat).is_some_and(|phase| {
+            phase == Phase::WithoutQuorum || self.contacts[&seat.host].out_of_reach.contains(&container)
+        });
         says_so
             && self.settings.max_sick_hosts > 0
             && self.caution.grace(now).is_zero()
@@ -482,6 +486,7 @@ impl Roster {
         let rank = |host: &&NodeName| {
             let (guests, load) = loads.get(host).copied().unwrap_or_default();
             (
+                placement.verdict_on(host).is_some_and(|it| !it.still_serves()),
                 is_recent(missed(host)),
                 placement.verdict_on(host).is_some(),
                 self.doubted.contains(&Component::Host((*host).clone())),

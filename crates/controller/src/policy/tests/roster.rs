@@ -98,6 +98,7 @@ impl Hosts {
                 moves.push((container.0, host.clone(), epoch.0));
             }
             self.placement.apply(change, Uptime::default());
+            assert!(moves.len() < 10, "containers go round in a circle: {moves:?}");
         }
         moves
     }
@@ -209,4 +210,16 @@ fn host_that_still_serves_keeps_its_container_until_a_successor_that_is_well_is_
     assert_eq!((hosts.after(0), hosts.successor()), (vec![], Some(name("c"))));
     hosts.report_ready("c", &[(2, 1, Phase::Serving)], &[0]);
     assert_eq!(hosts.after(0), [(0, name("c"), 2)]);
+}
+
+#[test]
+fn container_whose_log_only_a_silent_host_reaches_does_not_go_back_and_forth() {
+    let mut hosts = Hosts::new();
+    hosts.report("a", &[(0, 1, Phase::TakingOver(None))]);
+    for host in ["a", "c"] {
+        hosts.roster.record_readiness(&name(host), Vec::new(), vec![ContainerId(0)], hosts.now);
+    }
+    hosts.report_ready("b", &[(1, 1, Phase::Serving)], &[0]);
+    hosts.find_sick("b", Verdict::Silent);
+    assert!(hosts.after(0).iter().all(|(container, ..)| *container == 1));
 }
