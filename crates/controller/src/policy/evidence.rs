@@ -189,8 +189,7 @@ impl<'a> Evidence<'a> {
         let is_unheard = !self.outbound.contains_key(node)
             && inbound.iter().all(|it| it.link.overdue >= self.suspicion_timeout());
         let timeout = if is_unheard { self.silence_timeout } else { 2 * self.silence_timeout };
-        self.background(node).complaints < CALM_COMPLAINTS
-            && most(&inbound, 2, |edge| edge.link.overdue >= timeout)
+        self.is_calm(node) && most(&inbound, 2, |edge| edge.link.overdue >= timeout)
     }
 
     /// Whether a link has waited for `timeout`, while its subject went on answering most of its other observers.
@@ -241,9 +240,20 @@ impl<'a> Evidence<'a> {
         Votes { in_favour: inbound.len() - against, against }
     }
 
-    /// How many observers have long had no answer from it, while others answered them.
+    /// How many observers have long had no answer from it. One whose other probes are late too may be at fault itself.
     pub fn cut_links(&self, node: &Component) -> usize {
-        self.inbound(node).iter().filter(|edge| edge.link.overdue >= 2 * self.silence_timeout).count()
+        let is_otherwise_well = |observer| {
+            let mut others =
+                self.outbound(observer, LinkKind::Probes).into_iter().filter(|it| it.subject() != node);
+            others.all(|it| it.link.complaints.is_empty())
+        };
+        let is_cut =
+            |it: &Edge<'a>| it.link.overdue >= 2 * self.silence_timeout && is_otherwise_well(it.observer);
+        self.inbound(node).into_iter().filter(|it| self.is_calm(node) && is_cut(it)).count()
+    }
+
+    fn is_calm(&self, node: &Component) -> bool {
+        self.background(node).complaints < CALM_COMPLAINTS
     }
 
     pub fn observers(&self) -> usize {
