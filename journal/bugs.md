@@ -322,6 +322,11 @@ A container whose host could not reach its log was handed to a host that had bee
 It hung 5 of the first 160 `pipeline` seeds, and was on the main branch for an hour. The sweep over seeds had no limit in real time and printed nothing, so its silence was twice taken for a busy machine.
 Now only a report of the container's present epoch can start such a move, and a host that has failed is never its target. `container_whose_log_only_a_silent_host_reaches_does_not_go_back_and_forth` guards it.
 
+## A client whose routes looked newer than every host's
+
+A host kept its routes' version when an assignment changed nothing for clients. If it had missed a container's move away and heard only of the move back, its version stayed below that of a client which had heard only of the move away.
+That client asked the wrong host for good. `redelivery` seed 385 found it, at 8ce390c. A host now raises the version whenever it has skipped an assignment, and `a_client_hears_of_a_move_back_from_a_host_that_missed_the_move_away` guards that.
+
 ## Still open
 
 | where | what happens |

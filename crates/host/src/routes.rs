@@ -24,6 +24,8 @@ pub(crate) struct RouteTable(watch::Sender<Table>);
 struct Table {
     routes: Routes,
     map: RouteMap,
+    /// The version of the last assignment, which may be later than that of the routes.
+    assigned: u64,
     /// Every host that has ever been in the routes, with the version in which its entry last changed.
     changed_in: BTreeMap<Address, u64>,
 }
@@ -39,11 +41,15 @@ impl RouteTable {
     }
 
     /// An assignment that changes nothing for clients leaves the version as it is, and so wakes none of them.
+    ///
+    /// That holds only if none was skipped. A client may have the routes of one in between, and must be told of later ones.
     fn replace(&self, routes: Routes) {
         self.0.send_if_modified(|table| {
             let changes = table.map.changes_to(&routes);
-            let is_changed =
-                !changes.hosts.is_empty() || routes.oldest_master_key != table.routes.oldest_master_key;
+            let has_skipped = std::mem::replace(&mut table.assigned, routes.version) + 1 != routes.version;
+            let is_changed = has_skipped
+                || !changes.hosts.is_empty()
+                || routes.oldest_master_key != table.routes.oldest_master_key;
             if is_changed {
                 table.map.apply(&changes);
                 table.changed_in.extend(changes.hosts.into_iter().map(|(host, _)| (host, routes.version)));
@@ -63,7 +69,7 @@ impl RouteTable {
 
     /// Returns the latest version, and what has changed if that is later than `known`.
     pub fn changes_since(&self, known: u64) -> (u64, Option<RouteChanges>) {
-        let Table { routes, map, changed_in } = &*self.0.borrow();
+        let Table { routes, map, changed_in, .. } = &*self.0.borrow();
         let changes = (routes.version > known).then(|| {
             let changed = changed_in.iter().filter(|(_, version)| **version > known);
             let hosts = changed.map(|(host, _)| (host.clone(), map.hosts().get(host).cloned())).collect();
@@ -138,8 +144,17 @@ mod tests {
     fn an_assignment_that_moves_nothing_is_no_news() {
         let (table, [first, _, same]) = (RouteTable::default(), history());
         table.replace(first);
-        table.replace(same);
+        table.replace(Routes { version: 2, ..same });
         assert_eq!(table.changes_since(1), (1, None));
+    }
+
+    #[test]
+    fn a_client_hears_of_a_move_back_from_a_host_that_missed_the_move_away() {
+        let (table, [first, skipped, same]) = (RouteTable::default(), history());
+        table.replace(first);
+        table.replace(same);
+        let (version, changes) = table.changes_since(skipped.version);
+        assert!(version == 3 && !map_of(&skipped).is_completed_by(&changes.unwrap()));
     }
 
     #[test]
