@@ -76,7 +76,7 @@ everything expires later by the length of each outage.
 ## What is left
 
 Two controllers that stay cut off from each other still change places about every 100 s. And if the leader then really dies, the
-other may wait that long.
+other may wait that long. Both now hold only while no hosts can say how the leader is doing.
 
 A takeover that is waiting to believe restarted log servers is moved once after 5 s, which starts that wait again.
 

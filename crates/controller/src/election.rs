@@ -221,7 +221,8 @@ impl Candidate {
         loop {
             let is_own = owner.address == self.node.address;
             self.around.verdict_on_predecessor = if is_own { None } else { self.follow(owner).await };
-            if !is_own && env.now() - began < self.restraint() {
+            let is_on_own_word = !is_own && self.around.verdict_on_predecessor.is_none();
+            if is_on_own_word && env.now() - began < self.restraint() {
                 self.post.take_up(Duty::Seeking);
             } else if reaches_log_servers(&self.around).await {
                 return;
@@ -232,7 +233,7 @@ impl Candidate {
         }
     }
 
-    /// Two controllers that are cut off from each other would otherwise take the log from each other without end.
+    /// Two controllers that are cut off from each other, and have no host in common, would otherwise take the log from each other without end.
     fn restraint(&self) -> Duration {
         let patiences = self.duels.checked_sub(1).map_or(0, |earlier| FIRST_RESTRAINT << earlier.min(16));
         self.around.settings.patience * patiences.min(LONGEST_RESTRAINT)

@@ -154,6 +154,24 @@ fn controllers_cut_off_from_each_other_duel_ever_more_seldom() {
 }
 
 #[test]
+fn dead_leader_is_soon_replaced_even_after_long_duels() {
+    run(1, 2, async |cluster @ Cluster { world, .. }| {
+        let [first, second] = [0, 1].map(|index| world.node(CONTROLLERS[index]));
+        cluster.cut(&first, &[&CONTROLLERS[1..2], &HOSTS[..]].concat());
+        cluster.cut(&second, &HOSTS);
+        world.sleep(300 * SECOND).await;
+        assert!(world.count("controller_deposed") > 8);
+
+        world.heal();
+        world.cut(&first, &second);
+        world.sleep(5 * SECOND).await;
+        let leader = cluster.leader().await;
+        leader.lose_power();
+        assert!(cluster.until(async || cluster.leader().await != leader).await < 2 * SECOND);
+    });
+}
+
+#[test]
 fn isolated_standby_does_not_depose_the_leader() {
     run(1, 2, async |cluster @ Cluster { world, .. }| {
         let leader = cluster.leader().await;
