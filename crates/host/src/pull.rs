@@ -3,7 +3,7 @@
 //! Each holder is asked for many pieces at a time, of any transactions, and one that is slow holds up no other. How
 //! far each piece has come is in the container's log, so nothing is remembered here, and a new owner just goes on.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,39 @@ use crate::state::State;
 use crate::tuning::{LEAST_DIVIDED_BYTES, PIECES_PER_CALL};
 use crate::write::Relaying;
 
+type Wanted = (PieceId, SegmentId, ShadowRange);
+
+/// Chooses the pieces of each call to one holder, so that every piece comes to be asked for.
+///
+/// The streams take turns to come first, since one's pieces may be huge, or may not be readable at all. A stream's
+/// pieces go oldest first, but if a call brings none of them any further, its next turn begins after those.
+#[derive(Default)]
+struct Rotation {
+    first: StreamId,
+    stuck_through: BTreeMap<StreamId, PieceId>,
+}
+
+impl Rotation {
+    fn next_pieces(&self, state: &State, holder: ContainerId) -> Vec<Wanted> {
+        let Some((oldest, ..)) = state.pulls_from(holder, self.first).next() else { return Vec::new() };
+        let later = self.stuck_through.get(&oldest.stream).and_then(|&stuck| {
+            let (next, ..) = state.pulls_starting_at(PieceId { index: stuck.index + 1, ..stuck }).next()?;
+            (next.stream == oldest.stream).then_some(next)
+        });
+        state.pulls_starting_at(later.unwrap_or(oldest)).take(PIECES_PER_CALL).collect()
+    }
+
+    fn note_answer(&mut self, answered: &[Wanted], got_further: bool) {
+        let Some(&(PieceId { stream, .. }, ..)) = answered.first() else { return };
+        self.first = stream.next();
+        let own = answered.iter().map(|&(piece, ..)| piece).take_while(|piece| piece.stream == stream);
+        match own.last().filter(|_| !got_further) {
+            Some(last) => self.stuck_through.insert(stream, last),
+            None => self.stuck_through.remove(&stream),
+        };
+    }
+}
+
 impl Host {
     pub async fn pull_pieces(self: &Arc<Self>, container: &Container) -> Infallible {
         let (mut holders, mut pulling) = (BTreeSet::new(), FuturesUnordered::new());
@@ -40,22 +73,25 @@ impl Host {
         }
     }
 
-    /// After a failure it goes through another host, since only the link between these two may be broken.
-    ///
-    /// The streams take turns to come first in a call, since one's pieces may be huge, or may not be readable at all.
+    /// After a failure it tries the other way, directly or through another host, since either may be the broken one.
     async fn pull_all_from(self: &Arc<Self>, holder: ContainerId, container: &Container) {
         let (mut relay, mut room_bytes, mut backoff) = (None, u64::MAX, Backoff::default());
-        let mut first = StreamId(0);
+        let mut rotation = Rotation::default();
         while let holders = container.inspect(State::holders)
             && holders.contains(&holder)
         {
             let share_bytes =
                 (self.settings.bulk_window_bytes / holders.len() as u64).max(LEAST_DIVIDED_BYTES);
-            let pieces = container
-                .inspect(|state| Vec::from_iter(state.pulls_from(holder, first).take(PIECES_PER_CALL)));
-            first = pieces.first().map_or(first, |(piece, ..)| piece.stream.next());
-            match self.pull_once(holder, pieces, relay.as_ref(), container, share_bytes.min(room_bytes)).await
-            {
+            let pieces = container.inspect(|state| rotation.next_pieces(state, holder));
+            let pull_once = async {
+                let limit_bytes = share_bytes.min(room_bytes);
+                let (answers, body) = self.ask_for(holder, &pieces, relay.as_ref(), limit_bytes).await?;
+                let answered = &pieces[..answers.len().min(pieces.len())];
+                let stored = self.take_answers(answered, answers, body, container).await;
+                rotation.note_answer(answered, stored.is_ok());
+                stored
+            };
+            match pull_once.await {
                 Ok(()) => {
                     room_bytes = room_bytes.saturating_mul(2).max(1);
                     backoff.reset();
@@ -63,7 +99,8 @@ impl Host {
                 Err(error) => {
                     match error {
                         Error::NoRoom { limit_bytes } => room_bytes = limit_bytes / 2,
-                        _ => relay = relay.xor(self.third_host(holder)),
+                        _ if relay.is_some() => relay = None,
+                        _ => relay = self.third_host(holder),
                     }
                     self.env.count("pull_retried");
                     backoff.wait(&self.env).await;
@@ -72,32 +109,39 @@ impl Host {
         }
     }
 
-    /// Fails only if no piece got any further.
-    async fn pull_once(
-        self: &Arc<Self>,
+    async fn ask_for(
+        &self,
         holder: ContainerId,
-        pieces: Vec<(PieceId, SegmentId, ShadowRange)>,
+        pieces: &[Wanted],
         relay: Option<&Address>,
-        container: &Container,
         limit_bytes: u64,
-    ) -> Result<()> {
+    ) -> Result<(Vec<Pulled>, Bytes)> {
         let ranges = pieces.iter().map(|&(.., range)| range).collect();
         let request = Pull { no_relay: false, container: holder, ranges, limit_bytes: limit_bytes as u32 };
-        let (answers, mut body) = match relay {
+        match relay {
             Some(relay) => {
                 self.env.count("pull_relayed");
-                self.relay.bulk_peer(relay).call_with(&request, &[]).await?
+                self.relay.bulk_peer(relay).call_with(&request, &[]).await
             }
-            None => self.fetch_pieces(request).await.map(|(answers, parts)| (answers, joined(parts)))?,
-        };
+            None => self.fetch_pieces(request).await.map(|(answers, parts)| (answers, joined(parts))),
+        }
+    }
 
+    /// Fails only if no piece got any further.
+    async fn take_answers(
+        self: &Arc<Self>,
+        pieces: &[Wanted],
+        answers: Vec<Pulled>,
+        mut body: Bytes,
+        container: &Container,
+    ) -> Result<()> {
         let mut appends = Vec::new();
-        for ((piece, segment, range), answer) in pieces.into_iter().zip(answers) {
+        for (&(piece, segment, range), answer) in pieces.iter().zip(answers) {
             let (to, events) = match answer {
                 Pulled::Events { through, bytes } => (through, body.split_to(bytes as usize)),
                 Pulled::Unavailable => continue,
                 Pulled::Lost => {
-                    tracing::error!(txn = %range.shadow.txn, %segment, %holder, "committed events are damaged");
+                    tracing::error!(txn = %range.shadow.txn, %segment, holder = %piece.holder, "committed events are damaged");
                     self.env.count("piece_lost");
                     (range.to, Bytes::from_static(LOSS_MARKER))
                 }

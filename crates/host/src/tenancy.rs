@@ -84,11 +84,12 @@ impl Host {
         self.tenancies.lock().routes.get(&id).cloned()
     }
 
-    /// Any host but this one and the container's owner.
+    /// Any host that relays, but for this one and the container's owner. It need not have a container of its own.
     pub fn third_host(&self, id: ContainerId) -> Option<Address> {
-        let routes = &self.tenancies.lock().routes;
+        let Tenancies { routes, assigned, .. } = &*self.tenancies.lock();
         let owner = routes.get(&id)?;
-        let others: Vec<_> = routes.values().filter(|host| *host != owner).collect();
+        let others = assigned.hosts.iter().filter(|it| it.is_listed() && it.host != self.name);
+        let others = Vec::from_iter(others.map(|it| &it.address).filter(|address| *address != owner));
         others.get(self.env.random() as usize % others.len().max(1)).copied().cloned()
     }
 

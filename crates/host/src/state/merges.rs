@@ -61,7 +61,15 @@ impl State {
         holder: ContainerId,
         first: StreamId,
     ) -> impl Iterator<Item = (PieceId, SegmentId, ShadowRange)> {
-        let start = PieceId { stream: first, ..first_piece_of(holder) };
+        self.pulls_starting_at(PieceId { stream: first, ..first_piece_of(holder) })
+    }
+
+    /// As [`State::pulls_from`], but it may begin among a stream's pieces. Those before `start` then come last.
+    pub fn pulls_starting_at(
+        &self,
+        start: PieceId,
+    ) -> impl Iterator<Item = (PieceId, SegmentId, ShadowRange)> {
+        let holder = start.holder;
         let pulls = self.pulls.range(start..first_piece_of(holder.next()));
         let pulls = pulls.chain(self.pulls.range(first_piece_of(holder)..start));
         pulls.map(|(&piece, &Pull { segment, shadow, length, done, .. })| {
