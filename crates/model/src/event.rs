@@ -67,6 +67,11 @@ impl EventHeader {
             && (self.event_bytes(), self.key_hash.0, self.time.0) == (Self::BYTES, 0, u64::MAX)
     }
 
+    /// The key of the event that this header was [verified](Self::verify) in.
+    pub fn key<'a>(&self, event: &'a [u8]) -> &'a [u8] {
+        &event[Self::BYTES..][..self.key_bytes]
+    }
+
     /// The size of the whole event, this header included.
     pub fn event_bytes(&self) -> usize {
         Self::BYTES + self.key_bytes + self.payload_bytes
@@ -106,7 +111,7 @@ impl Event {
     }
 
     pub fn key(&self) -> &[u8] {
-        &self.bytes[EventHeader::BYTES..][..self.header.key_bytes]
+        self.header.key(&self.bytes)
     }
 
     pub fn payload(&self) -> &[u8] {

@@ -225,6 +225,10 @@ fn weight_once_longer(run: &Run) -> u64 {
 fn check_events(mut events: &[u8], range: KeyRange, mut saw: impl FnMut(KeyHash)) -> Result<()> {
     while !events.is_empty() {
         let header = EventHeader::verify(events)?;
+        // Everything after this goes by the hash alone, so a false one would give a key to two workers.
+        if KeyHash::of(header.key(events)) != header.key_hash {
+            return Err(Error::Invalid("an event's header does not have the hash of its key".into()));
+        }
         if !range.contains(header.key_hash) {
             return Err(Error::Invalid(format!("an event's key is outside its segment's range, {range}")));
         }

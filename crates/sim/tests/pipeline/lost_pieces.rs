@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use anabranch_client::{ReadOptions, Start};
-use anabranch_model::{Error, KeyRange, LOSS_MARKER, Offset, Participant, Position, Result, ShadowId, TxnId};
+use anabranch_model::{
+    Error, KeyHash, KeyRange, LOSS_MARKER, Offset, Participant, Position, Result, ShadowId, TxnId,
+};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::{Draft, Shelf};
 use anabranch_wire::calls::events::{GetRoutes, Outcome, Pull, Pulled, ShadowRange, Write};
@@ -104,13 +106,14 @@ fn a_piece_whose_object_cannot_be_found_waits_until_that_is_put_back() {
     });
 }
 
-/// One key hash gives a marker's other bytes the right checksum. No segment could take that event for another's keys.
+/// A client must give the true hash of the empty key, but it can choose a time that makes a marker's checksum right.
 #[test]
 fn an_event_that_a_client_has_made_to_look_like_a_loss_marker_is_pulled_like_any_other() {
-    const KEY_HASH: u32 = 0x6fa6_fe6f;
+    const TIME: u64 = 0xffff_ffff_5134_4ed1;
     World::run(0, async |world| {
         let rig = Rig::start(&world, Tuning::default(), 1).await;
-        let event = [&LOSS_MARKER[..8], &KEY_HASH.to_le_bytes(), &LOSS_MARKER[12..]].concat();
+        let hash = KeyHash::of(b"").0.to_le_bytes();
+        let event = [&LOSS_MARKER[..8], &hash, &TIME.to_le_bytes(), &LOSS_MARKER[20..]].concat();
         let mut transaction = RawTransaction::begin(&rig).await;
         transaction.add(Part::first(rig.segments().await[0]), &event.into()).await;
         rig.scale(4).await;

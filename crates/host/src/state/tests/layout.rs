@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anabranch_model::{
-    CommitNumber, ContainerId, Error, Offset, Participant, SegmentId, ShadowId, ShadowPart, TxnId,
+    Checksum, CommitNumber, ContainerId, Error, Offset, Participant, SegmentId, ShadowId, ShadowPart, TxnId,
 };
 use anabranch_wire::calls::events::{Outcome, Source};
 use anabranch_wire::calls::orders::{OpenTransactions, Order, Piece};
@@ -60,6 +60,19 @@ fn a_damaged_event_is_not_let_in() {
     *damaged.last_mut().unwrap() ^= 1;
     assert!(matches!(bench.append(1, to_shadow(1, 0), &damaged), Err(Error::Damaged(_))));
     assert!(bench.state.shadows.is_empty());
+}
+
+#[test]
+fn an_event_with_a_false_hash_of_its_key_is_not_let_in() {
+    let (mut bench, mut forged) = (Bench::with_segments(1), event(b"payload"));
+    forged[8] ^= 1;
+    let checksum = Checksum::of(&forged[4..]);
+    forged[..4].copy_from_slice(&checksum.0.to_le_bytes());
+    let events = [event(b"honest"), forged].concat();
+    for source in [to_shadow(1, 0), numbered(1, 0, 1..=2, 1)] {
+        assert!(matches!(bench.append(1, source, &events), Err(Error::Invalid(_))));
+    }
+    assert!(bench.state.usage().is_empty());
 }
 
 #[test]
