@@ -13,7 +13,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "The takeover of {{ $labels.log }} is waiting. /readyz on {{ $labels.instance }} says for what."
+          summary: "The takeover of {{ $labels.log }} is waiting. /readyz on {{ $labels.instance }} says for what. If it is a log server that is gone for good, run `anabranch node declare-lost`."
       - alert: AnabranchContainerNotServed
         expr: max by (log) (anabranch_container_serving) == 0
         for: 30s

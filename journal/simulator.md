@@ -81,8 +81,7 @@ Wrong turns:
 - The first fix for the dead server's copy restarted the 30 s wait whenever the believed end moved down. The next run
   showed a takeover waiting 30 s again for an entry that had proved rotten. Now only a holder's going away restarts it.
 
-A known limit: a journal that ends before its mark cannot be told from one whose last header is damaged. An owner set
-never to believe waits on such a server, if another member has restarted too, until that server is restarted once more.
+A journal that ends before its mark cannot be told from one whose last header is damaged. [Bug 1](bugs/01-believed-after-a-wait.md) says what a takeover does about it.
 
 ## The `pipeline` scenario
 

@@ -114,7 +114,12 @@ fn a_write_back_out_of_order_blocks_the_next_takeover() {
 
 #[test]
 fn four_of_five_lacking_an_entry_does_not_prove_it_absent() {
-    without(Rule::AllMustLack, FIVE).breaks(KEEPS_ACKNOWLEDGED);
+    without(Rule::NoMajorityOfDoubted, FIVE).breaks(KEEPS_ACKNOWLEDGED);
+}
+
+#[test]
+fn empty_disks_taken_for_absence_hide_a_loss() {
+    without(Rule::EmptyIsNotAbsence, BAD_DISKS).breaks(LOSS_IS_EXPLAINED);
 }
 
 #[test]

@@ -69,6 +69,18 @@ impl ClientArgs {
         outcome
     }
 
+    /// For a command that goes to the registry itself, and so takes a node's certificates in a secure cluster.
+    pub fn run_as_node(&self, command: impl AsyncFnOnce(&Env, Output) -> Result<()>) -> Result<()> {
+        let certs = self.certs.as_deref().map(NodeCerts::load).transpose()?;
+        Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let env = Env::real().with_shield(certs);
+            let outcome = env.timeout(self.wait, command(&env, Output { json: self.json })).await;
+            let advice =
+                "Check --registry, and --certs if the cluster is secure. It is safe to run this again";
+            outcome.ok_or_else(|| Error::Interrupted(format!("the registry has not answered. {advice}")))?
+        })
+    }
+
     fn credentials(&self) -> Result<Option<Credentials>> {
         let token = self.token_file.as_deref().map(Credentials::read_token).transpose()?;
         if let (Some(certs), None, None) = (&self.certs, &token, std::env::var_os(TOKEN_VARIABLE)) {

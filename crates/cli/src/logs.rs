@@ -23,8 +23,8 @@ pub struct LogArgs {
     #[arg(long, default_value = "3", value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|it| it.parse::<usize>()))]
     copies: usize,
 
-    /// How long a takeover waits for a missing log server before it believes restarted ones, or "never"
-    #[arg(long, default_value = "30s", value_name = "DURATION", value_parser = duration_or_never)]
+    /// How long a takeover waits for a missing log server before it believes restarted ones. Anything but "never" can lose acknowledged events
+    #[arg(long, default_value = "never", value_name = "DURATION", value_parser = duration_or_never)]
     believe_after: std::option::Option<Duration>,
 }
 

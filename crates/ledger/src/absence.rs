@@ -5,12 +5,13 @@
 //! | an entry is absent if | which is wrong only if |
 //! | --- | --- |
 //! | a quorum lacks it, all unrestarted or unbound | never |
-//! | every member lacks it, and none has found damage | a quorum has lost its copies |
-//! | every member has answered, nobody has it, and a quorum is unrestarted, unbound or of unbroken lineage | a quorum has lost its copies |
-//! | the same, but for members that have been away for the whole wait (`vigil`) | a quorum has lost its copies or stayed away |
+//! | a quorum lacks it, all unbound or of unbroken lineage; nobody has it; and every member has answered or is declared lost | a quorum has lost its copies |
+//! | nobody has it, and every member has answered with an unbroken lineage or is declared lost | the same |
+//! | with `believe_after` only: the second, but for members that have been away for the whole wait (`vigil`) | a quorum has lost its copies or stayed away |
 //!
-//! In each case so many servers are fenced, or restarted, that the old owner has no quorum left. A server that has
-//! not answered says nothing.
+//! In each case so many servers are fenced, restarted or gone that the old owner has no quorum left. A server that has
+//! not answered says nothing. Nor does what an empty, old or damaged disk lacks, since a better disk may yet be found.
+//! An unbroken lineage is no proof either: a disk can lose its last second unnoticed, so the others must be heard too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -27,6 +28,8 @@ pub(crate) struct Evidence<'a> {
     acknowledged: Lsn,
     tails: BTreeMap<NodeName, Tail>,
     given_up: BTreeSet<NodeName>,
+    /// By an operator: see `lost_disk`.
+    declared_lost: BTreeSet<NodeName>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +53,8 @@ fn standing(member: &Member, tail: &Tail) -> Standing {
 impl<'a> Evidence<'a> {
     pub fn new(ledger: &'a Ledger, checkpoint: Lsn) -> Self {
         let acknowledged = ledger.first.max(checkpoint);
-        Self { ledger, acknowledged, tails: BTreeMap::new(), given_up: BTreeSet::new() }
+        let (tails, given_up, declared_lost) = Default::default();
+        Self { ledger, acknowledged, tails, given_up, declared_lost }
     }
 
     pub fn add(&mut self, server: NodeName, tail: Tail) {
@@ -63,8 +67,17 @@ impl<'a> Evidence<'a> {
     pub fn give_up_on(&mut self, server: &NodeName) {
         if let Some(tail) = self.tails.get_mut(server) {
             tail.held.clear();
-            self.given_up.insert(server.clone());
         }
+        self.given_up.insert(server.clone());
+    }
+
+    /// It is still asked, and whatever it answers with is kept. It is done without once it has been given up on.
+    pub fn declare_lost(&mut self, server: NodeName) {
+        self.declared_lost.insert(server);
+    }
+
+    pub fn is_declared_lost(&self, server: &NodeName) -> bool {
+        self.declared_lost.contains(server)
     }
 
     pub fn tail(&self, server: &NodeName) -> Option<&Tail> {
@@ -74,21 +87,38 @@ impl<'a> Evidence<'a> {
     /// The entries that belong to the ledger but may lack a quorum. The ledger ends where they do.
     pub fn unsettled(&self, has_waited: bool) -> Option<Range<Lsn>> {
         let certain = self.lacked_by(quorum(self.ledger.copies), Standing::Unrestarted);
-        let unanimous = self.lacked_by(self.ledger.copies, Standing::Doubtful);
-        let all_answered = self.tails.len() == self.ledger.members.len() && self.given_up.is_empty();
-        let believed = self.believed_end().filter(|_| has_waited || all_answered);
-        [certain, unanimous, believed].into_iter().flatten().min().map(|end| self.acknowledged..end)
+        let is_heard = |Member { server, .. }: &Member| match self.given_up.contains(server) {
+            true => self.is_declared_lost(server),
+            false => self.tails.contains_key(server),
+        };
+        let all_heard = self.ledger.members.iter().all(is_heard);
+        let believed = self.believed_end().filter(|_| has_waited || all_heard);
+        let remaining = (all_heard && !self.declared_lost.is_empty() && self.doubted().next().is_none())
+            .then(|| self.first_unheld_from(self.acknowledged));
+        [certain, believed, remaining].into_iter().flatten().min().map(|end| self.acknowledged..end)
     }
 
     /// Where the ledger ends if restarted servers are believed.
     pub fn believed_end(&self) -> Option<Lsn> {
-        let mut end = self.lacked_by(quorum(self.ledger.copies), Standing::Believable)?;
+        self.lacked_by(quorum(self.ledger.copies), Standing::Believable)
+            .map(|end| self.first_unheld_from(end))
+    }
+
+    fn first_unheld_from(&self, mut lsn: Lsn) -> Lsn {
         while let Some(held) =
-            self.tails.values().flat_map(|tail| &tail.held).find(|held| held.contains(&end))
+            self.tails.values().flat_map(|tail| &tail.held).find(|held| held.contains(&lsn))
         {
-            end = held.end;
+            lsn = held.end;
         }
-        Some(end)
+        lsn
+    }
+
+    /// The members that have not answered with an unbroken lineage, and are not declared lost.
+    fn doubted(&self) -> impl Iterator<Item = &Member> {
+        self.ledger.members.iter().filter(|member| {
+            let now = self.tails.get(&member.server).map(|tail| standing(member, tail));
+            now < Some(Standing::Believable) && !self.is_declared_lost(&member.server)
+        })
     }
 
     /// The first entry that `witnesses` members of at least this standing all lack.
@@ -109,6 +139,7 @@ impl<'a> Evidence<'a> {
     pub fn describe(&self) -> String {
         let describe = |member: &Member| {
             let state = match self.tails.get(&member.server).map(|tail| standing(member, tail)) {
+                _ if self.is_declared_lost(&member.server) => "is declared lost",
                 None => "has not answered",
                 Some(Standing::Damaged) => "restarted with a damaged disk",
                 Some(Standing::Doubtful) => "restarted with an old or empty disk",

@@ -8,7 +8,8 @@ pub struct LogSettings {
     pub copies: usize,
     /// How long a log server that owes an answer may be silent.
     pub patience: Duration,
-    /// How long a takeover waits for a missing server before it believes restarted ones. `None` is for ever.
+    /// How long a takeover waits for a missing server before it believes restarted ones, which can lose
+    /// acknowledged entries. With `None` it waits until the server answers, or an operator declares it lost.
     pub believe_after: Option<Duration>,
     /// How far a copy may fall behind the quorum before it is given up.
     pub max_lag_bytes: u64,
@@ -31,7 +32,7 @@ impl Default for LogSettings {
         Self {
             copies: 3,
             patience: Duration::from_secs(1),
-            believe_after: Some(Duration::from_secs(30)),
+            believe_after: None,
             max_lag_bytes: 32 << 20,
             max_unacknowledged_bytes: 16 << 20,
             upkeep_interval: Duration::from_secs(1),

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
-use anabranch_registry::records::{JournalMark, Ledger, LogRecord, Member};
+use anabranch_registry::records::{JournalMark, Ledger, LogRecord, LostDisk, Member};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Survey, Tail, Urgency};
 use futures::stream::FuturesUnordered;
@@ -26,6 +26,8 @@ use crate::vigil::Vigil;
 use crate::{LogClient, Stopped};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// How often a takeover that waits looks for an operator's word.
+const DECLARATIONS_EVERY: Duration = Duration::from_millis(500);
 /// Servers are surveyed while the old ledger is being ended, and again if that takes this long. An older answer
 /// would be safe too, but a member that has gone or restarted since costs a roll.
 const ANSWERS_KEPT: Duration = Duration::from_millis(250);
@@ -70,6 +72,15 @@ async fn require_current_registry(client: &LogClient, answers: &Answers) -> Resu
     })
 }
 
+/// What a takeover waits for, if only a server's return or an operator can end the wait.
+fn want_of_proof(details: &str) -> String {
+    format!(
+        "proof of where the log ends: {details}. Bring each log server back with its disk, or run `{}` for one \
+         that is gone for good",
+        LostDisk::COMMAND
+    )
+}
+
 struct Takeover<'a> {
     client: &'a LogClient,
     log: LogId,
@@ -90,8 +101,17 @@ impl Takeover<'_> {
         let mut fences: FuturesUnordered<_> =
             ledger.members.iter().map(|member| fence(member.server.clone(), None)).collect();
         let mut vigil = Vigil::new(settings, env.now());
+        let mut declarations = Box::pin(self.declared_lost(ledger));
         loop {
-            let (answer, server) = fences.next().await.expect("every member is asked again and again");
+            let (answer, server) = tokio::select! {
+                biased;
+                servers = &mut declarations => {
+                    servers.into_iter().for_each(|server| evidence.declare_lost(server));
+                    declarations = Box::pin(self.declared_lost(ledger));
+                    continue;
+                }
+                fenced = fences.next() => fenced.expect("every member is asked again and again"),
+            };
             match answer {
                 Ok(Ok(tail)) => {
                     vigil.note_answer(&server, env.now());
@@ -100,7 +120,7 @@ impl Takeover<'_> {
                 Ok(Err(Superseded)) => return Err(Stopped::Superseded(self.epoch.next())),
                 Err(error) => {
                     tracing::debug!(log = %self.log, %server, %error, "cannot fence");
-                    if vigil.note_failure(&server, env.now()) {
+                    if vigil.note_failure(&server, env.now()) || evidence.is_declared_lost(&server) {
                         evidence.give_up_on(&server);
                     }
                 }
@@ -109,7 +129,7 @@ impl Takeover<'_> {
 
             let believe = vigil.note_believable(evidence.believed_end().is_some());
             let Some(unsettled) = evidence.unsettled(believe) else {
-                (self.waiting)(format!("proof of where the log ends: {}", evidence.describe()));
+                (self.waiting)(want_of_proof(&evidence.describe()));
                 continue;
             };
             match self.write_back(ledger, &evidence, unsettled.clone()).await {
@@ -117,9 +137,18 @@ impl Takeover<'_> {
                     env.count(if believe { "takeover_believed" } else { "takeover_certain" });
                     return Ok((unsettled.end, stand_ins));
                 }
-                Err(error) => (self.waiting)(format!("a quorum for the log's last entries: {error}")),
+                Err(wanted) => (self.waiting)(wanted),
             }
         }
+    }
+
+    /// After a pause, gives the servers without which an operator has said that `ledger` may be ended.
+    async fn declared_lost(&self, ledger: &Ledger) -> Vec<NodeName> {
+        self.client.env.sleep(DECLARATIONS_EVERY).await;
+        let Ok(listing) = self.client.registry.list::<LostDisk>().await else { return Vec::new() };
+        let mut declarations = listing.entries;
+        declarations.retain(|(_, lost)| lost.value.ledgers.contains(&(self.log, ledger.number)));
+        declarations.into_iter().filter_map(|(server, _)| server.parse().ok()).collect()
     }
 
     async fn fence(
@@ -143,13 +172,13 @@ impl Takeover<'_> {
         }
     }
 
-    /// Sees that a quorum has `entries`. Gives the servers that were sent them and are not members.
+    /// Sees that a quorum has `entries`. Gives the servers that were sent them and are not members, or what is wanting.
     async fn write_back(
         &self,
         ledger: &Ledger,
         evidence: &Evidence<'_>,
         entries: Range<Lsn>,
-    ) -> Result<Vec<NodeName>> {
+    ) -> Result<Vec<NodeName>, String> {
         let LogClient { env, settings, .. } = self.client;
         let has_all = |server: &NodeName| {
             evidence.tail(server).is_some_and(|tail| missing(entries.clone(), tail.held.clone()).is_empty())
@@ -161,7 +190,8 @@ impl Takeover<'_> {
         env.count("takeover_wrote_back");
         let (copies, answers) =
             futures::join!(self.read(ledger, evidence, entries.clone()), self.survey(needed));
-        let copies = copies?;
+        let copies =
+            copies.map_err(|error| want_of_proof(&format!("its last entries cannot be read ({error})")))?;
 
         let is_member = |server: &NodeName| ledger.servers().any(|member| member == server);
         let mut targets = self.client.candidates(&answers);
@@ -184,7 +214,7 @@ impl Takeover<'_> {
         let sends: FuturesUnordered<_> = targets.iter().map(|target| give(target.member.clone())).collect();
         let successes = sends.filter(|stored| std::future::ready(*stored)).take(needed).count();
         if env.timeout(settings.patience * WRITE_BACK_PATIENCES, successes).await != Some(needed) {
-            return Err(Error::Unavailable("too few log servers took copies".into()));
+            return Err("a quorum for the log's last entries: too few log servers took copies".into());
         }
         Ok(targets
             .into_iter()

@@ -19,6 +19,7 @@ fn formats_have_not_changed_without_their_versions() {
     add::<Badge>(&mut records);
     add::<LogServerRecord>(&mut records);
     add::<JournalMark>(&mut records);
+    add::<LostDisk>(&mut records);
     add::<HostRecord>(&mut records);
     add::<LogRecord>(&mut records);
     add::<TokenRecord>(&mut records);

@@ -82,6 +82,25 @@ impl Record for JournalMark {
     type Key = NodeName;
 }
 
+/// An operator's word that what a log server had stored is gone for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostDisk {
+    /// The server's latest mark at the time. A server that has made another since has a disk that this is not about.
+    pub mark: MarkNumber,
+    /// The open ledgers that may be ended without it.
+    pub ledgers: Vec<(LogId, LedgerNumber)>,
+}
+
+impl LostDisk {
+    /// How an operator gives that word, for the messages of whatever waits for it.
+    pub const COMMAND: &str = "anabranch node declare-lost";
+}
+
+impl Record for LostDisk {
+    const FOLDER: &str = "lost-disks/";
+    type Key = NodeName;
+}
+
 /// The registry has forgotten something that it confirmed.
 pub fn stale_registry(evidence: impl std::fmt::Display) -> Error {
     Error::Damaged(format!(

@@ -178,6 +178,7 @@ fn a_preload_is_thrown_away_if_a_takeover_has_given_up_its_entries() {
             for server in &scene.cluster.log_servers {
                 server.lose_power();
                 server.node.disk().wipe();
+                scene.cluster.declare_lost(server).await.unwrap();
                 server.start();
             }
             let items = Vec::from_iter(100..100 + rewritten);

@@ -49,17 +49,19 @@ pub enum Rule {
     WriteBack,
     /// Each server gets its copies in order.
     WriteBackInOrder,
-    /// Unless a quorum is unrestarted, it takes all members to prove absence, not all but one.
-    AllMustLack,
-    /// A server that reports damage proves nothing absent.
+    /// Servers with empty or old disks prove nothing absent, even if every member lacks the entry…
+    EmptyIsNotAbsence,
+    /// …let alone if all but one do.
+    NoMajorityOfDoubted,
+    /// Nor does a server that reports damage.
     DamageIsNotAbsence,
-    /// After a wait, what a restarted server of the same lineage lacks counts.
+    /// Once the silent members are declared lost, what a restarted server of the same lineage lacks counts.
     Belief,
     /// If every member has answered, there is nobody to wait for.
     NoWaitOnceAllAnswer,
     /// Belief never overrules a member that answered with the entry…
     BeliefYieldsToACopy,
-    /// …unless that member has itself been away since, for the whole wait.
+    /// …unless that member has itself been declared lost since, or been away for the whole wait.
     WholeWaitForEach,
     /// A disk that is behind its mark loses its lineage.
     Mark,

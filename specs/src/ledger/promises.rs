@@ -6,7 +6,7 @@ use super::server::Standing;
 use super::{Ledger, Ledgers, Lsn, Owner, State};
 
 pub const KEEPS_ACKNOWLEDGED: &str = "while only a minority has failed, the log keeps what was acknowledged";
-pub const LOSS_IS_EXPLAINED: &str = "a loss takes a quorum unaware of their failed disks, or a quorum of failures with a roll-back that the mark missed";
+pub const LOSS_IS_EXPLAINED: &str = "a loss takes a quorum of failures, with a roll-back that the mark missed or a server that was declared lost";
 pub const ON_A_QUORUM: &str = "each entry of the log is on a quorum, less the disks that failed";
 pub const CAN_RECOVER: &str = "while only a minority has failed, the others suffice for a takeover";
 
@@ -26,8 +26,7 @@ pub(super) fn all() -> Vec<Property<Ledgers>> {
         }),
         Property::<Ledgers>::always(LOSS_IS_EXPLAINED, |model, state| {
             !state.lost_an_entry()
-                || state.count(|it| it.history.unaware) >= model.quorum()
-                || state.count(|it| it.history.slipped) > 0
+                || state.count(|it| it.history.slipped || it.history.stayed_away) > 0
                     && state.count(|it| it.history.failed()) >= model.quorum()
         }),
         Property::always(ON_A_QUORUM, on_a_quorum),

@@ -62,11 +62,9 @@ pub(super) struct Tail {
 pub(super) struct History {
     /// It was wiped, rolled back or damaged.
     pub disk_failed: bool,
-    /// It has since started without reporting damage. An empty disk, or a second start, never does.
-    pub unaware: bool,
     /// It was rolled back, but not to before its mark.
     pub slipped: bool,
-    /// A takeover ran out of patience with it.
+    /// A takeover did without it, on an operator's word or after `--believe-after`.
     pub stayed_away: bool,
 }
 
@@ -179,7 +177,6 @@ impl Ledgers {
         let is_broken =
             server.journal.iter().any(|record| !record.intact) || behind_mark && self.has(Rule::Mark);
         server.damaged = is_broken && disk != Disk::Wiped;
-        server.history.unaware |= server.history.disk_failed && !server.damaged;
         server.journal.retain(|record| record.intact);
         server.fence = 0;
         server.unconfirmed = Default::default();

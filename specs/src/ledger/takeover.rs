@@ -34,8 +34,13 @@ impl Ledgers {
     }
 
     /// The lowest entry that cannot have been acknowledged, and never will be.
+    ///
+    /// `out_of_patience` stands for an operator who declares the silent members lost, or for `--believe-after`.
     pub(super) fn end(&self, answers: &Answers, first: Lsn, out_of_patience: bool) -> Option<Lsn> {
-        let all = self.copies - usize::from(!self.has(Rule::AllMustLack));
+        let all = self.copies - usize::from(!self.has(Rule::NoMajorityOfDoubted));
+        let trusts_doubted = [Rule::EmptyIsNotAbsence, Rule::DamageIsNotAbsence, Rule::NoMajorityOfDoubted]
+            .into_iter()
+            .any(|rule| !self.has(rule));
         (first.max(answers.hint())..=self.entries).find(|&lsn| {
             let unrestarted = answers.lacking(lsn, |tail| tail.standing == Standing::Unrestarted);
             let undamaged = answers.lacking(lsn, |tail| !tail.damaged || !self.has(Rule::DamageIsNotAbsence));
@@ -44,8 +49,17 @@ impl Ledgers {
                 || answers.0.len() == self.copies && self.has(Rule::NoWaitOnceAllAnswer))
                 && self.has(Rule::Belief)
                 && !(answers.hold(lsn) && self.has(Rule::BeliefYieldsToACopy));
-            unrestarted >= self.quorum() || undamaged >= all || may_believe && believed >= self.quorum()
+            unrestarted >= self.quorum()
+                || trusts_doubted && undamaged >= all
+                || may_believe && believed >= self.quorum()
         })
+    }
+
+    /// With a minority declared lost, and no doubt about the others, the ledger ends at the first entry that none holds.
+    fn end_of_what_remains(&self, answers: &Answers, first: Lsn) -> Option<Lsn> {
+        require((self.quorum()..self.copies).contains(&answers.0.len()))?;
+        require(answers.0.iter().all(|tail| tail.standing != Standing::Doubted))?;
+        (first.max(answers.hint())..=self.entries).find(|&lsn| !answers.hold(lsn))
     }
 
     pub(super) fn takeovers_actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -102,7 +116,8 @@ impl Ledgers {
         let answers =
             self.answers(state, ledger, state.servers.iter().filter_map(|server| server.tails[owner]));
         let first = state.ledgers[ledger].first;
-        let end = self.end(&answers, first, out_of_patience)?;
+        let remaining = self.end_of_what_remains(&answers, first).filter(|_| out_of_patience);
+        let end = self.end(&answers, first, out_of_patience).into_iter().chain(remaining).min()?;
         require(!out_of_patience || self.end(&answers, first, false) != Some(end))?;
         let hint = answers.hint().max(first);
         for server in &mut state.servers {

@@ -183,7 +183,7 @@ impl Draw {
         rounds
     }
 
-    /// The longest is the brief's pause of 20 s, which leaves a margin below the 30 s of `--believe-after`.
+    /// The longest is the brief's pause of 20 s.
     fn fault(&mut self, kind: Kind) -> Fault {
         let lasts_ms = match (kind, self.rng.u8(..10)) {
             (FailingStorage | SlowStorage | FullDisk | DrainLogServer | RemoveLogServer, 0..5)

@@ -1,11 +1,14 @@
 //! `anabranch node`.
 
 use anabranch_client::NodeRole;
+use anabranch_model::NodeName;
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 
 use crate::connection::ClientArgs;
+use crate::node::RegistryArgs;
+use crate::output::joined;
 
 const PENDING_SHOWN: usize = 3;
 
@@ -26,6 +29,16 @@ enum Command {
     Undrain(Target),
     /// Drains a node, running or dead, and takes it out of the cluster
     Remove(Target),
+    /// Says that a log server's data is gone for good, so that nothing waits for it. Events that only it had are lost
+    ///
+    /// It needs the registry, and no host or controller. Read "A recovery that waits" in the runbook first.
+    DeclareLost {
+        /// The log server's name
+        server: NodeName,
+
+        #[command(flatten)]
+        registry: RegistryArgs,
+    },
     /// Replaces the key that hosts vouch for transactions' writes with, ends every ticket for datagrams, and aborts every undecided transaction
     RotateKey,
     /// Waits until every node that is not drained does its share, and every log has all its copies
@@ -59,6 +72,9 @@ impl Target {
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
+    if let Command::DeclareLost { server, registry } = &settings.command {
+        return declare_lost(&settings.client, server, registry);
+    }
     settings.client.run(async |_, client, output| {
         let (state, text) = match &settings.command {
             Command::Drain(target) => {
@@ -73,6 +89,7 @@ pub fn run(settings: &Settings) -> Result<()> {
                 client.remove_node(target.role(), &target.node, show_progress).await?;
                 ("removed", format!("{} is removed. Stop it for good: a start makes it join.", target.node))
             }
+            Command::DeclareLost { .. } => unreachable!("it needs no client"),
             Command::RotateKey => {
                 client.rotate_key().await?;
                 ("rotated", "The key is replaced. Transactions that were open have been aborted.".into())
@@ -83,6 +100,16 @@ pub fn run(settings: &Settings) -> Result<()> {
             }
         };
         output.show(&json!({ "state": state }), text)
+    })
+}
+
+fn declare_lost(args: &ClientArgs, server: &NodeName, registry: &RegistryArgs) -> Result<()> {
+    args.run_as_node(async |env, output| {
+        let logs = anabranch_ledger::declare_lost(env, &registry.connect(env), server).await?;
+        let logs = Vec::from_iter(logs.iter().map(ToString::to_string));
+        let named = if logs.is_empty() { "none".into() } else { joined(&logs, ", ") };
+        let text = format!("{server} is declared lost, and may start on an empty folder. Logs that go on without it: {named}.");
+        output.show(&json!({ "state": "lost", "logs": logs }), text)
     })
 }
 

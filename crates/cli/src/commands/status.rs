@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use anabranch_client::Status;
+use anabranch_model::Error;
+use anabranch_registry::records::LostDisk;
 use anabranch_wire::calls::health::Verdict;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anyhow::Result;
@@ -11,7 +13,7 @@ use crate::connection::ClientArgs;
 use crate::output::{joined, size, table};
 
 pub fn run(client: &ClientArgs) -> Result<()> {
-    client.run(async |_, client, output| {
+    let shown = client.run(async |_, client, output| {
         let status = client.status().await?;
         let (leader, open) = (&status.leader, status.open_transactions);
         let why = status
@@ -23,7 +25,23 @@ pub fn run(client: &ClientArgs) -> Result<()> {
             &status,
             [summary, hosts(&status), containers(&status), log_servers(&status), logs(&status)].join("\n\n"),
         )
+    });
+    // Connecting fails in this way too, if the host has started since a controller last led.
+    shown.map_err(|error| match error.downcast_ref::<Error>() {
+        Some(cause) if !cause.is_refusal() && cause.to_string().contains("controller") => {
+            error.context(no_leader_advice())
+        }
+        _ => error,
     })
+}
+
+/// Only a leader gives the status, and the takeover of its own log may be the one that waits.
+fn no_leader_advice() -> String {
+    format!(
+        "no leader has answered. Each controller's log and /readyz say what it waits for; if that is a log server \
+         that is gone for good, run `{}`",
+        LostDisk::COMMAND
+    )
 }
 
 fn merges(status: &Status) -> String {

@@ -44,9 +44,10 @@ fn a_quorum_of_unrestarted_servers_ends_a_ledger_at_the_longer_tail() {
 }
 
 #[test]
-fn a_server_that_lost_data_cannot_say_absent_unless_all_do() {
+fn a_server_that_lost_data_cannot_say_absent() {
     assert_eq!(ends(3, 3, &[(Unrestarted, 4), (Doubtful, 0)]), [None, None]);
-    assert_eq!(ends(3, 3, &[(Unrestarted, 4), (Doubtful, 0), (Doubtful, 7)]), [Some(7); 2]);
+    assert_eq!(ends(3, 3, &[(Unrestarted, 4), (Doubtful, 0), (Doubtful, 7)]), [None, None]);
+    assert_eq!(ends(3, 3, &[(Doubtful, 0); 3]), [None, None]);
     assert_eq!(ends(5, 5, &[(Doubtful, 0); 4]), [None, None]);
 }
 
@@ -90,4 +91,35 @@ fn a_holder_that_was_given_up_before_the_others_answered_is_still_waited_for() {
         [false, true].map(|waited| evidence.unsettled(waited)),
         [3, 2].map(|end| Some(Lsn(0)..Lsn(end)))
     );
+}
+
+/// Where a ledger of three ends, with no wait, once the members in `lost` are declared so and have been asked.
+fn end_without(lost: &[usize], answers: &[(Standing, u64)]) -> Option<u64> {
+    let ledger = ledger(3, 3);
+    let mut evidence = evidence(&ledger, answers);
+    lost.iter().for_each(|number| evidence.declare_lost(name(*number)));
+    (answers.len()..3).for_each(|number| evidence.give_up_on(&name(number)));
+    evidence.unsettled(false).map(|entries| entries.end.0)
+}
+
+#[test]
+fn a_declaration_gives_up_only_what_no_other_member_has() {
+    assert_eq!(end_without(&[2], &[(Believable, 4), (Believable, 7)]), Some(7));
+    assert_eq!(end_without(&[1, 2], &[(Believable, 4)]), Some(4));
+    assert_eq!(end_without(&[1, 2], &[(Believable, 4), (Damaged, 6), (Doubtful, 0)]), Some(6));
+}
+
+#[test]
+fn a_declaration_speaks_for_no_other_member() {
+    assert_eq!(end_without(&[2], &[(Unrestarted, 4)]), None);
+    assert_eq!(end_without(&[2], &[(Believable, 4), (Doubtful, 0)]), None);
+    assert_eq!(end_without(&[0], &[(Believable, 4), (Believable, 4)]), None);
+}
+
+#[test]
+fn a_server_that_is_declared_lost_is_asked_all_the_same() {
+    let ledger = ledger(3, 3);
+    let mut evidence = evidence(&ledger, &[(Believable, 4), (Believable, 4)]);
+    evidence.declare_lost(name(2));
+    assert_eq!(evidence.unsettled(false), None);
 }

@@ -5,7 +5,7 @@
 //! - A restarted server may be believed wrongly if it has lost something *unnoticeably* while another stays away
 //!   for `believe_after`. That is two failures, so where a storm is long enough for it, every loss is one that the
 //!   server's mark gives away.
-//! - An owner that never believes may wait for ever for a machine that is gone.
+//! - An owner that never believes, as by default, waits for a machine that is gone until an operator declares it lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,9 @@ use crate::{Auditor, Chance, Cluster, Process};
 /// How long after a storm a server may still be out of touch.
 const AFTERMATH: Duration = Duration::from_secs(10);
 
+/// How long an operator takes to act on an alert.
+const OPERATOR_DELAY: Duration = Duration::from_secs(5);
+
 /// The first may have been on its way, and a copy of a running disk may be a batch ahead of the third.
 const MARKS_TO_BE_PAST_A_COPY: usize = 4;
 
@@ -25,7 +28,6 @@ pub struct Losses {
     auditor: Auditor,
     victims: Mutex<Vec<Arc<Process>>>,
     may_go_unnoticed: bool,
-    believes: bool,
 }
 
 impl Losses {
@@ -35,7 +37,6 @@ impl Losses {
             auditor: Auditor::new(cluster),
             victims: Mutex::default(),
             may_go_unnoticed: believe_after.is_none_or(|wait| wait > storm + AFTERMATH),
-            believes: believe_after.is_some(),
         }
     }
 }
@@ -112,8 +113,11 @@ pub async fn flipped_bits(mut strike: Strike) {
 
 /// Half of the time, it goes in a power cut. Without a spare to take its place, it counts as failed for good.
 pub async fn lost_machine(mut strike: Strike) {
-    let Some(victim) = strike.losses.believes.then(|| strike.claim_victim()).flatten() else { return };
+    let Some(victim) = strike.claim_victim() else { return };
     victim.lose_for_good();
+    if strike.cluster.shape.believe_after.is_none() {
+        strike.cluster.world.env().spawn(declare_lost(strike.cluster.clone(), victim.clone())).detach();
+    }
     strike.count("loss_of_machine");
     let (cluster, losses, rng) = (strike.cluster.clone(), strike.losses.clone(), strike.rng.fork());
     if strike.rng.bool() {
@@ -121,5 +125,15 @@ pub async fn lost_machine(mut strike: Strike) {
     }
     if strike.cluster.surviving_log_servers().count() >= strike.cluster.shape.copies {
         strike.release_once_made_good(&victim).await;
+    }
+}
+
+/// The operator outlasts the storm. A roll that names the server may still be on its way, so once may not be enough.
+async fn declare_lost(cluster: Arc<Cluster>, server: Arc<Process>) {
+    loop {
+        cluster.world.sleep(OPERATOR_DELAY).await;
+        if cluster.declare_lost(&server).await.is_ok_and(|logs| !logs.is_empty()) {
+            cluster.world.env().count("loss_declared");
+        }
     }
 }

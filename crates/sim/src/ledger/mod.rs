@@ -50,6 +50,7 @@ pub const SCENARIO: Scenario = Scenario {
         "loss_by_flipped_bit",
         "loss_by_recent_copy",
         "loss_by_wipe",
+        "loss_declared",
         "loss_made_good",
         "loss_of_machine",
         "owner_saw_its_inheritance_on_disk",

@@ -1,0 +1,50 @@
+//! An operator's word that a log server's data is gone for good. Nothing else lets a takeover give that data up.
+//!
+//! It needs only the registry, since the controller's own log may be among those that wait. It names the ledgers that it
+//! is about, so it says nothing of what the server stores later.
+
+use std::time::Duration;
+
+use anabranch_model::{Error, LogId, NodeName, Result};
+use anabranch_platform::Env;
+use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, LostDisk};
+use anabranch_registry::{Registry, Swap};
+use anabranch_wire::calls::log_server::{Identity, Survey};
+use anabranch_wire::rpc::{PeerSettings, Peers};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Gives the logs whose takeovers will no longer wait for `server`. Refuses if it answers, and has lost nothing.
+pub async fn declare_lost(env: &Env, registry: &Registry, server: &NodeName) -> Result<Vec<LogId>> {
+    let mark = registry.get_patiently::<JournalMark>(server).await?;
+    let mark = mark.ok_or_else(|| Error::NotFound(format!("log server {server}")))?.value.number;
+    let logs = registry.list_patiently::<LogRecord>().await?.entries;
+    let answer = ask_identity(env, registry, server).await?;
+    let mut ledgers = Vec::new();
+    for (log, record) in logs {
+        let Some(open) = record.value.ledgers.last() else { continue };
+        let Some(member) = open.members.iter().find(|member| member.server == *server) else { continue };
+        if answer.is_none_or(|now| now.lineage != member.identity.lineage) {
+            ledgers.push((log.parse()?, open.number));
+        }
+    }
+    if answer.is_some() && ledgers.is_empty() {
+        return Err(Error::Invalid(format!(
+            "log server {server} answers, and no takeover doubts its disk; nothing has been changed"
+        )));
+    }
+    let (declaration, mut expected) = (LostDisk { mark, ledgers }, None);
+    while let Swap::Conflict(found) = registry.swap(server, expected, &declaration).await? {
+        expected = found.map(|found| found.revision);
+    }
+    Ok(declaration.ledgers.into_iter().map(|(log, _)| log).collect())
+}
+
+/// Gives `None` if the server does not answer.
+async fn ask_identity(env: &Env, registry: &Registry, server: &NodeName) -> Result<Option<Identity>> {
+    let Some(record) = registry.get_patiently::<LogServerRecord>(server).await? else { return Ok(None) };
+    let peers =
+        Peers::new(env, PeerSettings { cluster: Some(registry.cluster().await?), patience: PATIENCE });
+    let answer = peers.get(&record.value.address).call(&Survey::of(LogId::Controller)).await;
+    Ok(answer.ok().map(|holdings| holdings.identity).filter(|identity| *identity == record.value.identity))
+}

@@ -1,0 +1,98 @@
+//! Only an operator gives up what a log server had.
+
+use anabranch_ledger::LogClient;
+use anabranch_model::Error;
+use anabranch_world::World;
+
+use crate::rig::SECOND;
+use crate::scene::{LOG, Scene, append, contents, restart};
+
+/// A log with one entry, whose owner has gone.
+async fn written(world: &World) -> (Scene, LogClient) {
+    let scene = Scene::start(world, 3).await;
+    let client = scene.client("owner").await;
+    append(&scene.own(&client, 1).await, "one").await;
+    world.sleep(3 * SECOND).await;
+    (scene, client)
+}
+
+#[test]
+fn a_takeover_waits_for_a_machine_that_a_power_cut_took_until_it_is_declared_lost() {
+    World::run(0, async |world| {
+        let (scene, client) = written(&world).await;
+        scene.server(2).lose_for_good();
+        scene.cluster.log_servers.iter().for_each(restart);
+        let why = scene.take_over(&client, 2, 3600 * SECOND).await.err().unwrap();
+        assert!(why.contains("log-2 has not answered") && why.contains("node declare-lost"), "{why}");
+
+        let declare = async {
+            world.sleep(60 * SECOND).await;
+            assert_eq!(scene.cluster.declare_lost(scene.server(2)).await.unwrap(), [LOG]);
+        };
+        let log = futures::join!(scene.take_over(&client, 3, 66 * SECOND), declare).0.unwrap();
+        assert_eq!(contents(&log).await, ["one"]);
+    });
+}
+
+#[test]
+fn a_server_that_answers_with_its_disk_cannot_be_declared_lost() {
+    World::run(0, async |world| {
+        let (scene, _) = written(&world).await;
+        restart(scene.server(2));
+        world.sleep(SECOND).await;
+        assert!(matches!(scene.cluster.declare_lost(scene.server(2)).await, Err(Error::Invalid(_))));
+    });
+}
+
+#[test]
+fn a_declaration_says_nothing_of_what_the_server_stores_later() {
+    World::run(0, async |world| {
+        let (scene, client) = written(&world).await;
+        scene.server(2).lose_power();
+        scene.cluster.declare_lost(scene.server(2)).await.unwrap();
+        scene.server(2).start();
+        world.sleep(3 * SECOND).await;
+        append(&scene.own(&client, 2).await, "two").await;
+
+        scene.cluster.log_servers.iter().for_each(restart);
+        scene.server(2).lose_power();
+        assert!(scene.take_over(&client, 3, 600 * SECOND).await.is_err());
+    });
+}
+
+/// Such a journal cannot be told from one whose last header is damaged.
+#[test]
+fn a_journal_that_ends_before_its_mark_holds_up_no_takeover_until_its_next_restart() {
+    for old_disks in [1, 2] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 3).await;
+            let client = scene.client("owner").await;
+            let log = scene.own(&client, 1).await;
+            append(&log, "one").await;
+            let victims = &scene.cluster.log_servers[..old_disks];
+            let copies = Vec::from_iter(victims.iter().map(|server| server.node.disk().copy()));
+            append(&log, "two").await;
+            world.sleep(3 * SECOND).await;
+            drop(log);
+            for (server, copy) in victims.iter().zip(&copies) {
+                server.lose_power();
+                server.node.disk().restore(copy);
+            }
+            scene.cluster.log_servers.iter().for_each(restart);
+
+            // Two of three is more than the log is promised to survive, so it takes an operator, and not a restart.
+            if old_disks == 2 {
+                assert!(scene.take_over(&client, 2, 60 * SECOND).await.is_err());
+                victims.iter().for_each(restart);
+                assert!(scene.take_over(&client, 3, 60 * SECOND).await.is_err());
+                for server in victims {
+                    scene.cluster.declare_lost(server).await.unwrap();
+                }
+            }
+            assert_eq!(
+                contents(&scene.take_over(&client, 4, 3 * SECOND).await.unwrap()).await,
+                ["one", "two"]
+            );
+        });
+    }
+}
