@@ -129,11 +129,17 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Commits are not being merged, so their readers are waiting. `anabranch node wait` names the containers."
+      - alert: AnabranchPieceUnreadable
+        expr: increase(anabranch_occurrences_total{what="piece_unreadable"}[1m]) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Committed events are damaged or missing, and their segments are waiting. `anabranch status` names the objects to restore."
       - alert: AnabranchPieceLost
         expr: increase(anabranch_occurrences_total{what="piece_lost"}[1h]) > 0
         labels: { severity: page }
         annotations:
-          summary: "Committed events were damaged or missing before they were merged. The log of {{ $labels.instance }} says which."
+          summary: "An operator has given up committed events that could not be read. The log of {{ $labels.instance }} says which."
       - alert: AnabranchOldTransaction
         expr: anabranch_oldest_transaction_age_seconds > 900
         labels: { severity: ticket }

@@ -3,8 +3,10 @@
 //! The calls that wait do so for as long as it takes, and tell `progress` what for, whenever that changes.
 //! Dropping one stops only the waiting.
 
-use anabranch_model::{Error, NodeName, Result};
-use anabranch_wire::calls::control::{ChangeNode, GetPending, NodeChange, NodeRole, Pending, RotateKey};
+use anabranch_model::{Error, NodeName, Result, TxnId};
+use anabranch_wire::calls::control::{
+    ChangeNode, GetPending, GiveUpPieces, NodeChange, NodeRole, Pending, RotateKey,
+};
 
 use crate::Client;
 use crate::doubt::Doubt;
@@ -48,6 +50,12 @@ impl Client {
     /// undecided transaction is aborted.
     pub async fn rotate_key(&self) -> Result<()> {
         self.hosts.change(|request_id| RotateKey { request_id }).await
+    }
+
+    /// Gives up, for good, the pieces of a committed transaction that [`Client::status`] shows as unreadable. Each is
+    /// read once more, and if that fails too, a marker takes its place, at which the segment's readers get an error.
+    pub async fn give_up_pieces(&self, txn: TxnId) -> Result<()> {
+        self.hosts.change(|request_id| GiveUpPieces { request_id, txn }).await
     }
 
     async fn change_node(

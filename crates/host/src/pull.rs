@@ -2,6 +2,8 @@
 //!
 //! Each holder is asked for many pieces at a time, of any transactions, and one that is slow holds up no other. How
 //! far each piece has come is in the container's log, so nothing is remembered here, and a new owner just goes on.
+//!
+//! A piece that is damaged or missing is asked for again and again, until it can be read or an operator gives it up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -13,6 +15,7 @@ use anabranch_model::{
 };
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::events::{Append, Outcome, PieceId, Pull, Pulled, ShadowRange, Source};
+use anabranch_wire::calls::orders::UnreadablePiece;
 use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -140,8 +143,13 @@ impl Host {
             let (to, events) = match answer {
                 Pulled::Events { through, bytes } => (through, body.split_to(bytes as usize)),
                 Pulled::Unavailable => continue,
-                Pulled::Lost => {
-                    tracing::error!(txn = %range.shadow.txn, %segment, holder = %piece.holder, "committed events are damaged");
+                Pulled::Unreadable(reason) => {
+                    let (txn, from) = (range.shadow.txn, range.from);
+                    if !container.inspect(|state| state.is_given_up(piece, from)) {
+                        container.note_unreadable(UnreadablePiece { txn, segment, piece, from, reason });
+                        continue;
+                    }
+                    tracing::error!(%txn, %segment, reason, "giving up committed events, at an operator's word");
                     self.env.count("piece_lost");
                     (range.to, Bytes::from_static(LOSS_MARKER))
                 }

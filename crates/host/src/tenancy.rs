@@ -259,6 +259,7 @@ impl Host {
                     segments: Vec::new(),
                     to_open: Vec::new(),
                     stored_bytes: None,
+                    unreadable: Vec::new(),
                 },
             });
         let successors = |readiness| {

@@ -33,6 +33,8 @@ pub const DATAGRAMS_PER_TURN: usize = 1024;
 pub const READS_PER_REPLY: usize = 32;
 /// A holder reads a call's pieces in one go, and small ones take no turns.
 pub const PIECES_PER_CALL: usize = 512;
+/// Bounds a container's report. Further unreadable pieces are shown as these are restored or given up.
+pub const MOST_UNREADABLE_REPORTED: usize = 64;
 /// An object is planned and recorded in one go, at a cost for each run, and nothing else is served meanwhile.
 pub const MOST_SHADOWS_PER_OBJECT: u32 = 4096;
 /// Without its events. A call is decoded in one go, before anything else about it is known.

@@ -16,7 +16,7 @@ pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_EVENT_BYTES: usize = EventHeader::BYTES + MAX_KEY_BYTES + MAX_PAYLOAD_BYTES;
 const CHECKSUM_BYTES: usize = 4;
 
-/// Stands in a segment where committed events should be, if the only copy of them proved damaged. It is a header with
+/// Stands in a segment where committed events should be, if an operator has given them up as lost. It is a header with
 /// a wrong checksum, so no client can write it, and no reader can pass it unawares.
 pub const LOSS_MARKER: &[u8; EventHeader::BYTES] =
     b"lost\0\0\0\0\0\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\0\0";

@@ -1,5 +1,6 @@
 //! `anabranch status`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anabranch_client::Status;
@@ -50,7 +51,20 @@ fn merges(status: &Status) -> String {
         Duration::ZERO => String::new(),
         delay => format!(". The oldest unmerged one has waited {delay:.1?}"),
     };
-    format!("Commits merged: {merged}{waiting}")
+    format!("Commits merged: {merged}{waiting}{}", unreadable(status))
+}
+
+/// One line for each transaction and cause.
+fn unreadable(status: &Status) -> String {
+    let mut segments: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for it in status.hosts.iter().flat_map(|host| &host.containers).flat_map(|report| &report.unreadable) {
+        segments.entry((it.txn, &it.reason)).or_default().insert(it.segment);
+    }
+    let lines = segments.into_iter().map(|((txn, reason), segments)| {
+        let segments = joined(&Vec::from_iter(segments), ", ");
+        format!("\nUNREADABLE: events of transaction {txn}, for segments {segments}: {reason}")
+    });
+    lines.collect()
 }
 
 fn hosts(status: &Status) -> String {

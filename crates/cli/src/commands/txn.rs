@@ -43,6 +43,10 @@ enum Action {
     },
     /// Ends a transaction, so that nothing of it ever appears
     Abort { id: u64 },
+    /// Gives up FOR GOOD the events of a committed transaction that `status` lists as unreadable, so that their segments can go on
+    ///
+    /// Try to restore the objects first: the commit is then merged unaided. See "An unreadable piece" in the runbook.
+    GiveUp { id: u64 },
     /// Gives a transaction more time
     Renew {
         id: u64,
@@ -70,6 +74,11 @@ pub fn run(settings: &Settings) -> Result<()> {
                     client.wait_until_readable(TxnId(id)).await.map_err(Error::in_doubt)?;
                 }
                 return output.show(&status_json(TxnId(id), status), status_text(status));
+            }
+            Action::GiveUp { id } => {
+                client.give_up_pieces(TxnId(id)).await?;
+                let text = "Its pieces that are still unreadable will be replaced by markers of loss";
+                return output.show(&json!({ "id": id, "given_up": true }), text);
             }
             Action::Abort { id } => client.abort(TxnId(id)).await.map(|()| id)?,
             Action::Renew { id, timeout: Timeout { timeout } } => {

@@ -232,6 +232,7 @@ impl Scene {
             (Request::of(ListTokens), &[Root]),
             (Request::of(GetQuotas), &[Root]),
             (Request::of(GetUsage), &[Root]),
+            (Request::of(GiveUpPieces { request_id: self.request_id, txn: TxnId(0) }), &[Root]),
             (Request::of(RotateKey { request_id: self.request_id }), &[Root]),
             (
                 Request::of(FreeClient {

@@ -117,6 +117,7 @@ impl Rules<'_> {
             // Each shows only what is the caller's to see.
             C::ListStreams(_) | C::ListTxns(_) | C::ListGroups(_) => Ok(()),
             C::NewRequestId(_) => Ok(()),
+            C::GiveUpPieces(_) => principal.require_cluster_admin(),
             C::GetStatus(_) => principal.require_monitor(),
             C::ChangeNode(_) | C::RotateKey(_) | C::GetPending(_) | C::GetUsage(_) | C::FreeClient(_) => {
                 principal.require_cluster_admin()

@@ -24,6 +24,7 @@ mod sorties;
 mod status;
 mod streams;
 mod transactions;
+mod unreadable;
 mod verdicts;
 
 use std::collections::VecDeque;
@@ -360,6 +361,7 @@ impl Leader {
 
             ControlCall::GetStatus(call) => self.get_status(call),
             ControlCall::ChangeNode(call) => self.change_node(call),
+            ControlCall::GiveUpPieces(call) => self.give_up_pieces(call),
             ControlCall::RotateKey(call) => self.rotate_key(call),
             ControlCall::GetPending(call) => self.get_pending(call),
             ControlCall::GetUsage(call) => self.get_usage(call),

@@ -27,12 +27,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, ClientId, ClientName, ContainerId, Cut, GroupName, KeyRange, Result, StreamId,
+    AbortReason, ClientId, ClientName, ContainerId, Cut, GroupName, KeyRange, Offset, Result, StreamId,
     StreamSettings, TxnId, Usage,
 };
 use anabranch_wire::calls::control::{
     Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt, Renew, RequestId,
 };
+use anabranch_wire::calls::events::PieceId;
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +93,8 @@ pub enum Record {
     Sweep {
         forget_before: Uptime,
     },
+    /// The pieces that an operator has given up, by the container that waits for them.
+    GiveUpPieces(BTreeMap<ContainerId, Vec<(PieceId, Offset)>>),
 
     /// The group becomes the owner's, unless it is someone's already.
     JoinGroup(Box<JoinGroup>, Owner),
@@ -181,6 +184,11 @@ impl State {
             Record::Commit(txn) => self.commit(txn),
             Record::Abort(txn, reason) => self.abort(txn, reason),
             Record::Sweep { forget_before } => self.sweep(forget_before),
+            Record::GiveUpPieces(pieces) => {
+                for (container, pieces) in pieces {
+                    self.queues.push(container, Order::GiveUp(pieces));
+                }
+            }
 
             Record::JoinGroup(request, owner) => self.join_group(*request, owner),
             Record::ShareOut(group) => self.share_out(&group),
@@ -218,7 +226,11 @@ impl State {
                 }
                 Order::Merge { stream, pieces, .. } => self.note_merged(stream, &pieces),
                 Order::Delete { stream } => self.note_deleted(stream),
-                Order::Open { .. } | Order::Truncate { .. } | Order::Sweep(_) | Order::FreeClient(_) => {}
+                Order::Open { .. }
+                | Order::Truncate { .. }
+                | Order::Sweep(_)
+                | Order::FreeClient(_)
+                | Order::GiveUp(_) => {}
             }
         }
     }

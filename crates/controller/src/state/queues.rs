@@ -246,6 +246,7 @@ fn weight(order: &Order) -> usize {
         Order::Merge { pieces, .. } => pieces.len(),
         Order::Measure { segments } => segments.len(),
         Order::Seal { successors, .. } => successors.len(),
+        Order::GiveUp(pieces) => pieces.len(),
         _ => 0,
     }
 }

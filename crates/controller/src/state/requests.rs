@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_model::{
-    ClientName, Error, ErrorKind, GroupName, MemberName, NodeName, RequestNumber, Result, StreamName,
+    ClientName, Error, ErrorKind, GroupName, MemberName, NodeName, RequestNumber, Result, StreamName, TxnId,
 };
 use anabranch_wire::calls::control::{NodeRole, RequestId};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,7 @@ pub enum Subject {
     Node(NodeRole, NodeName),
     Client(ClientName),
     VoucherKey,
+    UnreadablePieces(TxnId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

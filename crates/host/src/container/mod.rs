@@ -23,6 +23,7 @@ mod throttle;
 mod tiering;
 mod turns;
 mod unread;
+mod unreadable;
 mod uploads;
 mod window;
 mod writers;
@@ -100,6 +101,7 @@ pub(crate) struct Container {
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
     inventory: Mutex<Inventory>,
+    unreadable: Mutex<unreadable::Unreadable>,
     fetches: Fetches,
     block_fetches: Semaphore,
     cold_reads: Semaphore,
@@ -131,6 +133,7 @@ impl Container {
             report_due,
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             inventory: Mutex::default(),
+            unreadable: Mutex::default(),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
             cold_reads: Semaphore::new(BLOCK_FETCHES),
             tiering_turns: Turns::new(&env),
@@ -224,6 +227,7 @@ impl Container {
 
     pub fn report(&self) -> ContainerReport {
         let stored_bytes = self.inventory.lock().totals();
+        let unreadable = self.unreadable_pieces();
         let core = self.core.lock();
         ContainerReport {
             container: self.id,
@@ -236,6 +240,7 @@ impl Container {
             segments: core.segment_reports(),
             to_open: core.streams_to_open(),
             stored_bytes,
+            unreadable,
         }
     }
 }

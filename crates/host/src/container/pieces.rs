@@ -1,7 +1,7 @@
 //! Gives other containers the pieces that they pull from this one's shadows.
 //!
 //! What a decision names is durable, never changes, and stays until its last merge. So any owner may answer with it,
-//! even one that has been replaced. Only to say that it is lost must the owner prove that it is the latest.
+//! even one that has been replaced. Only to say that it is damaged or missing must the owner prove that it is the latest.
 
 use std::sync::Arc;
 
@@ -25,7 +25,9 @@ impl Container {
                     left_bytes = left_bytes.saturating_sub(bytes);
                     Pulled::Events { through, bytes: bytes as u32 }
                 }
-                Err(error) if self.is_lost(range, &error).await => Pulled::Lost,
+                Err(error) if self.is_unreadable(range, &error).await => {
+                    Pulled::Unreadable(explain(range, error))
+                }
                 Err(_) => Pulled::Unavailable,
             });
             if left_bytes == 0 {
@@ -63,16 +65,25 @@ impl Container {
         Ok((through, bytes))
     }
 
-    /// A shadow that was swept, or deleted with its stream, is not lost: the puller will soon hear why.
-    async fn is_lost(&self, &ShadowRange { shadow, to, .. }: &ShadowRange, error: &Error) -> bool {
+    /// A shadow that was swept, or deleted with its stream, is not missed: the puller will soon hear why.
+    async fn is_unreadable(&self, &ShadowRange { shadow, to, .. }: &ShadowRange, error: &Error) -> bool {
         let is_lost = |core: &Core| {
             let state = core.state();
             let is_needed = !state.open_transactions().has_ended(shadow.txn)
                 && (shadow.is_detour() || state.segment(shadow.origin).is_ok());
             let is_missing = state.shadow(shadow).is_none_or(|run| run.length < to.0);
-            is_needed && (is_missing || matches!(error, Error::Damaged(_)))
+            is_needed && (is_missing || error.is_refusal())
         };
         is_lost(&self.core.lock())
             && self.durably(Urgency::Control, |core| Ok(is_lost(core))).await == Ok(true)
+    }
+}
+
+fn explain(range: &ShadowRange, error: Error) -> String {
+    match error.is_refusal() {
+        true => error.to_string(),
+        false => {
+            format!("what it wrote for segment {} is not in the container that took it", range.shadow.origin)
+        }
     }
 }

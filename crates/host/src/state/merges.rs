@@ -35,6 +35,8 @@ pub(super) struct Pull {
     length: Offset,
     done: Offset,
     run: RunId,
+    /// An operator has said that it is lost from `done` on.
+    is_given_up: bool,
 }
 
 impl Step {
@@ -81,7 +83,19 @@ impl State {
         })
     }
 
-    pub(super) fn is_pulled_to(&self, piece: PieceId, offset: Offset) -> bool {
+    pub fn is_given_up(&self, piece: PieceId, offset: Offset) -> bool {
+        self.pulls.get(&piece).is_some_and(|pull| pull.done == offset && pull.is_given_up)
+    }
+
+    pub(super) fn give_up(&mut self, pieces: &[(PieceId, Offset)]) {
+        for (piece, offset) in pieces {
+            if let Some(pull) = self.pulls.get_mut(piece) {
+                pull.is_given_up |= pull.done == *offset;
+            }
+        }
+    }
+
+    pub fn is_pulled_to(&self, piece: PieceId, offset: Offset) -> bool {
         self.pulls.get(&piece).is_some_and(|pull| pull.done == offset)
     }
 
@@ -97,7 +111,7 @@ impl State {
 
     /// Returns the run that has, or will have, exactly the piece's events. No late append or sweep can reach it.
     ///
-    /// A shadow that should be here and is not is pulled like any other, and so found to be lost.
+    /// A shadow that should be here and is not is pulled like any other, and so found to be missing.
     fn take_piece(&mut self, piece: &Piece, index: u32) -> RunId {
         let &Piece { segment, shadow, holder, length } = piece;
         if piece.is_in_place() && self.shadow(shadow).is_some_and(|run| run.length >= length.0) {
@@ -108,14 +122,14 @@ impl State {
         }
         let stream = self.segments.get(&segment).expect(ORDERED).stream;
         let run = self.runs.create(stream, segment);
-        let pull = Pull { segment, shadow, length, done: Offset(0), run };
+        let pull = Pull { segment, shadow, length, done: Offset(0), run, is_given_up: false };
         self.pulls.insert(PieceId { holder, stream, order: self.obeyed, index }, pull);
         run
     }
 
     pub(super) fn append_pulled(&mut self, piece: PieceId, through: Offset, body: BodyPlace) {
         let pull = self.pulls.get_mut(&piece).expect("a pulled append was validated");
-        pull.done = through;
+        (pull.done, pull.is_given_up) = (through, false);
         let &mut Pull { segment, length, run, .. } = pull;
         if body.bytes > 0 {
             self.append_to_run(run, body);

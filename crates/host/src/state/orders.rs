@@ -58,6 +58,7 @@ impl State {
             }
             Order::Delete { stream } => self.delete(stream),
             Order::Sweep(open) => self.sweep(open),
+            Order::GiveUp(pieces) => self.give_up(&pieces),
             Order::FreeClient(client) => self.marks.drop_client(client),
         }
     }

@@ -1,4 +1,4 @@
-//! Committed events that can never be pulled are missed by no reader, and hold nothing up. Nothing else is given up.
+//! Committed events that an operator gives up are missed by no reader, and hold nothing up. Nothing else is given up.
 
 use std::sync::Arc;
 
@@ -7,9 +7,10 @@ use anabranch_model::{
     Error, KeyHash, KeyRange, LOSS_MARKER, Offset, Participant, Position, Result, ShadowId, TxnId,
 };
 use anabranch_sim::pipeline::Tuning;
-use anabranch_storage::file_store::{Draft, Shelf};
+use anabranch_storage::file_store::{Conditions, Draft, Shelf};
+use anabranch_wire::calls::control::{GiveUpPieces, NewRequestId};
 use anabranch_wire::calls::events::{GetRoutes, Outcome, Pull, Pulled, ShadowRange, Write};
-use anabranch_wire::calls::orders::{OpenTransactions, Order};
+use anabranch_wire::calls::orders::{OpenTransactions, Order, UnreadablePiece};
 use anabranch_world::World;
 
 use crate::raw::{Part, RawTransaction, peer_at, slip_in};
@@ -26,6 +27,16 @@ async fn read(rig: &Rig, from: Start, keys: KeyRange) -> Result<usize> {
         events += batch.len();
     }
     Ok(events)
+}
+
+async fn unreadable(rig: &Rig) -> Vec<UnreadablePiece> {
+    rig.containers().await.into_iter().flat_map(|it| it.unreadable).collect()
+}
+
+/// The merges must wait until the operator has spoken.
+async fn give_up(rig: &Rig, txn: TxnId) {
+    rig.require_waiting("a merge", rig.await_merges(txn)).await;
+    rig.deployment.finish("giving up", rig.client.give_up_pieces(txn)).await;
 }
 
 async fn require_loss_only_in(rig: &Rig, damaged: KeyRange) {
@@ -59,6 +70,7 @@ fn every_reader_of_a_segment_meets_the_place_of_a_piece_whose_source_was_damaged
         rig.await_tiering().await;
         rig.deployment.objects().keys().for_each(|name| rig.deployment.shelf.damage(name, |it| it[9] ^= 1));
         rig.deployment.finish("a commit", transaction.commit()).await;
+        give_up(&rig, transaction.txn).await;
         require_loss_only_in(&rig, all[0].range).await;
     });
 }
@@ -80,6 +92,7 @@ fn every_reader_of_a_segment_meets_the_place_of_a_piece_whose_shadow_is_missing(
                 world.sleep(5 * SECOND).await;
             }
             rig.deployment.finish("a commit", transaction.commit()).await;
+            give_up(&rig, transaction.txn).await;
             require_loss_only_in(&rig, all[0].range).await;
         });
     }
@@ -153,5 +166,88 @@ fn an_owner_that_has_been_replaced_unawares_calls_no_piece_lost() {
         world.sleep(SECOND / 10).await;
         former.node.resume();
         assert_eq!(answer.await, Ok(vec![Pulled::Unavailable]));
+    });
+}
+
+/// Leaves a commit waiting for pieces whose objects are all damaged. Gives what mends or damages them again.
+async fn commit_damaged(rig: &Rig) -> (TxnId, impl Fn() + use<>) {
+    let mut transaction = rig.begin_filled(AGES, KEYS).await;
+    rig.scale(7).await;
+    rig.await_tiering().await;
+    let (objects, shelf) = (rig.deployment.objects(), rig.deployment.shelf.clone());
+    let flip = move || objects.keys().for_each(|name| shelf.damage(name, |it| it[9] ^= 1));
+    flip();
+    rig.deployment.finish("a commit", rig.commit(&mut transaction)).await;
+    rig.require_waiting("a merge", rig.await_merges(transaction.id())).await;
+    (transaction.id(), flip)
+}
+
+#[test]
+fn a_damaged_piece_is_named_and_its_object_is_kept_through_takeovers_until_it_is_restored() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        let ((txn, flip), objects) = (commit_damaged(&rig).await, rig.deployment.objects());
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        world.sleep(700 * SECOND).await;
+        assert_eq!(rig.deployment.objects(), objects);
+        let named = unreadable(&rig).await;
+        assert!(!named.is_empty() && named.iter().all(|it| it.txn == txn), "{named:?}");
+        for name in objects.keys() {
+            let (_cluster, name) = name.split_once('/').unwrap();
+            assert!(named.iter().any(|it| it.reason.contains(name)), "{name} is not among {named:?}");
+        }
+        flip();
+        assert_eq!(rig.audit().await, KEYS as usize);
+        world.sleep(2 * SECOND).await;
+        assert_eq!(unreadable(&rig).await, []);
+        assert!(matches!(rig.client.give_up_pieces(txn).await, Err(Error::Invalid(_))));
+    });
+}
+
+#[test]
+fn a_piece_that_is_given_up_is_merged_whole_if_its_next_read_is_sound() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        let (txn, flip) = commit_damaged(&rig).await;
+        rig.deployment.set_storage(Conditions { outage: true, ..Conditions::default() }).await;
+        rig.deployment.finish("giving up", rig.client.give_up_pieces(txn)).await;
+        rig.require_waiting("a merge", rig.await_merges(txn)).await;
+        flip();
+        rig.deployment.set_storage(Conditions::default()).await;
+        assert_eq!(rig.audit().await, KEYS as usize);
+    });
+}
+
+#[test]
+fn a_piece_whose_object_is_gone_for_good_can_be_given_up() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        let (mut transaction, all) = (RawTransaction::begin(&rig).await, rig.segments().await);
+        transaction.write(Part::first(all[0]), 20).await;
+        rig.scale(12).await;
+        rig.await_tiering().await;
+        rig.deployment.objects().keys().for_each(|name| rig.deployment.shelf.lose(name));
+        rig.deployment.finish("a commit", transaction.commit()).await;
+        give_up(&rig, transaction.txn).await;
+        require_loss_only_in(&rig, all[0].range).await;
+    });
+}
+
+/// The first copy is refused, since nothing is wrong yet. So must its repeat be, whatever has gone wrong since.
+#[test]
+fn a_late_copy_of_a_request_to_give_up_does_nothing() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        let host = peer_at(&rig, &rig.deployment.hosts()[0]);
+        let txn = rig.begin_filled(AGES, 0).await.id().next();
+        let request = GiveUpPieces { request_id: host.call(&NewRequestId).await.unwrap(), txn };
+        assert!(matches!(host.call(&request).await, Err(Error::Invalid(_))));
+        let (damaged, flip) = commit_damaged(&rig).await;
+        assert_eq!(damaged, txn);
+        assert!(matches!(host.call(&request).await, Err(Error::Invalid(_))));
+        rig.require_waiting("a merge", rig.await_merges(txn)).await;
+        flip();
+        assert_eq!(rig.audit().await, KEYS as usize);
     });
 }

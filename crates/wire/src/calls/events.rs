@@ -275,14 +275,14 @@ pub struct ShadowRange {
     pub to: Offset,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pulled {
     /// These are all the events for the keys before `through`.
     Events { through: Offset, bytes: u32 },
     /// It cannot be read now, or its merge has been done or cancelled.
     Unavailable,
-    /// It is damaged or missing, and always will be.
-    Lost,
+    /// This read found it damaged or missing, as the text says. A later read may find it whole.
+    Unreadable(String),
 }
 
 /// Where things are, as far as this host knows.

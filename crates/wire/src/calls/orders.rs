@@ -10,6 +10,7 @@ use anabranch_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::calls::events::PieceId;
 use crate::encryption::MasterKeys;
 use crate::voucher::VoucherKey;
 
@@ -97,6 +98,19 @@ pub struct ContainerReport {
     pub to_open: Vec<StreamId>,
     /// What each stream has among its long-term objects. `None` until this owner has listed them.
     pub stored_bytes: Option<BTreeMap<StreamId, u64>>,
+    /// The pieces that its merges wait for, and whose last read found them damaged or missing. There may be more.
+    pub unreadable: Vec<UnreadablePiece>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnreadablePiece {
+    pub txn: TxnId,
+    pub segment: SegmentId,
+    pub piece: PieceId,
+    /// How far it has been copied.
+    pub from: Offset,
+    /// It names the object, if one is at fault.
+    pub reason: String,
 }
 
 /// What writers have appended to a container since this owner took over.
@@ -180,6 +194,9 @@ pub enum Order {
     /// Drops the marks of all a client's writers, and refuses their late appends. Its shadows go with the sweep that
     /// follows the end of its transactions.
     FreeClient(ClientId),
+    /// An operator's word that these pieces are lost from these offsets on. A marker takes the place of each that is
+    /// still unreadable there. One that has got further is not affected.
+    GiveUp(Vec<(PieceId, Offset)>),
 }
 
 /// Every transaction before `next` has been aborted or merged everywhere, unless it is in `open`.

@@ -68,6 +68,7 @@ impl Hosts {
                 segments: Vec::new(),
                 to_open: Vec::new(),
                 stored_bytes: None,
+                unreadable: Vec::new(),
             }
         };
         self.roster.note_report(&name(host), containers.iter().map(report).collect(), self.now);

@@ -49,6 +49,7 @@ crate::service! {
         26: GetOutcome -> TxnStatus,
         27: ListTxns -> Vec<TxnSummary>,
         28: AwaitMerges -> CommitNumber,
+        35: GiveUpPieces -> (),
 
         40: JoinGroup -> Membership,
         41: Poll -> Share,

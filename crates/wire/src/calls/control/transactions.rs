@@ -145,3 +145,10 @@ pub struct TxnSummary {
     pub participants: u32,
     pub receipts: u32,
 }
+
+/// Gives up those pieces of a committed transaction that containers now report as unreadable. It is refused if there are none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GiveUpPieces {
+    pub request_id: RequestId,
+    pub txn: TxnId,
+}
