@@ -33,9 +33,15 @@ impl Haul {
         let mut left_bytes = limit_bytes;
         for _ in 0..READS_PER_REPLY {
             let rest = haul.range.end..unread.end;
-            let events = match is_in_turn {
-                true => container.read_events(origin, rest, left_bytes, by_key).await?,
-                false => container.read_events_out_of_turn(origin, rest, left_bytes, by_key).await?,
+            let read = match is_in_turn {
+                true => container.read_events(origin, rest, left_bytes, by_key).await,
+                false => container.read_events_out_of_turn(origin, rest, left_bytes, by_key).await,
+            };
+            let events = match read {
+                Ok(events) => events,
+                Err(error) if haul.range.is_empty() => return Err(error),
+                // What lies before the failure is delivered first.
+                Err(_) => break,
             };
             let Selection { stretches, parts } =
                 keys.map_or_else(|| events.all(), |keys| events.select(keys, events.range.start));

@@ -61,7 +61,7 @@ fn unreadable(status: &Status) -> String {
         segments.entry((it.txn, &it.reason)).or_default().insert(it.segment);
     }
     let lines = segments.into_iter().map(|((txn, reason), segments)| {
-        let segments = joined(&Vec::from_iter(segments), ", ");
+        let segments = joined(segments, ", ");
         format!("\nUNREADABLE: events of transaction {txn}, for segments {segments}: {reason}")
     });
     lines.collect()

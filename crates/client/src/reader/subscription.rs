@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::{Error, Event, KeyRange, Offset, Place, Result, Segment};
+use anabranch_model::{Error, Event, KeyRange, LOSS_MARKER, Offset, Place, Result, Segment};
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::events::{Delivery, Subscribe};
 use bytes::Bytes;
@@ -25,6 +25,8 @@ pub struct Haul {
     pub next: Offset,
     pub successors: Option<Vec<Segment>>,
     pub ends_leg: bool,
+    /// The error of a loss marker at `next`, which is to be given after the events.
+    pub loss: Option<Error>,
 }
 
 /// Tells a subscription from earlier ones for the same keys, whose hauls may still be on their way.
@@ -89,12 +91,13 @@ impl Subscription {
             let ended_early = || Err(Error::Unavailable("a subscription ended early".into()));
             let reply = async { replies.next().await.unwrap_or_else(ended_early) };
             let (delivery, body) = self.hosts.attend(&route, Wait::Expected, reply).await?;
-            let haul = check(self.leg, delivery, body)?;
-            let ends_leg = haul.ends_leg;
+            let mut haul = check(self.leg, delivery, body)?;
+            let (ends_leg, loss) = (haul.ends_leg, haul.loss.take());
             self.leg.from.offset = haul.next;
             if self.hauls.send((self.tag, Ok(haul))).await.is_err() || ends_leg {
                 return Ok(());
             }
+            loss.map_or(Ok(()), Err)?;
             if !route.direct && self.hosts.route(Need::Owner(container))?.direct {
                 return Err(Error::Unavailable("the owner can be reached without a relay again".into()));
             }
@@ -129,7 +132,7 @@ async fn notice_recovery(
     std::future::pending().await
 }
 
-/// Takes a delivery apart without copying, and drops whatever lies past the leg's end.
+/// Takes a delivery apart without copying, and drops whatever lies past the leg's end or a loss marker.
 pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<Haul> {
     let Leg { from, until } = leg;
     let segment = from.segment.id;
@@ -144,7 +147,22 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<Haul> {
         while !bytes.is_empty() {
             let damaged =
                 |error| Error::Damaged(format!("at offset {offset} of segment {segment} ({error})"));
-            let event = Event::split_from(&mut bytes).map_err(damaged)?;
+            let is_marker = bytes.starts_with(LOSS_MARKER);
+            let event = match Event::split_from(&mut bytes).map_err(damaged) {
+                Ok(event) => event,
+                Err(error) if is_marker => {
+                    let next = until.map_or(offset, |until| until.min(offset));
+                    let ends_leg = until == Some(next);
+                    return Ok(Haul {
+                        events,
+                        next,
+                        successors: None,
+                        ends_leg,
+                        loss: (!ends_leg).then_some(error),
+                    });
+                }
+                Err(error) => return Err(error),
+            };
             let stored = StoredEvent { event, segment, offset, commit: stretch.commit };
             offset = stored.end();
             if !from.range.contains(stored.key_hash()) {
@@ -160,5 +178,5 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<Haul> {
     }
     let next = until.map_or(delivery.next, |until| until.min(delivery.next));
     let successors = delivery.successors.filter(|_| next == delivery.next);
-    Ok(Haul { events, next, ends_leg: successors.is_some() || until == Some(next), successors })
+    Ok(Haul { events, next, ends_leg: successors.is_some() || until == Some(next), successors, loss: None })
 }

@@ -55,7 +55,8 @@ impl Container {
         }
     }
 
-    /// Reads `range`, which must be durable, as must all up to `ahead_to`.
+    /// Reads `range`, which must be durable, as must all up to `ahead_to`. It stops short at a block that is damaged
+    /// or missing, unless that is the first.
     pub async fn read(
         self: &Arc<Self>,
         origin: Origin,
@@ -64,8 +65,10 @@ impl Container {
     ) -> Result<Vec<Chunk>> {
         let mut located = self.locate(origin, &range)?;
         loop {
-            let error = match self.fetch(origin, &located, range.end..ahead_to).await {
-                Ok(chunks) => return Ok(chunks),
+            let mut chunks = Vec::with_capacity(located.1.len());
+            let error = match self.fetch(origin, &located, range.end..ahead_to, &mut chunks).await {
+                Ok(()) => return Ok(chunks),
+                Err(error) if error.is_refusal() && !chunks.is_empty() => return Ok(chunks),
                 Err(error) => error,
             };
             let moved = self.locate(origin, &range)?;
@@ -111,7 +114,8 @@ impl Container {
         origin: Origin,
         (stream, located): &(StreamId, Vec<Located>),
         ahead: Range<Offset>,
-    ) -> Result<Vec<Chunk>> {
+        chunks: &mut Vec<Chunk>,
+    ) -> Result<()> {
         let located = self.open_pages(*stream, located.clone()).await?;
         let (lacks_entries, lacks_blocks) = self.cache.lock().lacks(*stream, &located);
         // Readers of the log must all be waiting at once, to share its reads.
@@ -119,7 +123,6 @@ impl Container {
         if self.prefetch(*stream, &located) && !ahead.is_empty() {
             self.env.spawn(self.clone().read_ahead(origin, ahead)).detach();
         }
-        let mut chunks = Vec::with_capacity(located.len());
         for Located { mut offset, bytes, commit, whereabouts } in located {
             let first = offset;
             let mut add = |bytes: Bytes| {
@@ -141,7 +144,7 @@ impl Container {
                 Whereabouts::Page(_) => unreachable!("pages have been opened"),
             }
         }
-        Ok(chunks)
+        Ok(())
     }
 
     async fn read_ahead(self: Arc<Self>, origin: Origin, range: Range<Offset>) -> Result<()> {

@@ -52,6 +52,15 @@ impl Container {
         let mut end = range.end.min(range.start + limit_bytes.max(EventHeader::BYTES as u64));
         loop {
             let chunks = self.read(origin, range.start..end, range.end).await?;
+            let reached = chunks.last().map_or(end, |last| last.offset + last.bytes.len() as u64);
+            if reached < end {
+                // The events before the damage are given first. Once there are none, reading it gives the error.
+                match headers(&chunks, range.start..reached).iter().rfind(|(_, event)| event.end <= reached) {
+                    Some((_, last)) => end = last.end,
+                    None => drop(self.read(origin, reached..end, end).await?),
+                }
+                continue;
+            }
             // Finding an event's end by the headers would bring each into the processor's cache.
             let last_extent = chunks.iter().rfind(|chunk| chunk.leads_extent).map(|chunk| chunk.offset);
             let known_end = (end == range.end).then_some(end).or(last_extent.filter(|at| *at > range.start));
