@@ -89,12 +89,15 @@ impl Registry {
 
     /// Writes the record of a node that has started, over any earlier one. A drain outlasts that.
     pub async fn register<R: Drainable>(&self, name: &NodeName, mut record: R) -> Result<()> {
-        let mut expected = None;
-        while let Swap::Conflict(mut found) = self.swap(name, expected, &record).await? {
+        // It reads first, since a late copy of a write that expects no record would undo the node's removal.
+        let mut found = self.get_patiently::<R>(name).await?;
+        loop {
             *record.draining() = found.as_mut().is_some_and(|found| *found.value.draining());
-            expected = found.map(|found| found.revision);
+            match self.swap(name, found.map(|found| found.revision), &record).await? {
+                Swap::Written(_) => return Ok(()),
+                Swap::Conflict(later) => found = later,
+            }
         }
-        Ok(())
     }
 
     /// Deletes a record unless it has been written since `revision`, and tells whether it is gone.

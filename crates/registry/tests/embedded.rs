@@ -1,13 +1,16 @@
 //! The embedded registry as a simulated node. Its conformance is tested with real processes, in the cli crate.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Error, ErrorKind, Result};
+use anabranch_model::{BootId, Error, ErrorKind, NodeName, Result};
 use anabranch_registry::embedded::{self, Client, MemoryStore, Rows, Store};
-use anabranch_registry::{Backend, Location, Record, Revision, Swap, Versioned};
+use anabranch_registry::records::HostRecord;
+use anabranch_registry::{Backend, Listing, Location, Record, Registry, Revision, Swap, Versioned};
 use anabranch_world::{Node, World};
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, oneshot};
@@ -134,4 +137,59 @@ fn writes_to_other_keys_wake_no_watch() {
         })
     };
     assert!(polls_for_writes(300) < polls_for_writes(0) + 100);
+}
+
+/// Keeps a copy of each write, as a frozen member of etcd may.
+struct Echoing(Client, parking_lot::Mutex<Vec<Write>>);
+
+type Write = (String, Option<Revision>, Option<Bytes>);
+
+#[async_trait]
+impl Backend for Echoing {
+    async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {
+        self.0.get(key).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
+        self.0.list(prefix).await
+    }
+
+    async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
+        self.1.lock().push((key.into(), expected, value.clone()));
+        self.0.swap(key, expected, value).await
+    }
+
+    async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
+        self.0.watch(prefix, since).await
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_restarted_nodes_registration_does_not_undo_its_removal() {
+    World::run(0, async |world| {
+        let node = world.node("registry");
+        let _stopped = start(&node, MemoryStore::default().open(&node.env())).await;
+        let backend = Arc::new(Echoing(client(&world), Default::default()));
+        let registry = Registry::new(&world.env(), backend.clone());
+        let name: NodeName = "host".parse().unwrap();
+        let record = |boot| HostRecord {
+            name: name.clone(),
+            machine: "machine".parse().unwrap(),
+            address: node.address(2),
+            boot: BootId(boot),
+            containers: 1,
+            draining: false,
+        };
+        registry.register(&name, record(1)).await.unwrap();
+        backend.1.lock().clear();
+        registry.register(&name, record(2)).await.unwrap();
+        let copies = backend.1.lock().clone();
+
+        let revision = registry.get::<HostRecord>(&name).await.unwrap().unwrap().revision;
+        assert!(registry.delete::<HostRecord>(&name, revision).await.unwrap());
+        for (key, expected, value) in copies {
+            backend.0.swap(&key, expected, value).await.unwrap();
+        }
+        assert!(registry.get::<HostRecord>(&name).await.unwrap().is_none());
+    });
 }
