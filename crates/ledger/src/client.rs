@@ -15,6 +15,7 @@ use futures::FutureExt;
 use tokio::sync::watch;
 
 use crate::LogSettings;
+use crate::witnesses::Witnesses;
 
 /// The process that will own logs.
 #[derive(Clone, Debug)]
@@ -35,6 +36,7 @@ pub struct LogClient {
     pub(crate) roster: watch::Receiver<Roster>,
     pub(crate) avoided: watch::Sender<BTreeSet<NodeName>>,
     pub(crate) links: Links,
+    pub(crate) witnesses: Witnesses,
     /// Reads and repairs have connections of their own, so that they never hold up an acknowledgement.
     bulk: Arc<Peers>,
     prompt: Arc<Peers>,
@@ -64,6 +66,7 @@ impl LogClient {
             roster,
             avoided: watch::Sender::default(),
             links: Links::new(env),
+            witnesses: Witnesses::default(),
             bulk,
             prompt,
             _roster_watch: task.into(),

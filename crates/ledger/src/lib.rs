@@ -30,6 +30,7 @@ mod takeover;
 mod upkeep;
 mod vigil;
 mod window;
+mod witnesses;
 
 pub use anabranch_wire::calls::log_server::{Entry, Parts, Room, Urgency};
 pub use client::{LogClient, Node};

@@ -278,12 +278,17 @@ impl Shared {
         self.record.borrow().clone()
     }
 
+    /// A registry that has gone back takes the write if this record has not changed since. So it is checked before,
+    /// that it may not be given a truncation, and again after, since the write may have waited through its restore.
     pub async fn update(
         &self,
         ownership: &mut Ownership,
         change: impl FnOnce(&mut LogRecord),
     ) -> Result<(), Stopped> {
+        let LogClient { witnesses, registry, .. } = &self.client;
+        witnesses.require_current(registry).await?;
         ownership.update(change).await?;
+        witnesses.require_current(registry).await?;
         self.record.send_replace(Arc::new(ownership.record().clone()));
         Ok(())
     }

@@ -45,6 +45,7 @@ impl LogClient {
                     let Some((name, reply)) = reply else { return answers };
                     awaited.remove(&name);
                     if let Some(holdings) = reply.ok().filter(|it| self.is_current(&name, it.identity)) {
+                        self.witnesses.note(&name, holdings.confirmed);
                         answers.insert(name, holdings);
                     }
                     if awaited.is_empty() && answers.len() >= enough.max(copies) {

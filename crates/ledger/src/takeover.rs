@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
-use anabranch_registry::records::{JournalMark, Ledger, LogRecord, LostDisk, Member};
+use anabranch_registry::records::{Ledger, LogRecord, LostDisk, Member};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Survey, Tail, Urgency};
 use futures::stream::FuturesUnordered;
@@ -48,7 +48,9 @@ pub(crate) async fn open_next_ledger(
     let ((first, stand_ins), answers) = futures::try_join!(takeover.settle(), survey)?;
     let recent = (client.env.now() < began + ANSWERS_KEPT).then_some(answers);
     let (members, answers) = takeover.choose_members(recent).await;
-    require_current_registry(client, &answers).await?;
+    // A stale registry would have the log end where an older ledger did. One that goes back after this loses the claim,
+    // and so refuses the next write.
+    client.witnesses.require_current(&client.registry).await?;
     let next =
         Ledger { number: ownership.next_ledger_number(), first, copies, members, stand_ins: Vec::new() };
     let close_and_open = |record: &mut LogRecord| {
@@ -59,17 +61,6 @@ pub(crate) async fn open_next_ledger(
     };
     ownership.update(close_and_open).await?;
     Ok(answers)
-}
-
-/// A stale registry would have the log end where an older ledger did. Each server that has answered is a witness.
-///
-/// The answers need only be later than the claim. A registry that loses the claim refuses the next write.
-async fn require_current_registry(client: &LogClient, answers: &Answers) -> Result<()> {
-    let marks = client.registry.list_patiently::<JournalMark>().await?.entries;
-    answers.iter().try_for_each(|(server, holdings)| {
-        let found = marks.iter().find(|(name, _)| name == server.as_str()).map(|(_, mark)| mark.value);
-        JournalMark::require(found, server, holdings.mark)
-    })
 }
 
 /// What a takeover waits for, if only a server's return or an operator can end the wait.
@@ -114,6 +105,7 @@ impl Takeover<'_> {
             };
             match answer {
                 Ok(Ok(tail)) => {
+                    self.client.witnesses.note(&server, tail.confirmed);
                     vigil.note_answer(&server, env.now());
                     evidence.add(server.clone(), tail);
                 }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
 use anabranch_platform::{Disk, Env};
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, stale_registry};
-use anabranch_registry::{Registry, Swap, Versioned};
-use anabranch_wire::calls::log_server::{Identity, MarkNumber};
+use anabranch_registry::{Marks, Registry, Swap, Versioned};
+use anabranch_wire::calls::log_server::{ConfirmedMarks, Identity, MarkNumber};
 
 use crate::Settings;
 use crate::budget::Budget;
@@ -33,6 +33,7 @@ pub struct Booted {
     pub folder: Folder,
     pub manifests: Manifests,
     pub noted: Noted,
+    pub confirmed: ConfirmedMarks,
     pub mark_file: MarkFile,
 }
 
@@ -58,7 +59,8 @@ pub async fn boot(
     let mark = registry.get_patiently::<JournalMark>(&settings.name).await?;
     let confirmed = MarkFile::read(&*disk).await;
     let found_mark = mark.as_ref().map(|mark| mark.value);
-    JournalMark::require(found_mark, &settings.name, confirmed).or_else(|stale| excuse(stale, settings))?;
+    let marks = Marks::read(registry).await?;
+    marks.require(&settings.name, confirmed).or_else(|stale| excuse(stale, settings))?;
     let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
     let mut recovered = recover(env, &folder, manifest, Position(marked)).await.map_err(disk_failed)?;
@@ -71,7 +73,8 @@ pub async fn boot(
         logs.push((log, record.snapshot_bytes));
     }
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
-    let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, confirmed).await?;
+    let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, confirmed.own).await?;
+    let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
     let mark_file = MarkFile::allocate(&*disk).await.map_err(disk_failed)?;
 
     let Recovered { mut journal, index, damaged } = recovered;
@@ -81,7 +84,7 @@ pub async fn boot(
     logs.into_iter().for_each(|(log, snapshot_bytes)| store.expect_snapshot(log, snapshot_bytes));
     register(registry, settings, identity).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
-    Ok(Booted { cluster, store, folder, manifests, noted, mark_file })
+    Ok(Booted { cluster, store, folder, manifests, noted, confirmed, mark_file })
 }
 
 /// An owner's first ledger is in the registry before it has any entry. One that it rolls to need not be.

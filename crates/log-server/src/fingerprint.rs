@@ -3,7 +3,7 @@
 use anabranch_fingerprint::{Layout, check};
 use anabranch_model::{Checksum, ClusterId, codec, formats};
 use anabranch_platform::AlignedBuffer;
-use anabranch_wire::calls::log_server::MarkNumber;
+use anabranch_wire::calls::log_server::{ConfirmedMarks, MarkNumber};
 
 use crate::folder::{MANIFEST_NAMES, file_name};
 use crate::journal::{Batch, Geometry, Manifest, Position, Record, Slot};
@@ -13,7 +13,9 @@ use crate::mark::{FILE_NAME, MarkFile};
 fn formats_have_not_changed_without_their_versions() {
     let mut journal = Layout::default();
     journal.shape::<Manifest>().shape::<Vec<Record>>();
-    journal.sample((MANIFEST_NAMES, file_name(Slot(1)), FILE_NAME)).sample(MarkFile::encode(MarkNumber(1)));
+    journal
+        .sample((MANIFEST_NAMES, file_name(Slot(1)), FILE_NAME))
+        .sample(MarkFile::encode(ConfirmedMarks { own: MarkNumber(1), total: 2 }));
 
     let geometry = Geometry { block_bytes: 64, file_bytes: 1024 };
     let mut batch = Batch::begin(Position(1), AlignedBuffer::with_capacity(1024));

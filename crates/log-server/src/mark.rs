@@ -8,7 +8,7 @@ use anabranch_model::{Checksum, Error, NodeName, Result};
 use anabranch_platform::{AlignedBuffer, Disk, DiskFile};
 use anabranch_registry::records::JournalMark;
 use anabranch_registry::{Registry, Revision, Swap};
-use anabranch_wire::calls::log_server::MarkNumber;
+use anabranch_wire::calls::log_server::{ConfirmedMarks, MarkNumber};
 use bytes::Buf;
 
 use crate::journal::{Manifest, Position};
@@ -42,32 +42,34 @@ impl Noted {
     }
 }
 
-/// The number of the last mark that the registry confirmed. It has a block of its own, so no entry waits for it.
+/// What the registry last confirmed. It has a block of its own, so no entry waits for it.
 ///
 /// ```text
-/// number u64 | checksum u32
+/// own number u64 | total u64 | checksum u32
 /// ```
 pub struct MarkFile(Arc<dyn DiskFile>, usize);
 
 impl MarkFile {
     /// A file that is missing, torn or damaged proves nothing against the registry.
-    pub async fn read(disk: &dyn Disk) -> MarkNumber {
-        let bytes = async { disk.open(FILE_NAME).await?.read(0, 12).await }.await.unwrap_or_default();
-        let number = (&bytes[..]).try_get_u64_le().map(MarkNumber).unwrap_or_default();
-        if bytes == Self::encode(number) { number } else { MarkNumber(0) }
+    pub async fn read(disk: &dyn Disk) -> ConfirmedMarks {
+        let bytes = async { disk.open(FILE_NAME).await?.read(0, 20).await }.await.unwrap_or_default();
+        let mut rest = &bytes[..];
+        let mut next = || rest.try_get_u64_le().unwrap_or_default();
+        let confirmed = ConfirmedMarks { own: MarkNumber(next()), total: next() };
+        if bytes == Self::encode(confirmed) { confirmed } else { ConfirmedMarks::default() }
     }
 
     pub async fn allocate(disk: &dyn Disk) -> io::Result<Self> {
         Ok(Self(disk.allocate(FILE_NAME, disk.block_bytes() as u64).await?, disk.block_bytes()))
     }
 
-    pub async fn write(&self, number: MarkNumber) -> io::Result<()> {
-        self.0.write_synced(0, AlignedBuffer::padded(&Self::encode(number), self.1)).await.map(drop)
+    pub async fn write(&self, confirmed: ConfirmedMarks) -> io::Result<()> {
+        self.0.write_synced(0, AlignedBuffer::padded(&Self::encode(confirmed), self.1)).await.map(drop)
     }
 
-    pub fn encode(number: MarkNumber) -> Vec<u8> {
-        let number = number.0.to_le_bytes();
-        [&number[..], &Checksum::of(&number).0.to_le_bytes()].concat()
+    pub fn encode(confirmed: ConfirmedMarks) -> Vec<u8> {
+        let numbers = [confirmed.own.0.to_le_bytes(), confirmed.total.to_le_bytes()].concat();
+        [&numbers[..], &Checksum::of(&numbers).0.to_le_bytes()].concat()
     }
 }
 

@@ -1,13 +1,15 @@
 //! Keeps the server's `mark` up to date, and stops the server if the registry is stale or another has taken its name.
+//!
+//! A mark counts as confirmed only once the registry has then been found current. So a stale registry leaves no trace
+//! on the disk, and the server accepts the right one when that is put back.
 
 use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use anabranch_model::{Error, NodeName, Result};
-use anabranch_platform::Env;
-use anabranch_registry::Registry;
-use anabranch_registry::records::{JournalMark, LogServerRecord};
+use anabranch_model::{NodeName, Result};
+use anabranch_registry::{Marks, Registry};
+use anabranch_wire::calls::log_server::ConfirmedMarks;
 use tokio::sync::Notify;
 
 use crate::mark::{MarkFile, Noted, name_taken};
@@ -22,61 +24,48 @@ pub async fn note_marks(
     mut noted: Noted,
     stopping: &Notify,
 ) -> Result<()> {
+    let mut due = shared.env.now() + MARK_INTERVAL;
     loop {
-        let is_last = shared.env.timeout(MARK_INTERVAL, stopping.notified()).await.is_some();
+        let pause = due.saturating_duration_since(shared.env.now());
+        let is_last = shared.env.timeout(pause, stopping.notified()).await.is_some();
         let (durable, has_news) = {
             let store = &mut shared.state.lock().store;
             (store.journal.durable(), std::mem::take(&mut store.has_news))
         };
         if has_news || durable.0 != noted.mark.position {
             noted.advance(registry, name, durable).await?;
-            shared.confirmed_mark.send_replace(noted.mark.number);
         }
         if is_last {
             return Ok(());
         }
+        due = shared.env.now() + MARK_INTERVAL;
+        let marks = require_current_registry(shared, registry, name).await?;
+        if marks.of(name).is_some_and(|mark| mark.identity != noted.mark.identity) {
+            return Err(name_taken(name));
+        }
+        let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
+        marks.require(name, confirmed)?;
+        shared.confirmed.send_if_modified(|known| std::mem::replace(known, confirmed) != confirmed);
     }
 }
 
-pub async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infallible> {
-    let mut marks = shared.confirmed_mark.subscribe();
-    loop {
-        let number = *marks.borrow_and_update();
-        file.write(number).await?;
-        marks.changed().await.expect("the server outlives its tasks");
-    }
-}
-
-/// A busy server learns from its marks that it has been replaced, and spares the registry a watch.
-pub async fn guard_name_when_idle(
+/// Fails if the registry lacks something that it has confirmed to this server.
+pub async fn require_current_registry(
     shared: &Shared,
     registry: &Registry,
     name: &NodeName,
-    first: JournalMark,
-) -> Error {
-    let mut marks = shared.confirmed_mark.subscribe();
-    loop {
-        tokio::select! {
-            biased;
-            error = guard_name(&shared.env, registry, name, first) => return error,
-            _ = marks.changed() => {}
-        }
-        while shared.env.timeout(2 * MARK_INTERVAL, marks.changed()).await.is_some() {}
-    }
+) -> Result<Marks> {
+    let confirmed = *shared.confirmed.borrow();
+    let marks = Marks::read(registry).await?;
+    marks.require(name, confirmed)?;
+    Ok(marks)
 }
 
-async fn guard_name(env: &Env, registry: &Registry, name: &NodeName, first: JournalMark) -> Error {
+pub async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infallible> {
+    let mut marks = shared.confirmed.subscribe();
     loop {
-        if let Ok(Some(record)) = registry.get::<LogServerRecord>(name).await {
-            if record.value.identity.boot != first.identity.boot {
-                let Ok(mark) = registry.get_patiently::<JournalMark>(name).await else {
-                    return name_taken(name);
-                };
-                let found = JournalMark::require(mark.map(|mark| mark.value), name, first.number);
-                return found.err().unwrap_or_else(|| name_taken(name));
-            }
-            registry.watch_one::<LogServerRecord>(name, record.revision).await.ok();
-        }
-        env.sleep(MARK_INTERVAL).await;
+        let confirmed = *marks.borrow_and_update();
+        file.write(confirmed).await?;
+        marks.changed().await.expect("the server outlives its tasks");
     }
 }

@@ -10,7 +10,7 @@ use anabranch_model::{ClusterId, Error, LogId, NodeName, Result};
 use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogRecord;
-use anabranch_wire::calls::log_server::{Holdings, LogServerCall, MarkNumber, Read, Survey};
+use anabranch_wire::calls::log_server::{ConfirmedMarks, Holdings, LogServerCall, Read, Survey};
 use anabranch_wire::rpc::{Inbound, Server};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -19,7 +19,7 @@ use crate::boot::{Booted, boot};
 use crate::company::Company;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
-use crate::marking::{guard_name_when_idle, note_marks, remember_marks};
+use crate::marking::{note_marks, remember_marks, require_current_registry};
 use crate::queue::{Queue, Writer};
 use crate::store::{Store, Write};
 use crate::{Settings, reader, writer};
@@ -64,7 +64,7 @@ impl LogServer {
         registry: Registry,
         settings: Settings,
     ) -> Result<Self> {
-        let Booted { cluster, store, folder, manifests, noted, mark_file } =
+        let Booted { cluster, store, folder, manifests, noted, confirmed, mark_file } =
             boot(env, disk, &registry, &settings).await?;
         let shared = Arc::new(Shared {
             env: env.clone(),
@@ -78,7 +78,7 @@ impl LogServer {
             job_queued: Notify::new(),
             file_wanted: Notify::new(),
             write_limit: watch::Sender::new(None),
-            confirmed_mark: watch::Sender::new(noted.mark.number),
+            confirmed: watch::Sender::new(confirmed),
             reads: Semaphore::new(READS_AT_ONCE),
         });
         let examined = Arc::downgrade(&shared);
@@ -93,7 +93,7 @@ impl LogServer {
     /// Serves until the disk fails, another process takes the server's name, or the registry proves stale.
     pub async fn serve(self, listener: Box<dyn Listener>) -> Error {
         let Self { shared, registry, cluster, name, manifests, noted, mark_file } = self;
-        let (env, first_mark) = (shared.env.clone(), noted.mark);
+        let env = shared.env.clone();
         let (serving, writing) = (shared.clone(), shared.clone());
         let server = Server::new(&env, Some(cluster)).serve(move |call| serving.handle(call));
         // In a task of its own, so that each batch does not also poll all that follows.
@@ -106,8 +106,7 @@ impl LogServer {
             Err(error) = writer::allocate_files(&shared) => error,
             Err(error) = remember_marks(&shared, &mark_file) => error,
             Err(error) = &mut marks => return error,
-            error = guard_name_when_idle(&shared, &registry, &name, first_mark) => return error,
-            never = truncate_unsurveyed(&shared, &registry) => match never {},
+            Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
             never = server.run(listener) => match never {},
         };
         // A failing disk is the likeliest to spoil its last batch, and only a mark tells that from a torn write.
@@ -124,7 +123,7 @@ pub(crate) struct Shared {
     pub job_queued: Notify,
     pub file_wanted: Notify,
     pub write_limit: watch::Sender<Option<u64>>,
-    pub confirmed_mark: watch::Sender<MarkNumber>,
+    pub confirmed: watch::Sender<ConfirmedMarks>,
     reads: Semaphore,
 }
 
@@ -140,6 +139,7 @@ impl Shared {
     /// Makes a change, then does all that it has made possible.
     pub fn update(&self, change: impl FnOnce(&mut State)) {
         let state = &mut *self.state.lock();
+        state.store.confirmed = *self.confirmed.borrow();
         change(state);
         state.queue.advance(&self.env, &mut state.store);
         if state.store.journal.has_jobs() {
@@ -162,8 +162,7 @@ impl Shared {
             LogServerCall::Fence(call) => self.update(|state| state.queue.push_fence(&mut state.store, call)),
             LogServerCall::Read(call) => self.env.spawn(self.clone().read(call)).detach(),
             LogServerCall::Survey(call) => {
-                let mark = *self.confirmed_mark.borrow();
-                self.update(|state| call.responder.reply(&state.survey(&call.request, mark)))
+                self.update(|state| call.responder.reply(&state.survey(&call.request)))
             }
             LogServerCall::GetAcknowledged(Inbound { request, responder, .. }) => {
                 responder.reply(&self.state.lock().store.tail(request.log, request.ledger).acknowledged)
@@ -191,12 +190,12 @@ impl Shared {
 }
 
 impl State {
-    fn survey(&mut self, survey: &Survey, mark: MarkNumber) -> Holdings {
+    fn survey(&mut self, survey: &Survey) -> Holdings {
         self.surveyed.insert(survey.log);
         self.store.truncate(survey.log, survey.start);
         survey.later_ledgers.iter().for_each(|later| self.store.supersede(survey.log, *later));
         self.store.expect_snapshot(survey.log, survey.snapshot_bytes);
-        let holdings = self.store.holdings(survey.log, mark);
+        let holdings = self.store.holdings(survey.log);
         Holdings { room: self.queue.less_waiting(holdings.room), ..holdings }
     }
 
@@ -207,12 +206,13 @@ impl State {
 }
 
 /// An owner surveys only the servers that its log still uses, and some logs have no owner for a while.
-async fn truncate_unsurveyed(shared: &Shared, registry: &Registry) -> Infallible {
+async fn truncate_unsurveyed(shared: &Shared, registry: &Registry, name: &NodeName) -> Result<Infallible> {
     loop {
         shared.env.sleep(SURVEY_PATIENCE).await;
         let unsurveyed = shared.state.lock().take_unsurveyed();
         for log in unsurveyed {
             if let Ok(Some(record)) = registry.get::<LogRecord>(&log).await {
+                require_current_registry(shared, registry, name).await?;
                 shared.update(|state| {
                     state.store.truncate(log, record.value.log_start());
                     state.store.expect_snapshot(log, record.value.snapshot_bytes);

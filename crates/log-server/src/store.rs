@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anabranch_model::{BootId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
 use anabranch_wire::calls::log_server::{
-    Append, Entry, EntryInfo, Fence, Holdings, Identity, LogStart, MarkNumber, Parts, Room, Stored,
+    Append, ConfirmedMarks, Entry, EntryInfo, Fence, Holdings, Identity, LogStart, Parts, Room, Stored,
     Superseded, Tail, Urgency, WriteBack,
 };
 use bytes::Bytes;
@@ -77,11 +77,14 @@ pub struct Store {
     needs_file: bool,
     /// A log has been fenced or truncated since the last mark, so the registry has changed.
     pub has_news: bool,
+    /// Goes in the answers to fences and surveys.
+    pub confirmed: ConfirmedMarks,
 }
 
 impl Store {
     pub fn new(journal: Journal, index: Index, budget: Budget, identity: Identity, damaged: bool) -> Self {
-        Self { journal, index, budget, identity, damaged, needs_file: false, has_news: false }
+        let confirmed = ConfirmedMarks::default();
+        Self { journal, index, budget, identity, damaged, needs_file: false, has_news: false, confirmed }
     }
 
     /// Accepts all of a write or none of it.
@@ -144,6 +147,7 @@ impl Store {
             held: ledger.into_iter().flat_map(|ledger| ledger.held()).collect(),
             end: ledger.map_or(start, |ledger| ledger.end.max(start)),
             acknowledged: ledger.map_or(Lsn(0), |ledger| ledger.acknowledged),
+            confirmed: self.confirmed,
         }
     }
 
@@ -172,7 +176,7 @@ impl Store {
         }
     }
 
-    pub fn holdings(&mut self, id: LogId, mark: MarkNumber) -> Holdings {
+    pub fn holdings(&mut self, id: LogId) -> Holdings {
         let log = self.index.log(id);
         let ledgers = log.ledgers.iter();
         Holdings {
@@ -181,7 +185,7 @@ impl Store {
             identity: self.identity,
             room: self.room(),
             pinned_before: self.budget.pinned_before(&self.journal, id),
-            mark,
+            confirmed: self.confirmed,
         }
     }
 

@@ -8,6 +8,7 @@ mod etcd;
 #[cfg(test)]
 mod fingerprint;
 mod location;
+mod marks;
 mod quotas;
 pub mod records;
 mod registry;
@@ -16,6 +17,7 @@ mod tokens;
 pub use anabranch_wire::calls::registry::{Listing, Revision, Swap, Versioned};
 pub use backend::{Backend, MAX_VALUE_BYTES};
 pub use location::Location;
+pub use marks::Marks;
 pub use quotas::QuotaStore;
 pub use registry::{Record, Registry};
 pub use tokens::Tokens;

@@ -56,7 +56,7 @@ impl Record for LogServerRecord {
 }
 
 /// What a log server notes about once a second while it works. It shows the server whether its disk is an old copy,
-/// and everyone whether the registry is.
+/// and everyone whether the registry is. For that it must never be deleted, and its number must never fall.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JournalMark {
     pub identity: Identity,

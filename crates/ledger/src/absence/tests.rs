@@ -25,7 +25,17 @@ fn evidence<'a>(ledger: &'a Ledger, answers: &[(Standing, u64)]) -> Evidence<'a>
             Doubtful | Damaged => Identity { boot: BootId(2), lineage: Lineage(2) },
         };
         let (held, damaged) = (Vec::from([Lsn(0)..Lsn(end)]), standing == Damaged);
-        evidence.add(name(number), Tail { identity, damaged, held, end: Lsn(end), acknowledged: Lsn(0) });
+        evidence.add(
+            name(number),
+            Tail {
+                identity,
+                damaged,
+                held,
+                end: Lsn(end),
+                acknowledged: Lsn(0),
+                confirmed: Default::default(),
+            },
+        );
     }
     evidence
 }

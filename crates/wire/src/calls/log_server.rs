@@ -115,6 +115,15 @@ pub struct Identity {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MarkNumber(pub u64);
 
+/// What the registry has confirmed to a server. A registry that has less is stale.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmedMarks {
+    /// The server's own latest mark.
+    pub own: MarkNumber,
+    /// The sum of all servers' mark numbers.
+    pub total: u64,
+}
+
 /// Adds the next entry to an open ledger. The call's body is the entry's head, then its body.
 ///
 /// A server takes it only if it has every earlier entry of the ledger, so storing one vouches for them all.
@@ -198,6 +207,7 @@ pub struct Tail {
     pub end: Lsn,
     /// The highest `acknowledged` that came with any entry.
     pub acknowledged: Lsn,
+    pub confirmed: ConfirmedMarks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -257,8 +267,7 @@ pub struct Holdings {
     pub held: Vec<(LedgerNumber, Range<Lsn>)>,
     /// The log keeps old journal files from being reused. Truncating it at this entry would release them.
     pub pinned_before: Option<Lsn>,
-    /// The latest that the registry has confirmed. A registry that lacks it is stale.
-    pub mark: MarkNumber,
+    pub confirmed: ConfirmedMarks,
 }
 
 /// For an operator: caps the rate at which a server writes its journal, until it restarts. Reads are not capped.
