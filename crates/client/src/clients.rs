@@ -5,7 +5,6 @@ use anabranch_wire::calls::control::{ClusterUsage, FreeClient, GetUsage};
 use anabranch_wire::calls::tokens::{GetQuotas, SetQuotas, StoredQuotas};
 
 use crate::Client;
-use crate::doubt::Doubt;
 
 impl Client {
     pub async fn usage(&self) -> Result<ClusterUsage> {
@@ -32,13 +31,14 @@ impl Client {
     /// Each host enforces them as soon as it hears of them from the registry.
     pub async fn set_quotas(&self, client: Option<&str>, limits: &[(Resource, Option<u64>)]) -> Result<()> {
         let client = client.map(str::parse).transpose()?.as_ref().map(ClientId::of);
-        // A table that is turned down may have lost to an earlier copy of itself.
-        let doubt = Doubt::default();
         loop {
-            let stored = self.hosts.query(&GetQuotas).await;
-            let StoredQuotas { mut table, revision } = stored.map_err(|error| doubt.qualify(error))?;
+            let StoredQuotas { mut table, revision } = self.hosts.query(&GetQuotas).await?;
             limits.iter().for_each(|&(resource, limit)| table.set(client, resource, limit));
-            if doubt.track(self.hosts.ask(&SetQuotas { table, replaces: revision })).await? {
+            if self
+                .hosts
+                .ask(&SetQuotas { table, replaces: revision, nonce: self.hosts.env.random() })
+                .await?
+            {
                 return Ok(());
             }
         }

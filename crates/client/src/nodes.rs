@@ -5,27 +5,29 @@
 
 use anabranch_model::{Error, NodeName, Result, TxnId};
 use anabranch_wire::calls::control::{
-    ChangeNode, GetPending, GiveUpPieces, NodeChange, NodeRole, Pending, RotateKey,
+    ChangeNode, GetDrain, GetPending, GiveUpPieces, NodeChange, NodeRole, Pending, RotateKey,
 };
 
 use crate::Client;
-use crate::doubt::Doubt;
 use crate::tuning::PROGRESS_POLL_INTERVAL;
 
 impl Client {
     /// Moves a node's work elsewhere, and waits until it is safe to stop. Refused if too few would remain.
+    /// If someone undrains the node meanwhile, this ends with an error.
     pub async fn drain_node(
         &self,
         role: NodeRole,
         name: &str,
         progress: impl FnMut(&[String]),
     ) -> Result<()> {
-        self.change_node(role, name, NodeChange::Drain, progress).await
+        let request = GetDrain { role, name: name.parse()? };
+        self.change_node(role, name, NodeChange::Drain).await?;
+        self.follow(|| self.hosts.query(&request), progress).await.map_err(Error::in_doubt)
     }
 
     /// Lets a node have work again. [`Client::wait_until_whole`] tells when it has.
     pub async fn undrain_node(&self, role: NodeRole, name: &str) -> Result<()> {
-        self.change_node(role, name, NodeChange::Undrain, |_| {}).await
+        self.change_node(role, name, NodeChange::Undrain).await.map(drop)
     }
 
     /// Drains a node, running or dead, and takes it out of the cluster. If it is started again, it joins again.
@@ -36,14 +38,16 @@ impl Client {
         mut progress: impl FnMut(&[String]),
     ) -> Result<()> {
         self.drain_node(role, name, &mut progress).await?;
-        self.change_node(role, name, NodeChange::Remove, progress).await.map_err(Error::in_doubt)
+        self.follow(|| self.change_node(role, name, NodeChange::Remove), progress)
+            .await
+            .map_err(Error::in_doubt)
     }
 
     /// Waits until so many controllers run, every node that is not drained does its share, and every log has all
     /// its copies. Then it is safe to restart any one node.
     pub async fn wait_until_whole(&self, controllers: u32, progress: impl FnMut(&[String])) -> Result<()> {
         let request = GetPending { controllers };
-        self.follow(|| self.hosts.query(&request), progress).await.map_err(Error::without_effect)
+        self.follow(|| self.hosts.query(&request), progress).await
     }
 
     /// Replaces the key that hosts vouch for transactions' writes with, and the master keys of datagrams. Every
@@ -58,16 +62,9 @@ impl Client {
         self.hosts.change(|request_id| GiveUpPieces { request_id, txn }).await
     }
 
-    async fn change_node(
-        &self,
-        role: NodeRole,
-        name: &str,
-        change: NodeChange,
-        progress: impl FnMut(&[String]),
-    ) -> Result<()> {
+    async fn change_node(&self, role: NodeRole, name: &str, change: NodeChange) -> Result<Pending> {
         let name: NodeName = name.parse()?;
-        let request = |request_id| ChangeNode { request_id, role, name: name.clone(), change };
-        self.follow(|| self.hosts.change(request), progress).await
+        self.hosts.change(|request_id| ChangeNode { request_id, role, name: name.clone(), change }).await
     }
 
     async fn follow<F: Future<Output = Result<Pending>>>(
@@ -75,9 +72,9 @@ impl Client {
         ask: impl Fn() -> F,
         mut progress: impl FnMut(&[String]),
     ) -> Result<()> {
-        let (mut told, doubt) = (Pending::new(), Doubt::default());
+        let mut told = Pending::new();
         loop {
-            let pending = doubt.track(ask()).await?;
+            let pending = ask().await?;
             if pending.is_empty() {
                 return Ok(());
             }

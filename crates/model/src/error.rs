@@ -77,6 +77,10 @@ pub enum Error {
     Superseded,
     #[error("{0} took effect, but the stream has since been deleted")]
     Undone(String),
+    #[error(
+        "{0} may have taken effect, but the same thing has been changed since; look at it before you ask again"
+    )]
+    Overtaken(String),
     #[error("access denied: {0}")]
     Denied(String),
     #[error(
@@ -124,9 +128,11 @@ impl Error {
             | Self::NotOwner(_)
             | Self::NoRoom { .. }
             | Self::Throttled => ErrorKind::NotApplied,
-            Self::ConnectionLost { .. } | Self::Interrupted(_) | Self::Forgotten(_) | Self::Undone(_) => {
-                ErrorKind::Unknown
-            }
+            Self::ConnectionLost { .. }
+            | Self::Interrupted(_)
+            | Self::Forgotten(_)
+            | Self::Undone(_)
+            | Self::Overtaken(_) => ErrorKind::Unknown,
             Self::Invalid(_)
             | Self::Malformed(_)
             | Self::Damaged(_)
@@ -154,7 +160,8 @@ impl Error {
 
     /// Whether trying again is pointless.
     pub fn is_refusal(&self) -> bool {
-        self.kind() == ErrorKind::Refused || matches!(self, Self::Forgotten(_) | Self::Undone(_))
+        self.kind() == ErrorKind::Refused
+            || matches!(self, Self::Forgotten(_) | Self::Undone(_) | Self::Overtaken(_))
     }
 
     /// This error as it is true of a request of which another copy, or another part, may have taken effect or may yet.

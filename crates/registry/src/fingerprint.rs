@@ -1,7 +1,7 @@
 //! Ties what the registry holds to its versions.
 
 use anabranch_fingerprint::{Layout, check};
-use anabranch_model::{ContainerId, LogId, QuotaTable, Secret, codec, formats};
+use anabranch_model::{ContainerId, LogId, Secret, codec, formats};
 
 use crate::Record;
 use crate::embedded::Rows;
@@ -23,7 +23,7 @@ fn formats_have_not_changed_without_their_versions() {
     add::<HostRecord>(&mut records);
     add::<LogRecord>(&mut records);
     add::<TokenRecord>(&mut records);
-    add::<QuotaTable>(&mut records);
+    add::<crate::quotas::QuotaRecord>(&mut records);
     records.sample([Cluster::KEY, Badge::KEY]).sample(codec::encode(&Secret([1; 32]).hash()));
     records.sample([LogId::Controller, LogId::Container(ContainerId(1))].map(|log| log.to_string()));
     file.shape::<Rows>();

@@ -2,16 +2,26 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{QuotaTable, Result};
+use anabranch_model::{Error, QuotaTable, Result};
 use anabranch_platform::{Backoff, Env, Task};
 use anabranch_wire::calls::tokens::{SetQuotas, StoredQuotas};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Record, Registry, Swap};
+use crate::{Record, Registry, Revision, Swap};
 
 const KEY: &str = "table";
+const REMEMBERED_CHANGES: usize = 256;
 
-impl Record for QuotaTable {
+#[derive(Serialize, Deserialize)]
+pub struct QuotaRecord {
+    table: QuotaTable,
+    /// The revision that each of the latest changes replaced, with its nonce. A request whose answer was lost learns
+    /// from this that it took effect, even if the table has been replaced again.
+    changes: Vec<(Option<Revision>, u64)>,
+}
+
+impl Record for QuotaRecord {
     const FOLDER: &str = "quotas/";
     type Key = str;
 }
@@ -39,13 +49,26 @@ impl QuotaStore {
     }
 
     pub async fn get(&self) -> Result<StoredQuotas> {
-        let found = self.registry.get::<QuotaTable>(KEY).await?;
-        Ok(found.map(|it| StoredQuotas { table: it.value, revision: Some(it.revision) }).unwrap_or_default())
+        let found = self.registry.get::<QuotaRecord>(KEY).await?;
+        Ok(found
+            .map(|it| StoredQuotas { table: it.value.table, revision: Some(it.revision) })
+            .unwrap_or_default())
     }
 
-    /// Returns whether the table is now as asked.
-    pub async fn set(&self, SetQuotas { table, replaces }: &SetQuotas) -> Result<bool> {
-        Ok(matches!(self.registry.swap(KEY, *replaces, table).await?, Swap::Written(_)))
+    /// Returns whether this request, or a copy of it, has taken effect.
+    pub async fn set(&self, &SetQuotas { ref table, replaces, nonce }: &SetQuotas) -> Result<bool> {
+        let mut found = self.registry.get::<QuotaRecord>(KEY).await?;
+        if found.as_ref().map(|it| it.revision) == replaces {
+            let mut changes = found.map(|it| it.value.changes).unwrap_or_default();
+            changes.insert(0, (replaces, nonce));
+            changes.truncate(REMEMBERED_CHANGES);
+            match self.registry.swap(KEY, replaces, &QuotaRecord { table: table.clone(), changes }).await? {
+                Swap::Written(_) => return Ok(true),
+                Swap::Conflict(winner) => found = winner,
+            }
+        }
+        let change = found.into_iter().flat_map(|it| it.value.changes).find(|it| it.0 == replaces);
+        change.map(|it| it.1 == nonce).ok_or_else(|| Error::Overtaken("the change of quotas".into()))
     }
 }
 
@@ -53,9 +76,11 @@ async fn follow(env: Env, registry: Registry, table: watch::Sender<Arc<QuotaTabl
     let mut backoff = Backoff::default();
     loop {
         let follow = async {
-            let mut listing = registry.list::<QuotaTable>().await?;
-            table.send_replace(Arc::new(listing.entries.pop().map(|(_, it)| it.value).unwrap_or_default()));
-            registry.watch::<QuotaTable>(listing.revision).await
+            let mut listing = registry.list::<QuotaRecord>().await?;
+            table.send_replace(Arc::new(
+                listing.entries.pop().map(|(_, it)| it.value.table).unwrap_or_default(),
+            ));
+            registry.watch::<QuotaRecord>(listing.revision).await
         };
         match follow.await {
             Ok(()) => backoff.reset(),

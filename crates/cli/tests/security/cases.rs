@@ -219,6 +219,7 @@ impl Scene {
         vec![
             (Request::of(GetStatus), &[Watcher, Root]),
             (Request::of(GetPending { controllers: 1 }), &[Root]),
+            (Request::of(GetDrain { role: NodeRole::Host, name: "no-such-host".parse().unwrap() }), &[Root]),
             (
                 Request::of(ChangeNode {
                     request_id: self.request_id,
@@ -243,7 +244,7 @@ impl Scene {
                 }),
                 &[Root],
             ),
-            (Request::of(SetQuotas { table: QuotaTable::default(), replaces: None }), &[Root]),
+            (Request::of(SetQuotas { table: QuotaTable::default(), replaces: None, nonce: 1 }), &[Root]),
             (Request::of(RevokeToken { id: hash.id() }), &[Root]),
             (Request::of(Identify::Segment(self.segment.id)), &[]),
             (Request::of(GetOwner { txn: self.txn }), &[]),

@@ -119,9 +119,12 @@ impl Rules<'_> {
             C::NewRequestId(_) => Ok(()),
             C::GiveUpPieces(_) => principal.require_cluster_admin(),
             C::GetStatus(_) => principal.require_monitor(),
-            C::ChangeNode(_) | C::RotateKey(_) | C::GetPending(_) | C::GetUsage(_) | C::FreeClient(_) => {
-                principal.require_cluster_admin()
-            }
+            C::ChangeNode(_)
+            | C::RotateKey(_)
+            | C::GetPending(_)
+            | C::GetDrain(_)
+            | C::GetUsage(_)
+            | C::FreeClient(_) => principal.require_cluster_admin(),
             C::Identify(_) | C::GetOwner(_) => Err(Error::Denied("only a node may make this call".into())),
         }
     }

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_model::{KeyRange, StreamId, TxnId};
+use anabranch_model::{Autoscale, KeyRange, StreamId, TxnId};
 use anabranch_wire::calls::control::Receipt;
 
 use super::Leader;
@@ -14,8 +14,8 @@ use crate::state::State;
 #[derive(Default)]
 pub struct Autoscaling {
     autoscalers: BTreeMap<StreamId, Autoscaler>,
-    /// The ranges that streams are to have after their next commits.
-    put_off: BTreeMap<StreamId, Vec<KeyRange>>,
+    /// The ranges that streams are to have after their next commits, with the settings under which they were chosen.
+    put_off: BTreeMap<StreamId, (Autoscale, Vec<KeyRange>)>,
 }
 
 impl Leader {
@@ -46,7 +46,7 @@ impl Leader {
         }
         autoscaler.note_bytes(appended, readable);
         if let Some(ranges) = autoscaler.step(&samples, goal, self.around.settings.sample_interval) {
-            self.autoscaling.put_off.insert(id, ranges);
+            self.autoscaling.put_off.insert(id, (goal, ranges));
         }
         if !autoscaler.awaits_commit() {
             self.scale_with_load(id);
@@ -63,8 +63,11 @@ impl Leader {
     }
 
     pub(super) fn scale_with_load(&mut self, id: StreamId) {
-        let Some(ranges) = self.autoscaling.put_off.remove(&id) else { return };
+        let Some((goal, ranges)) = self.autoscaling.put_off.remove(&id) else { return };
         let Some(stream) = self.state().streams.get(id).ok().filter(|it| it.may_scale()) else { return };
+        if stream.settings.autoscale != Some(goal) {
+            return;
+        }
         tracing::info!(stream = %stream.name, segments = ranges.len(), "scaling with the load");
         let successors = stream.lacking(ranges);
         if let Ok(Some(plan)) = self.admit_scale(id, None, &successors) {

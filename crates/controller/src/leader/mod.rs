@@ -363,6 +363,7 @@ impl Leader {
             ControlCall::ChangeNode(call) => self.change_node(call),
             ControlCall::GiveUpPieces(call) => self.give_up_pieces(call),
             ControlCall::RotateKey(call) => self.rotate_key(call),
+            ControlCall::GetDrain(call) => self.get_drain(call),
             ControlCall::GetPending(call) => self.get_pending(call),
             ControlCall::GetUsage(call) => self.get_usage(call),
             ControlCall::FreeClient(call) => self.free_client(call),

@@ -7,6 +7,7 @@
 //! The record is not in the controller's log, so a change takes three steps: read the record, have the request
 //! admitted in the log, and write the record unless it has been written since. A request is finished only by such a
 //! write, even if that changes nothing. So a leader that pauses between two steps cannot undo a later request.
+//! Any copy of a request may finish what another began, until a later request about the node has been admitted.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +15,7 @@ use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
 use anabranch_wire::calls::control::{
-    ChangeNode, GetPending, NodeChange, NodeRole, Pending, RequestId, RotateKey,
+    ChangeNode, GetDrain, GetPending, NodeChange, NodeRole, Pending, RequestId, RotateKey,
 };
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::VoucherKey;
@@ -30,7 +31,7 @@ pub struct Checked {
     subject: Subject,
     /// Whether it would change the record.
     verdict: Result<bool>,
-    /// Whether it may go on, which a repeat may not.
+    /// Whether it may go on. A repeat may not if it has been refused since, or would undo a later request.
     reply: oneshot::Sender<Result<bool>>,
 }
 
@@ -72,7 +73,7 @@ impl Leader {
     }
 
     pub(super) fn admit_node_change(&mut self, Checked { id, subject, verdict, reply }: Checked) {
-        let mut is_first = false;
+        let (mut is_first, would_change) = (false, verdict.clone());
         let admitted = self.require_log().and_then(|()| {
             self.once(id, subject.clone(), |leader| {
                 is_first = true;
@@ -82,7 +83,32 @@ impl Leader {
                 Ok(None)
             })
         });
-        self.journal.when_confirmed(move || drop(reply.send(admitted.map(|()| is_first))));
+        let may_go_on = is_first
+            || match would_change {
+                Ok(would_change) => !would_change || !self.state().requests.is_overtaken(id, &subject),
+                Err(error) => !error.is_refusal(),
+            };
+        self.journal.when_confirmed(move || drop(reply.send(admitted.map(|()| may_go_on))));
+    }
+
+    pub(super) fn get_drain(&mut self, Inbound { request, responder, .. }: Inbound<GetDrain>) {
+        let (around, GetDrain { role, name }) = (self.around.clone(), request);
+        let host_pending = self.hosts.roster.pending_drain(&name, &self.state().placement);
+        let env = around.env.clone();
+        let look = async move {
+            let registry = &around.registry;
+            match role {
+                NodeRole::Host => {
+                    require_draining::<HostRecord>(registry, role, &name).await.and(Ok(host_pending))
+                }
+                NodeRole::LogServer => {
+                    let pending = around.logs.census(Some(&name)).await?;
+                    require_draining::<LogServerRecord>(registry, role, &name).await.and(Ok(pending))
+                }
+            }
+        };
+        self.journal
+            .when_confirmed(move || env.spawn(look.map(|pending| responder.finish(pending))).detach());
     }
 
     pub(super) fn rotate_key(&mut self, Inbound { request, responder, .. }: Inbound<RotateKey>) {
@@ -117,7 +143,17 @@ impl Leader {
     }
 }
 
-/// `can_spare` is awaited before a drain begins and before a removal, and `pending` once the drain has begun.
+async fn require_draining<R: Drainable>(registry: &Registry, role: NodeRole, name: &NodeName) -> Result<()> {
+    let record = registry.get::<R>(name).await?;
+    let mut record = record.ok_or_else(|| Error::NotFound(format!("{role} {name}")))?;
+    if *record.value.draining() { Ok(()) } else { Err(not_draining(role, name)) }
+}
+
+fn not_draining(role: NodeRole, name: &NodeName) -> Error {
+    Error::Invalid(format!("{role} {name} is no longer draining, since someone else has changed it"))
+}
+
+/// `can_spare` is awaited before a drain begins and before a removal, and `pending` before a removal.
 async fn next_step<R: Drainable>(
     registry: &Registry,
     ChangeNode { role, name, change, .. }: &ChangeNode,
@@ -130,18 +166,17 @@ async fn next_step<R: Drainable>(
     };
     let draining = *change != NodeChange::Undrain;
     let is_news = std::mem::replace(record.value.draining(), draining) != draining;
-    if (draining && is_news) || *change == NodeChange::Remove {
-        can_spare.await?;
+    match change {
+        NodeChange::Remove if is_news => Err(not_draining(*role, name)),
+        NodeChange::Remove => {
+            can_spare.await?;
+            let pending = pending.await?;
+            Ok(if pending.is_empty() { Step::Delete(record.revision) } else { Step::Wait(pending) })
+        }
+        NodeChange::Drain if is_news => can_spare.await.map(|()| Step::Mark(record)),
+        NodeChange::Undrain if is_news => Ok(Step::Mark(record)),
+        NodeChange::Drain | NodeChange::Undrain => Ok(Step::Confirm(record)),
     }
-    if is_news {
-        return Ok(Step::Mark(record));
-    }
-    let pending = if draining { pending.await? } else { Pending::new() };
-    Ok(match change {
-        _ if !pending.is_empty() => Step::Wait(pending),
-        NodeChange::Remove => Step::Delete(record.revision),
-        NodeChange::Drain | NodeChange::Undrain => Step::Confirm(record),
-    })
 }
 
 async fn take<R: Drainable>(
@@ -153,9 +188,8 @@ async fn take<R: Drainable>(
     let verdict = step.as_ref().map(|it| matches!(it, Step::Mark(_) | Step::Delete(_))).map_err(Error::clone);
     let (subject, (reply, admitted)) = (Subject::Node(role, name.clone()), oneshot::channel());
     events.send(Event::NodeChangeChecked(Checked { id, subject, verdict, reply })).ok();
-    let ask_again = || Ok(vec![format!("{role} {name} to be checked again")]);
     if !admitted.await.map_err(|_| Error::Interrupted("the controller has stopped leading".into()))?? {
-        return ask_again();
+        return Err(Error::Overtaken(format!("the change of {role} {name}")));
     }
     let write = async |Versioned { value, revision }: Versioned<R>| {
         registry.swap(name, Some(revision), &value).await.map(|swap| matches!(swap, Swap::Written(_)))
@@ -164,20 +198,13 @@ async fn take<R: Drainable>(
         Step::Wait(pending) => return Ok(pending),
         Step::Confirm(record) => write(record).await?,
         Step::Delete(revision) => registry.delete::<R>(name, revision).await?,
-        Step::Mark(record) => {
-            let is_marked = write(record).await?;
-            if is_marked && change != NodeChange::Undrain {
-                tracing::info!(%role, %name, "a node has begun to drain");
-                return Ok(vec!["the drain to begin".into()]);
-            }
-            is_marked
-        }
+        Step::Mark(record) => write(record).await?,
     };
     if !is_done {
-        return ask_again();
+        return Err(Error::Interrupted(format!("the record of {role} {name} was written meanwhile")));
     }
     tracing::info!(%role, %name, ?change, "a node has been changed");
-    Ok(Pending::new())
+    Ok(Pending::from_iter((change == NodeChange::Drain).then(|| "the drain to begin".into())))
 }
 
 async fn require_another_host(registry: &Registry, leaving: &NodeName, up: &[NodeName]) -> Result<()> {

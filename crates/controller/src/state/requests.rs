@@ -90,6 +90,11 @@ impl Requests {
         if fence.is_some_and(|fence| id.number <= *fence) { Err(Error::Superseded) } else { Ok(()) }
     }
 
+    /// Whether a request with a higher number has dealt with a subject that has no parts.
+    pub fn is_overtaken(&self, id: RequestId, subject: &Subject) -> bool {
+        self.fences.get(subject).is_some_and(|fence| id.number < *fence)
+    }
+
     /// Takes a request that has no outcome yet, and what admission made of it. An error that may pass is no outcome.
     ///
     /// A request that changes nothing is never superseded, so a crowd with one wish does not have to take turns.

@@ -49,9 +49,11 @@ pub struct StoredQuotas {
 }
 
 /// Changes nothing unless the stored table is still the one that it `replaces`, so a late copy undoes nothing. The
-/// reply says whether the table is now as asked.
+/// reply says whether any copy of this request has taken effect. If none has, none ever will.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetQuotas {
     pub table: QuotaTable,
     pub replaces: Option<Revision>,
+    /// Drawn at random, and the same in every copy.
+    pub nonce: u64,
 }

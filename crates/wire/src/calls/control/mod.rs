@@ -64,6 +64,7 @@ crate::service! {
         63: GetUsage -> ClusterUsage,
         64: FreeClient -> (),
         65: RotateKey -> (),
+        69: GetDrain -> Pending,
 
         80: Identify -> Identified,
         81: GetOwner -> Option<ClientName>,

@@ -1,7 +1,7 @@
 //! Taking nodes out of service, and telling when the cluster has caught up with that.
 //!
-//! No call here waits. Each gives what the cluster is still waiting for, and is made again, as a new
-//! request, until that is nothing.
+//! No call here waits. Each gives what the cluster is still waiting for. A drain is begun by one request, and is then
+//! followed with [`GetDrain`], which changes nothing. So a caller that is still waiting cannot undo an undrain.
 
 use std::fmt;
 
@@ -42,8 +42,15 @@ pub enum NodeChange {
     /// Moves the node's work elsewhere. It stays drained through restarts.
     Drain,
     Undrain,
-    /// Drains it, and then takes it out of the registry. It is no error that it is not there.
+    /// Takes a node out of the registry if its drain is complete. It is no error that it is not there.
     Remove,
+}
+
+/// Nothing is pending when the node is safe to stop. Refused unless the node is draining.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetDrain {
+    pub role: NodeRole,
+    pub name: NodeName,
 }
 
 /// Nothing is pending when every node that is not drained does its whole share, and every log has all its copies.
