@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use anabranch_model::{Error, ErrorKind};
+use anyhow::Context;
 
 const NOT_APPLIED: u8 = 3;
 const UNKNOWN: u8 = 4;
@@ -11,6 +12,11 @@ const UNKNOWN: u8 = 4;
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct PartlyDone(pub String);
+
+/// For whatever a command does once it has changed something, such as printing. No failure there is a refusal.
+pub fn after_change<T>(rest: anyhow::Result<T>) -> anyhow::Result<T> {
+    rest.context(PartlyDone("the command has taken effect, but then failed".into()))
+}
 
 pub fn code(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref::<Error>().map(Error::kind) {

@@ -54,7 +54,7 @@ fn main() -> ExitCode {
         Ok(code) => code,
         Err(error) if error.is::<output::Closed>() => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            output::note(format_args!("error: {error:#}"));
             exit::code(&error)
         }
     }
@@ -63,7 +63,9 @@ fn main() -> ExitCode {
 fn run() -> Result<ExitCode> {
     let cli: Cli = settings::parse()?;
     let filter = EnvFilter::try_new(&cli.log).context("--log is not a valid filter")?;
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    // A failure to log would be reported to stderr as well, by a macro that panics if it cannot write.
+    let log =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
     match cli.log_format {
         LogFormat::Text => log.with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),

@@ -9,6 +9,8 @@ use anyhow::Result;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
+use crate::exit::after_change;
+
 #[derive(Clone, Copy)]
 pub struct Output {
     pub json: bool,
@@ -23,6 +25,11 @@ impl Output {
             false => writeln!(lines, "{text}")?,
         }
         print(&lines.into_inner()?)
+    }
+
+    /// As [`Output::show`], for the result of a change.
+    pub fn confirm(self, json: &impl Serialize, text: impl Display) -> Result<()> {
+        after_change(self.show(json, text))
     }
 
     /// A row, or a line of JSON, for each item.
@@ -51,6 +58,11 @@ pub fn print(bytes: &[u8]) -> Result<()> {
         io::ErrorKind::BrokenPipe => Closed.into(),
         _ => anyhow::Error::new(error).context("cannot write the output"),
     })
+}
+
+/// A line on stderr. If that cannot be written, the exit code must still tell the truth.
+pub fn note(line: impl Display) {
+    writeln!(io::stderr(), "{line}").ok();
 }
 
 pub fn table(heading: &str, rows: impl IntoIterator<Item = String>) -> String {

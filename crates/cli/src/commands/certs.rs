@@ -6,6 +6,7 @@ use anabranch_tls::Authority;
 use anyhow::Result;
 use clap::Args;
 
+use crate::exit::after_change;
 use crate::output::print;
 
 #[derive(Args)]
@@ -23,6 +24,6 @@ pub fn run(settings: &Settings) -> Result<()> {
     let authority = Authority::open(&settings.folder)?;
     settings.machines.iter().try_for_each(|names| {
         let folder = authority.issue(&names.split(',').collect::<Vec<_>>())?;
-        print(format!("{}\n", folder.display()).as_bytes())
+        after_change(print(format!("{}\n", folder.display()).as_bytes()))
     })
 }

@@ -10,7 +10,8 @@ use serde_json::json;
 use strum::IntoEnumIterator;
 
 use crate::connection::ClientArgs;
-use crate::output::{Output, joined};
+use crate::exit::after_change;
+use crate::output::{Output, joined, note};
 
 #[derive(Args)]
 #[command(after_help = "These need a secure cluster, and the admin right to '*'.")]
@@ -54,11 +55,11 @@ pub fn run(settings: &Settings) -> Result<()> {
         Action::Show { name } => show(&cluster, output, name.as_ref()).await,
         Action::Quota { name, limits } => {
             cluster.set_quotas(name.as_ref().map(ClientName::as_str), limits).await?;
-            show(&cluster, output, name.as_ref()).await
+            after_change(show(&cluster, output, name.as_ref()).await)
         }
         Action::Free { name, groups } => {
             cluster.free_client(name.as_str(), *groups).await?;
-            output.show(&json!({ "freed": name }), format!("freed {name}"))
+            output.confirm(&json!({ "freed": name }), format!("freed {name}"))
         }
     })
 }
@@ -113,7 +114,8 @@ async fn show(cluster: &Client, output: Output, name: Option<&ClientName>) -> Re
 async fn usage(cluster: &Client) -> Result<impl Fn(&ClientName) -> Usage> {
     let usage = cluster.usage().await?;
     if !usage.unanswered.is_empty() {
-        eprintln!("these containers did not answer, and are left out: {}", joined(&usage.unanswered, ", "));
+        let containers = joined(&usage.unanswered, ", ");
+        note(format_args!("these containers did not answer, and are left out: {containers}"));
     }
     Ok(move |name: &ClientName| usage.clients.get(&ClientId::of(name)).cloned().unwrap_or_default())
 }

@@ -41,7 +41,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             // The store takes a missing group for a repeat. Here it is more likely a typo.
             client.group(group.as_str()).await?;
             client.delete_group(group.as_str()).await?;
-            output.show(&json!({ "deleted": group }), format!("deleted {group}"))
+            output.confirm(&json!({ "deleted": group }), format!("deleted {group}"))
         }
     })
 }

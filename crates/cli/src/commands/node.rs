@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::connection::ClientArgs;
 use crate::node::RegistryArgs;
-use crate::output::joined;
+use crate::output::{joined, note};
 
 const PENDING_SHOWN: usize = 3;
 
@@ -99,7 +99,10 @@ pub fn run(settings: &Settings) -> Result<()> {
                 ("whole", "The cluster is whole.".into())
             }
         };
-        output.show(&json!({ "state": state }), text)
+        match settings.command {
+            Command::Wait { .. } => output.show(&json!({ "state": state }), text),
+            _ => output.confirm(&json!({ "state": state }), text),
+        }
     })
 }
 
@@ -116,5 +119,5 @@ fn declare_lost(args: &ClientArgs, server: &NodeName, registry: &RegistryArgs) -
 fn show_progress(pending: &[String]) {
     let (shown, rest) = pending.split_at(pending.len().min(PENDING_SHOWN));
     let more = if rest.is_empty() { String::new() } else { format!("; and {} more", rest.len()) };
-    eprintln!("waiting for {}{more}", shown.join("; "));
+    note(format_args!("waiting for {}{more}", shown.join("; ")));
 }

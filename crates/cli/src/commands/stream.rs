@@ -10,6 +10,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 
 use crate::connection::ClientArgs;
+use crate::exit::after_change;
 use crate::output::{Output, joined, size, table, time};
 use crate::units;
 
@@ -144,7 +145,7 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
         Action::Epochs { stream } => return epochs(&open(stream).await?.describe().await?, output),
         Action::Delete { stream } => {
             open(stream).await?.delete().await?;
-            return output.show(&json!({ "deleted": stream }), format!("deleted {stream}"));
+            return output.confirm(&json!({ "deleted": stream }), format!("deleted {stream}"));
         }
         Action::Create { stream, segments, changes } => {
             let settings = changes.apply(StreamSettings::default())?;
@@ -167,8 +168,8 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
             stream
         }
     };
-    let description = changed.describe().await.map_err(anabranch_model::Error::in_doubt)?;
-    output.list(&[description.summary], summary, HEADING, summary_row)
+    let description = after_change(changed.describe().await.map_err(Into::into))?;
+    after_change(output.list(&[description.summary], summary, HEADING, summary_row))
 }
 
 fn describe(stream: &StreamDescription, output: Output) -> Result<()> {

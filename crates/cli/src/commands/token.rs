@@ -66,7 +66,7 @@ pub fn run(settings: &Settings) -> Result<()> {
                 "give the token a right with --read, --write, --admin or --monitor"
             );
             let token = cluster.create_token(principal).await?;
-            output.show(
+            output.confirm(
                 &json!({ "id": token.hash().id().to_string(), "token": token.reveal() }),
                 token.reveal(),
             )
@@ -81,7 +81,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         }
         Action::Revoke { id } => {
             cluster.revoke_token(*id).await?;
-            output.show(&json!({ "revoked": id.to_string() }), format!("revoked {id}"))
+            output.confirm(&json!({ "revoked": id.to_string() }), format!("revoked {id}"))
         }
     })
 }

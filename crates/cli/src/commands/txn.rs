@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Client, Error, TxnStatus, TxnSummary};
+use anabranch_client::{Client, TxnStatus, TxnSummary};
 use anabranch_model::TxnId;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::connection::ClientArgs;
+use crate::exit::after_change;
 use crate::output::{Output, time};
 use crate::units;
 
@@ -67,13 +68,13 @@ pub fn run(settings: &Settings) -> Result<()> {
         let id = match settings.action {
             Action::Begin(Timeout { timeout }) => return begin(&client, timeout, output).await,
             Action::List => return list(&client, output).await,
-            Action::Status { id } => id,
+            Action::Status { id } => return show_outcome(&client, TxnId(id), output).await,
             Action::Commit { id, wait_until_readable } => {
                 let status = TxnStatus::Committed(client.commit(TxnId(id)).await?);
                 if wait_until_readable {
-                    client.wait_until_readable(TxnId(id)).await.map_err(Error::in_doubt)?;
+                    after_change(client.wait_until_readable(TxnId(id)).await.map_err(Into::into))?;
                 }
-                return output.show(&status_json(TxnId(id), status), status_text(status));
+                return output.confirm(&status_json(TxnId(id), status), status_text(status));
             }
             Action::GiveUp { id } => {
                 client.give_up_pieces(TxnId(id)).await?;
@@ -85,18 +86,20 @@ pub fn run(settings: &Settings) -> Result<()> {
                 client.renew(TxnId(id), timeout).await.map(|()| id)?
             }
         };
-        let has_changed_it = !matches!(settings.action, Action::Status { .. });
-        let status = client.outcome(TxnId(id)).await;
-        let status = status.map_err(|error| if has_changed_it { error.in_doubt() } else { error })?;
-        output.show(&status_json(TxnId(id), status), status_text(status))
+        after_change(show_outcome(&client, TxnId(id), output).await)
     })
+}
+
+async fn show_outcome(client: &Client, txn: TxnId, output: Output) -> Result<()> {
+    let status = client.outcome(txn).await?;
+    output.show(&status_json(txn, status), status_text(status))
 }
 
 async fn begin(client: &Client, timeout: Duration, output: Output) -> Result<()> {
     let mut transaction = client.begin(timeout).await?;
     // This process will write nothing, so a commit must not wait for it.
-    transaction.hand_in().await?;
-    output.show(&status_json(transaction.id(), TxnStatus::Open), transaction.id())
+    after_change(transaction.hand_in().await.map_err(Into::into))?;
+    output.confirm(&status_json(transaction.id(), TxnStatus::Open), transaction.id())
 }
 
 async fn list(client: &Client, output: Output) -> Result<()> {

@@ -87,7 +87,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         if skipped > 0 && !settings.resume {
             bail!(PartlyDone(format!("{text}; another writer is using the same name and numbers")));
         }
-        output.show(&json!({ "stored": stored, "skipped": skipped, "commit": commit }), text)
+        output.confirm(&json!({ "stored": stored, "skipped": skipped, "commit": commit }), text)
     })
 }
 

@@ -1,0 +1,38 @@
+//! Scripts act on exit codes, so a code must be true even when nothing can be printed.
+
+use std::fs::File;
+use std::process::Stdio;
+
+use crate::shell::Shell;
+
+/// Runs a command whose stdout and stderr are both on a full disk.
+fn code_without_output(shell: &Shell, words: &str) -> Option<i32> {
+    let full = || File::options().write(true).open("/dev/full").unwrap();
+    shell.command(words).stdin(Stdio::null()).stdout(full()).stderr(full()).status().unwrap().code()
+}
+
+#[test]
+fn every_command_that_changes_something_says_so_though_it_cannot_print() {
+    let shell = Shell::with_streams(&[]);
+    let changes = [
+        "stream create s",
+        "stream configure s --retain-for 1d",
+        "stream scale s 2",
+        "write s",
+        "txn begin",
+        "txn renew 1",
+        "txn abort 1",
+        "txn begin",
+        "txn commit 2",
+        "node drain host host-2",
+        "node undrain host host-2",
+        "node rotate-key",
+        "stream delete s",
+    ];
+    for words in changes {
+        assert_eq!(code_without_output(&shell, words), Some(4), "{words}");
+    }
+    for words in ["stream delete s", "txn commit 1", "stream list"] {
+        assert_eq!(code_without_output(&shell, words), Some(1), "{words}");
+    }
+}
