@@ -109,11 +109,16 @@ impl Client {
     /// Anyone may have asked for this commit before. So unless the store says that the transaction was aborted, or was
     /// never begun, an error has an unknown outcome.
     pub async fn commit(&self, txn: TxnId) -> Result<CommitNumber> {
-        self.hosts.ask(&Commit { txn, receipt: None, voucher: Default::default() }).await.map_err(|error| {
-            match error {
-                Error::NotFound(_) => error,
-                error => error.in_doubt(),
-            }
+        self.commit_expecting(txn, None).await
+    }
+
+    /// As [`Client::commit`], but aborts the transaction unless it has just so many participants, counting the one that
+    /// began it. A participant that failed before it could join is otherwise not missed.
+    pub async fn commit_expecting(&self, txn: TxnId, participants: Option<u32>) -> Result<CommitNumber> {
+        let request = Commit { txn, receipt: None, voucher: Default::default(), participants };
+        self.hosts.ask(&request).await.map_err(|error| match error {
+            Error::NotFound(_) => error,
+            error => error.in_doubt(),
         })
     }
 

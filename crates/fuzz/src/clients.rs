@@ -228,7 +228,9 @@ impl<'a> Scene<'a> {
             5 => caller.call(JoinTxn { attempt, txn, member }).await?,
             6 => return caller.call(AwaitMerges { txn }).await.map(drop),
             _ => {
-                caller.call(Commit { txn, receipt: Some(receipt.clone()), voucher }).await;
+                caller
+                    .call(Commit { txn, receipt: Some(receipt.clone()), voucher, participants: None })
+                    .await;
                 caller.call(Begin { attempt, timeout, member, round }).await?
             }
         };

@@ -117,6 +117,8 @@ pub enum AbortReason {
     ClientFreed,
     #[error("an administrator replaced the key that its writes were vouched for with")]
     KeyRotated,
+    #[error("its commit expected another number of participants than had joined")]
+    WrongParticipants,
 }
 
 impl Error {

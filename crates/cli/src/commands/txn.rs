@@ -18,7 +18,7 @@ use crate::units;
   txn=$(anabranch txn begin)
   echo -5 | anabranch write debits --txn $txn
   echo +5 | anabranch write credits --txn $txn
-  anabranch txn commit $txn")]
+  anabranch txn commit $txn --writes 2")]
 pub struct Settings {
     #[command(subcommand)]
     action: Action,
@@ -38,6 +38,9 @@ enum Action {
     /// Commits a transaction once its writers have finished, so that any later `read` or `cut` has all of it. It is safe to repeat
     Commit {
         id: u64,
+        /// Abort instead, unless exactly this many `write --txn` commands have succeeded. Without it, one that never reached the cluster is not missed
+        #[arg(long, value_name = "COUNT")]
+        writes: Option<u16>,
         /// Then wait, for as long as it takes, until readers that follow the streams can get all of it
         #[arg(long)]
         wait_until_readable: bool,
@@ -69,8 +72,10 @@ pub fn run(settings: &Settings) -> Result<()> {
             Action::Begin(Timeout { timeout }) => return begin(&client, timeout, output).await,
             Action::List => return list(&client, output).await,
             Action::Status { id } => return show_outcome(&client, TxnId(id), output).await,
-            Action::Commit { id, wait_until_readable } => {
-                let status = TxnStatus::Committed(client.commit(TxnId(id)).await?);
+            Action::Commit { id, writes, wait_until_readable } => {
+                // `txn begin` is a participant too.
+                let participants = writes.map(|writes| u32::from(writes) + 1);
+                let status = TxnStatus::Committed(client.commit_expecting(TxnId(id), participants).await?);
                 if wait_until_readable {
                     after_change(client.wait_until_readable(TxnId(id)).await.map_err(Into::into))?;
                 }

@@ -1,11 +1,12 @@
 //! `anabranch write`.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anabranch_client::{Client, NamedWriter, Stream, Transaction, Writer};
-use anabranch_model::{CommitNumber, Event, Sequence, StreamName, TxnId};
+use anabranch_model::{CommitNumber, Error, ErrorKind, Event, Sequence, StreamName, TxnId};
 use anabranch_platform::Env;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::BytesMut;
 use clap::Args;
 use serde_json::json;
@@ -14,6 +15,7 @@ use tokio::io::{BufReader, stdin};
 use crate::connection::ClientArgs;
 use crate::event_format::FormatArgs;
 use crate::exit::PartlyDone;
+use crate::output::Output;
 use crate::units;
 
 const INPUT_BUFFER_BYTES: usize = 256 << 10;
@@ -59,7 +61,7 @@ pub struct Settings {
     #[arg(long, value_parser = units::duration, default_value = "10m", value_name = "DURATION")]
     timeout: Duration,
 
-    /// Write into a transaction from `anabranch txn begin`. If this fails with a code other than 4, it cannot commit
+    /// Write into a transaction from `anabranch txn begin`. If this fails with 1, it cannot commit. After any other failure, abort it. `anabranch txn commit --writes` does that for you
     #[arg(long, group = "way", value_name = "ID")]
     txn: Option<u64>,
 
@@ -68,27 +70,60 @@ pub struct Settings {
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
-    settings.client.run(async |env, client, output| {
-        let stream = client.stream(settings.stream.as_str()).await?;
-        let mut sink = Sink::open(&client, stream, settings).await?;
-        let mut events = 0;
-        if let Err(error) = copy(env, settings, &mut sink, &mut events).await {
-            let stopped = format!("stopped at event {} ({})", events + 1, sink.give_up().await);
-            return Err(match events > 0 && !matches!(sink, Sink::Transaction { .. }) {
-                true => error.context(PartlyDone(stopped)),
-                false => error.context(stopped),
-            });
+    let Some(txn) = settings.txn.map(TxnId) else {
+        return settings
+            .client
+            .run(async |env, client, output| write(env, &client, settings, None, output).await);
+    };
+    let cannot_commit = Cell::new(false);
+    let outcome = settings.client.run(async |env, client, output| {
+        // Joining comes first, since the transaction cannot commit without a participant that it knows of.
+        let written = match client.join_transaction(txn).await {
+            Ok(part) => write(env, &client, settings, Some(part), output).await,
+            Err(error) => Err(error.into()),
+        };
+        // A part that is handed in, or may be, is whole. What else fails must not be left out of a commit.
+        if written.as_ref().is_err_and(|error| !error.is::<PartlyDone>()) {
+            cannot_commit.set(matches!(client.abort(txn).await, Ok(()) | Err(Error::NotFound(_))));
         }
-        let commit = sink.finish().await?;
-        let (stored, skipped) = (events - sink.skipped(), sink.skipped());
-        let mut text = format!("wrote {stored} event{}", if stored == 1 { "" } else { "s" });
-        text.extend(commit.map(|commit| format!(", as commit {commit}")));
-        text.extend(settings.writer.as_ref().map(|_| format!(", and skipped {skipped} as stored already")));
-        if skipped > 0 && !settings.resume {
-            bail!(PartlyDone(format!("{text}; another writer is using the same name and numbers")));
+        written
+    });
+    outcome.map_err(|error| match cannot_commit.get() {
+        // This drops the error's own kind, since running the command again cannot help.
+        true => anyhow!("transaction {txn} cannot commit: {error:#}"),
+        false if error.is::<PartlyDone>() => error,
+        false => {
+            error.context(PartlyDone(format!("transaction {txn} may commit without this write, so abort it")))
         }
-        output.confirm(&json!({ "stored": stored, "skipped": skipped, "commit": commit }), text)
     })
+}
+
+async fn write(
+    env: &Env,
+    client: &Client,
+    settings: &Settings,
+    part: Option<Transaction>,
+    output: Output,
+) -> Result<()> {
+    let stream = client.stream(settings.stream.as_str()).await?;
+    let mut sink = Sink::open(client, stream, part, settings).await?;
+    let mut events = 0;
+    if let Err(error) = copy(env, settings, &mut sink, &mut events).await {
+        let stopped = format!("stopped at event {} ({})", events + 1, sink.give_up().await);
+        return Err(match events > 0 && !matches!(sink, Sink::Transaction { .. }) {
+            true => error.context(PartlyDone(stopped)),
+            false => error.context(stopped),
+        });
+    }
+    let commit = sink.finish().await?;
+    let (stored, skipped) = (events - sink.skipped(), sink.skipped());
+    let mut text = format!("wrote {stored} event{}", if stored == 1 { "" } else { "s" });
+    text.extend(commit.map(|commit| format!(", as commit {commit}")));
+    text.extend(settings.writer.as_ref().map(|_| format!(", and skipped {skipped} as stored already")));
+    if skipped > 0 && !settings.resume {
+        bail!(PartlyDone(format!("{text}; another writer is using the same name and numbers")));
+    }
+    output.confirm(&json!({ "stored": stored, "skipped": skipped, "commit": commit }), text)
 }
 
 /// A name that is used again by mistake would have new events skipped, and so lost.
@@ -131,10 +166,15 @@ enum Sink {
 }
 
 impl Sink {
-    async fn open(client: &Client, stream: Stream, settings: &Settings) -> Result<Self> {
-        let transaction = match (&settings.writer, settings.txn) {
+    async fn open(
+        client: &Client,
+        stream: Stream,
+        part: Option<Transaction>,
+        settings: &Settings,
+    ) -> Result<Self> {
+        let transaction = match (&settings.writer, part) {
             (Some(name), _) => return Ok(Self::Named(stream.named_writer(name).await?)),
-            (_, Some(txn)) => client.join_transaction(TxnId(txn)).await?,
+            (_, Some(part)) => part,
             _ if settings.atomic => client.begin(settings.timeout).await?,
             _ => return Ok(Self::Plain(stream.writer())),
         };
@@ -153,7 +193,14 @@ impl Sink {
         match self {
             Self::Plain(writer) => writer.flush().await?,
             Self::Named(writer) => writer.flush().await?,
-            Self::Transaction { transaction, ours: false, .. } => transaction.hand_in().await?,
+            Self::Transaction { transaction, ours: false, .. } => match transaction.hand_in().await {
+                Err(error) if error.kind() == ErrorKind::Unknown => {
+                    let advice =
+                        format!("this may be part of transaction {}, so abort that", transaction.id());
+                    return Err(error).context(PartlyDone(advice));
+                }
+                handed_in => handed_in?,
+            },
             Self::Transaction { transaction, ours: true, .. } => {
                 let txn = transaction.id();
                 return transaction

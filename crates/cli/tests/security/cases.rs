@@ -183,10 +183,19 @@ impl Scene {
             (Request::of(HandIn { txn, receipt: detours.clone(), voucher }), &[Writer, Root]),
             (Request::of(Abort { txn }), OF_TXN),
             (Request::of(AwaitMerges { txn }), OF_TXN),
-            (Request::of(Commit { txn, receipt: Some(detours), voucher }), &[Writer, Root]),
-            (Request::of(Commit { txn, receipt: None, voucher }), OF_TXN),
-            (Request::of(Commit { txn, receipt: Some(writes), voucher }), &[Writer, Root]),
-            (Request::of(Commit { txn, receipt: Some(advances), voucher }), &[Reader, Root]),
+            (
+                Request::of(Commit { txn, receipt: Some(detours), voucher, participants: None }),
+                &[Writer, Root],
+            ),
+            (Request::of(Commit { txn, receipt: None, voucher, participants: None }), OF_TXN),
+            (
+                Request::of(Commit { txn, receipt: Some(writes), voucher, participants: None }),
+                &[Writer, Root],
+            ),
+            (
+                Request::of(Commit { txn, receipt: Some(advances), voucher, participants: None }),
+                &[Reader, Root],
+            ),
             (Request::of(ListTxns), Holder::ALL),
         ]
     }

@@ -159,7 +159,7 @@ impl Transaction {
     /// only error that is not of the unknown kind is [`Error::Aborted`].
     pub async fn commit(&mut self) -> Result<CommitNumber> {
         let (receipt, voucher) = self.receipt().await?;
-        let request = Commit { txn: self.id(), receipt: Some(receipt), voucher };
+        let request = Commit { txn: self.id(), receipt: Some(receipt), voucher, participants: None };
         self.handed_in.track(self.hosts.insist_promptly(&request, self.probe())).await
     }
 

@@ -38,10 +38,11 @@ impl Leader {
     }
 
     pub(super) fn commit(&mut self, Inbound { request, responder, .. }: Inbound<Commit>) {
-        let Commit { txn, receipt, voucher } = request;
+        let Commit { txn, receipt, voucher, participants } = request;
         if let Some(Err(error)) = receipt.map(|receipt| self.take_receipt(txn, receipt, voucher)) {
             return self.journal.answer(responder, Err(error));
         }
+        self.propose_any(self.state().transactions.admit_count(txn, participants));
         self.propose_any(self.state().transactions.admit_close(txn));
         match self.state().transactions.outcome(txn) {
             Some(outcome) => self.journal.answer(responder, outcome),

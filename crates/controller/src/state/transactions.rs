@@ -156,6 +156,12 @@ impl Transactions {
         list
     }
 
+    /// A participant that never reached the store is missed only by a commit that says how many it expects.
+    pub fn admit_count(&self, txn: TxnId, participants: Option<u32>) -> Option<Record> {
+        (self.open.get(&txn)?.attempts.len() != participants? as usize)
+            .then_some(Record::Abort(txn, AbortReason::WrongParticipants))
+    }
+
     pub fn admit_close(&self, txn: TxnId) -> Option<Record> {
         self.open.get(&txn).filter(|open| !open.closed).map(|_| Record::Close(txn))
     }

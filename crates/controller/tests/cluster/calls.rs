@@ -50,7 +50,7 @@ fn rotated_key_voids_undecided_receipts_once_and_outlives_the_leader() {
         let stream = client.create_stream("payments", 3, Default::default()).await.unwrap();
         let prepare = async || one_event(cluster, &stream, ONE_EVENT_BYTES).await;
         let (decided, handed_in, unsent) = (prepare().await, prepare().await, prepare().await);
-        let (old, Commit { txn, receipt, voucher }) = (cluster.leader().await, handed_in.clone());
+        let (old, Commit { txn, receipt, voucher, .. }) = (cluster.leader().await, handed_in.clone());
         let leader = cluster.peer(&old);
         leader.call(&HandIn { txn, receipt: receipt.unwrap(), voucher }).await.unwrap();
         let first = leader.call(&decided).await.unwrap();

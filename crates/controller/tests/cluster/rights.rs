@@ -35,7 +35,14 @@ fn a_receipt_for_a_member_that_is_yet_to_join_moves_no_position() {
         let poll = Poll { member, seen: None };
         cluster.until(async || victim.call(&poll).await.unwrap().position == from).await;
         assert_eq!(
-            mallory.call(&Commit { txn: planted.txn, receipt: None, voucher: Default::default() }).await,
+            mallory
+                .call(&Commit {
+                    txn: planted.txn,
+                    receipt: None,
+                    voucher: Default::default(),
+                    participants: None
+                })
+                .await,
             Err(Error::Aborted { txn: planted.txn, reason: AbortReason::MemberReplaced })
         );
         assert_eq!(victim.call(&poll).await.unwrap().position, from);

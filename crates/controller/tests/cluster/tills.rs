@@ -98,5 +98,5 @@ pub async fn one_event(cluster @ Cluster { client, .. }: &Cluster, stream: &Stre
     let Outcome::Shadow { voucher, .. } = written.outcomes[0] else { panic!("{written:?}") };
     let shadows = vec![(segment, Offset(length))];
     let receipt = Receipt { participant, shadows, detours: Vec::new(), advances: Vec::new() };
-    Commit { txn, receipt: Some(receipt), voucher }
+    Commit { txn, receipt: Some(receipt), voucher, participants: None }
 }

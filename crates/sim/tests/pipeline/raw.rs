@@ -125,7 +125,7 @@ impl<'a> RawTransaction<'a> {
 
 pub async fn commit_with(rig: &Rig, txn: TxnId, receipt: Receipt, voucher: Voucher) -> Result<CommitNumber> {
     rig.history.ask_to_commit(txn);
-    let answer = call(rig, &Commit { txn, receipt: Some(receipt), voucher }).await;
+    let answer = call(rig, &Commit { txn, receipt: Some(receipt), voucher, participants: None }).await;
     rig.history.end(txn, &answer);
     answer
 }

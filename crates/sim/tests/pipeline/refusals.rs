@@ -119,7 +119,7 @@ fn a_receipt_for_a_successor_that_is_only_planned_is_never_taken_on_trust() {
                 host.call(&HandIn { txn, receipt, voucher }).await
             };
             join(rig.stream.scale(ScalePlan::To(2)), hand_in).await.0.unwrap();
-            let answer = host.call(&Commit { txn, receipt: None, voucher }).await;
+            let answer = host.call(&Commit { txn, receipt: None, voucher, participants: None }).await;
             assert_eq!(answer, aborted(txn, AbortReason::FalseReceipt));
             assert_eq!(rig.audit().await, 0);
         });
@@ -174,7 +174,7 @@ fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
             let txn = rig.client.begin(AGES).await.unwrap().id();
             let advances = vec![Advance { member: member.clone(), from: from.clone(), to: to.clone() }];
             let receipt = Some(Receipt { advances, ..receipt_for(Vec::new()) });
-            (txn, host.call(&Commit { txn, receipt, voucher: Voucher::default() }).await)
+            (txn, host.call(&Commit { txn, receipt, voucher: Voucher::default(), participants: None }).await)
         };
         let (txn, skipping) = advance(&middle, &end).await;
         assert_eq!(skipping, aborted(txn, AbortReason::PositionConflict));

@@ -101,6 +101,8 @@ pub struct Commit {
     pub receipt: Option<Receipt>,
     /// As in [`HandIn`].
     pub voucher: Voucher,
+    /// If it is undecided and any other number have joined, counting the one that began it, it is aborted.
+    pub participants: Option<u32>,
 }
 
 /// Answered as [`Commit`] is, but only once all of the transaction has been merged. It changes nothing.
