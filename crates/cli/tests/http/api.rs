@@ -295,3 +295,12 @@ fn requests_that_come_after_their_writer_was_forgotten_change_nothing() {
     api.open_writer("import");
     paused.fails(&append, "monday-2", 410, "refused");
 }
+
+#[test]
+fn a_writers_name_that_is_not_utf8_is_refused_and_not_taken_for_another() {
+    let site = site();
+    let api = Api::at(&site, 0);
+    api.succeeds("POST", r#"{"name": "s"}"#);
+    api.succeeds("POST /s/writer?writer=till-%C3%A9", "");
+    api.fails("POST /s/writer?writer=till-%E9", "", 400, "refused");
+}

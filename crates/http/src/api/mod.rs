@@ -19,6 +19,7 @@ use axum::http::header;
 use axum::http::request::Parts;
 use axum::routing::{get, post, put};
 use axum::{Router, middleware};
+use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
 use crate::failure::{Answer, Failure};
@@ -65,6 +66,10 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
+        // The parser would replace such bytes, and so make one key or name of two.
+        if percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8().is_err() {
+            return Err(invalid("the query is not UTF-8; give a key of other bytes as `key_base64`").into());
+        }
         Ok(Self(Query::try_from_uri(&parts.uri).map_err(|error| invalid(error.body_text()))?.0))
     }
 }
