@@ -13,11 +13,13 @@ pub struct Failure {
     status: StatusCode,
     kind: ErrorKind,
     message: String,
+    /// The outcome is unknown, and no repeat will make it known.
+    is_final: bool,
 }
 
 impl Failure {
     pub fn refusal(status: StatusCode, message: impl ToString) -> Self {
-        Self { status, kind: ErrorKind::Refused, message: message.to_string() }
+        Self { status, kind: ErrorKind::Refused, message: message.to_string(), is_final: false }
     }
 
     /// For a request that only reads, which can have changed nothing.
@@ -35,7 +37,11 @@ impl Failure {
             ErrorKind::Refused => "refused",
             ErrorKind::Unknown => "unknown",
         };
-        json!({ "error": self.message, "kind": kind })
+        let mut json = json!({ "error": self.message, "kind": kind });
+        if self.is_final {
+            json["final"] = true.into();
+        }
+        json
     }
 }
 
@@ -53,7 +59,8 @@ impl From<Error> for Failure {
             (Error::TooLarge { .. }, _) => StatusCode::PAYLOAD_TOO_LARGE,
             (_, ErrorKind::Refused) => StatusCode::INTERNAL_SERVER_ERROR,
         };
-        Self { status, kind: error.kind(), message: error.to_string() }
+        let is_final = error.kind() == ErrorKind::Unknown && error.is_refusal();
+        Self { status, kind: error.kind(), message: error.to_string(), is_final }
     }
 }
 

@@ -24,7 +24,8 @@ fn a_request_with_an_id_undoes_nothing_however_late_another_host_handles_it() {
         api.succeeds(request, body);
     }
     paused.fails(&abandoned[0].0, CREATE, 409, "refused");
-    paused.fails(&answered[0].0, CREATE, 504, "unknown");
+    assert_eq!(paused.succeeds(&answered[0].0, CREATE)["name"], "s");
+    api.fails("GET /s", "", 404, "refused");
 
     api.succeeds("POST", CREATE);
     for (abandoned, answered) in abandoned.iter().zip(&answered).skip(1) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_client::ScalePlan;
-use anabranch_model::{Autoscale, Result, Retention, StreamName, StreamSettings, Token};
+use anabranch_model::{Autoscale, Error, Result, Retention, StreamName, StreamSettings, Token};
 use anabranch_wire::calls::control::{self, ConfigureStream, CreateStream, DeleteStream};
 use axum::Json;
 use axum::http::StatusCode;
@@ -62,8 +62,13 @@ pub async fn create(caller: Caller, id: GivenId, body: Received) -> Answer<(Stat
     let segments = segments.or(settings.autoscale.map(|it| it.min_segments)).unwrap_or(DEFAULT_SEGMENTS);
     let settings = settings.get()?;
     let request = |request_id| CreateStream { request_id, name: name.clone(), segments, settings };
-    caller.client.change(id, request).await?;
-    Ok((StatusCode::CREATED, Json(json!({ "name": name, "segments": segments }))))
+    match caller.client.change(id, request).await {
+        // Every try of a creation that took effect gets the same answer, whatever has become of the stream.
+        Ok(_) | Err(Error::Undone(_)) => {
+            Ok((StatusCode::CREATED, Json(json!({ "name": name, "segments": segments }))))
+        }
+        Err(error) => Err(error.into()),
+    }
 }
 
 pub async fn describe(target: Target) -> Answer {
