@@ -216,7 +216,7 @@ impl Scene {
             (Request::of(Poll { member: member(), seen: None }), OF_GROUP),
             (Request::of(Release { member: member(), version: 0, ranges: Vec::new() }), OF_GROUP),
             (Request::of(LeaveGroup { member: member() }), OF_GROUP),
-            (join(member().group), OF_GROUP),
+            (join(member().group), &[Reader]),
             (Request::of(DeleteGroup { request_id: self.request_id, group: member().group }), OF_GROUP),
             (Request::of(ListGroups { only: None }), Holder::ALL),
         ]

@@ -106,7 +106,7 @@ impl Rules<'_> {
                 let (groups, group) = (&self.state.groups, &call.request.group);
                 match groups.stream_of(group).filter(|_| groups.owner(group) == Some(&None)) {
                     Some(stream_of_unowned) => self.stream(Right::Read, stream_of_unowned),
-                    None => self.group(group),
+                    None => self.group(group).and_then(|()| self.own_group(group)),
                 }
             }
             C::Poll(call) => self.group(&call.request.member.group),
@@ -154,6 +154,16 @@ impl Rules<'_> {
         let allowed = self.state.groups.owner(name).and_then(Option::as_ref) == Some(&self.principal.client)
             || self.stream(Right::Admin, stream).is_ok();
         self.principal.require_that(allowed, "may not use another client's group")
+    }
+
+    /// A group's owner chose where it starts, and can move its position. So not even an administrator may join another's.
+    fn own_group(&self, name: &GroupName) -> Result<()> {
+        match self.state.groups.owner(name).and_then(Option::as_ref) {
+            Some(owner) if *owner != self.principal.client => Err(Error::Denied(format!(
+                "group {name} belongs to client {owner}; choose another name, or delete that group"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     fn member(&self, member: Option<&Membership>) -> Result<()> {
