@@ -20,6 +20,8 @@ mod write;
 
 use anyhow::Result;
 use clap::Subcommand;
+use rustix::fs::Mode;
+use rustix::process::umask;
 
 use crate::connection::ClientArgs;
 
@@ -63,6 +65,10 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> Result<()> {
+        if self.is_node() {
+            // Events and keys lie unencrypted in a node's files. This covers those that libraries and child processes make too.
+            umask(Mode::RWXG | Mode::RWXO);
+        }
         match self {
             Self::Up(settings) => up::run(&settings),
             Self::Stream(settings) => stream::run(&settings),
@@ -82,5 +88,17 @@ impl Command {
             Self::LogServer(settings) => log_server::run(&settings),
             Self::FileStore(settings) => file_store::run(&settings),
         }
+    }
+
+    fn is_node(&self) -> bool {
+        matches!(
+            self,
+            Self::Up(_)
+                | Self::Registry(_)
+                | Self::Host(_)
+                | Self::Controller(_)
+                | Self::LogServer(_)
+                | Self::FileStore(_)
+        )
     }
 }
