@@ -104,6 +104,10 @@ impl NodeArgs {
             env.listen(address).await.with_context(|| format!("cannot serve HTTP on {address}"))?;
         self.require_safe(&listener.address())?;
         let guard = self.certs().map(|certs| Guard::new(env, certs, registry));
+        let routes = match guard {
+            Some(_) => routes,
+            None => anabranch_http::refuse_web_pages(routes, (!self.insecure).then(|| address.host().into())),
+        };
         tracing::info!(address = %listener.address(), "serving HTTP");
         env.spawn(anabranch_http::serve(env.clone(), listener, guard, routes)).detach();
         Ok(())

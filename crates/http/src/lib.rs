@@ -10,9 +10,11 @@ mod failure;
 mod guard;
 pub mod json;
 pub mod monitor;
+mod origin;
 pub mod page;
 mod server;
 
 pub use axum::Router;
 pub use guard::Guard;
+pub use origin::refuse_web_pages;
 pub use server::serve;
