@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped};
-use anabranch_model::{Error, LogId, OwnerEpoch, Result};
+use anabranch_model::{Address, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
@@ -24,6 +24,7 @@ use tokio::sync::{mpsc, watch};
 use crate::Settings;
 use crate::duty::{Duty, Post};
 use crate::leader::{Surroundings, lead, survey_log_servers};
+use crate::standbys::Standbys;
 use crate::witnesses;
 
 /// In patiences: how long a deposed leader waits for a successor that it cannot reach, at first and at most.
@@ -86,7 +87,7 @@ pub async fn run(
     let logs = LogClient::new(env, &registry, cluster, node.clone(), settings.log.clone());
     let peers =
         Arc::new(Peers::new(env, PeerSettings { cluster: Some(cluster), patience: settings.patience }));
-    let (name, standbys) = (node.name.clone(), watch::Sender::new(()));
+    let (name, standbys) = (node.name.clone(), Standbys::default());
     let around = Surroundings {
         env: env.clone(),
         name,
@@ -102,7 +103,7 @@ pub async fn run(
     };
     let term = watch::Sender::new(None::<Term>);
     let (for_clients, for_standbys, tasks) = (term.subscribe(), term.subscribe(), env.clone());
-    let for_probes = env.clone();
+    let (for_probes, logs) = (env.clone(), around.logs.clone());
     let server = Server::new(env, Some(cluster))
         .serve(move |call| match call {
             HealthCall::Probe(probe) => answer_probe(&for_probes, probe),
@@ -112,8 +113,15 @@ pub async fn run(
             Some(term) => term.calls.send(call).unwrap_or_else(|unsent| unsent.0.fail(&Error::NotLeader)),
             None => call.fail(&Error::NotLeader),
         })
-        .serve(move |StandbyCall::Follow(call)| {
-            tasks.spawn(tell_standing(call, for_standbys.clone(), standbys.subscribe())).detach()
+        .serve(move |call| match call {
+            StandbyCall::Follow(call) => {
+                let listed = standbys.list(call.request.standby.clone());
+                tasks.spawn(tell_standing(call, for_standbys.clone(), listed)).detach()
+            }
+            StandbyCall::CanTakeOver(Inbound { responder, .. }) => {
+                let logs = logs.clone();
+                tasks.spawn(async move { responder.reply(&logs.reaches(LogId::Controller).await) }).detach()
+            }
         });
     let slow_leaders = SlowLeaders { spared_until: env.now(), pause: Duration::ZERO };
     let mut candidate = Candidate { around, node, term, post: Post::new(env), duels: 0, slow_leaders };
@@ -128,7 +136,7 @@ pub async fn run(
 async fn tell_standing(
     Inbound { request, responder, .. }: Inbound<Follow>,
     mut term: watch::Receiver<Option<Term>>,
-    _counted: watch::Receiver<()>,
+    _listed: Arc<Address>,
 ) {
     while responder.ready().await {
         let standing =
@@ -268,8 +276,10 @@ impl Candidate {
         let Surroundings { env, peers, settings, .. } = &self.around;
         let mut chance = peers.get(&owner.address).timeout();
         loop {
-            let mut standings =
-                peers.get(&owner.address).subscribe(&Follow { epoch: owner.epoch }, FOLLOW_WINDOW_BYTES);
+            let mut standings = peers.get(&owner.address).subscribe(
+                &Follow { epoch: owner.epoch, standby: self.node.address.clone() },
+                FOLLOW_WINDOW_BYTES,
+            );
             // It may be only the link between the two controllers that has failed.
             let is_serving = env.spawn(witnesses::reach_leader(self.around.clone()));
             let Some(Some(Ok((first, _)))) = env.timeout(chance, standings.next()).await else {

@@ -14,6 +14,7 @@ mod fingerprint;
 mod leader;
 mod policy;
 mod settings;
+mod standbys;
 mod state;
 mod witnesses;
 

@@ -43,7 +43,7 @@ enum Command {
     RotateKey,
     /// Waits until every node that is not drained does its share, and every log has all its copies
     Wait {
-        /// Also wait until this many controllers lead or stand by
+        /// Also wait until this many controllers lead, or answer that they could take over
         #[arg(long, default_value = "1", value_name = "COUNT")]
         controllers: u32,
     },

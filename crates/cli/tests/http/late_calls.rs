@@ -1,9 +1,10 @@
 //! A request that a paused host handles late is, to the store, the same request sent late.
 
+use anabranch_processes::Role;
 use serde_json::Value;
 
 use crate::openapi::Api;
-use crate::site;
+use crate::{site, site_with, wait_until};
 
 const CREATE: &str = r#"{"name": "s", "segments": 1}"#;
 
@@ -58,4 +59,13 @@ fn a_host_that_remembers_a_deleted_stream_writes_to_the_one_that_has_its_name() 
         admin.succeeds("DELETE /s", "");
     }
     api.fails("POST /s/events", "late", 404, "refused");
+}
+
+#[test]
+fn a_request_whose_id_has_expired_is_told_that_no_repeat_will_help() {
+    let site = site_with(|plan| plan.flag(Role::Controller, "--outcome-memory=1s"));
+    let api = Api::at(&site, 0);
+    let request = format!("POST ?request_id={}", api.request_id());
+    wait_until("the id to expire", || api.call(&request, CREATE).status == 504);
+    assert_eq!(api.call(&request, CREATE).json()["final"], true);
 }

@@ -48,6 +48,7 @@ use tokio::sync::{Mutex, mpsc, watch};
 use self::journal::Journal;
 use self::sorties::Sortie;
 use crate::Settings;
+use crate::standbys::Standbys;
 use crate::state::{Change, Clock, PlacementChange, Record, State, Uptime};
 
 pub use monitor::{follow_links, host_records};
@@ -68,8 +69,7 @@ pub struct Surroundings {
     pub peers: Arc<Peers>,
     pub logs: LogClient,
     pub settings: Settings,
-    /// Each controller that follows this one has a receiver.
-    pub standbys: watch::Sender<()>,
+    pub standbys: Standbys,
     /// Held while a node is drained or removed.
     pub node_changes: Arc<Mutex<()>>,
     /// Of the leader's next snapshot, as the registry last had it.

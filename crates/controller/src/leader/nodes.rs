@@ -15,8 +15,9 @@ use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
 use anabranch_wire::calls::control::{
-    ChangeNode, GetDrain, GetPending, NodeChange, NodeRole, Pending, RequestId, RotateKey,
+    ChangeNode, GetDrain, GetPending, LogServerStatus, NodeChange, NodeRole, Pending, RequestId, RotateKey,
 };
+use anabranch_wire::calls::health::Component;
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::VoucherKey;
 use futures::{FutureExt, StreamExt};
@@ -128,14 +129,27 @@ impl Leader {
         pending.extend(
             self.overdue_merges().map(|(container, _)| format!("container {container} to merge commits")),
         );
-        let controllers = 1 + around.standbys.receiver_count();
-        if controllers < request.controllers as usize {
-            pending.push(format!("{} controllers, of which {controllers} are here", request.controllers));
-        }
+        let (sick, wanted) = (placement.sick.clone(), request.controllers as usize);
+        let hosts = placement.hosts.keys().filter(|host| !placement.draining.contains(*host));
+        pending.extend(
+            hosts.filter_map(|host| {
+                Some(format!("host {host}, which is sick: {}", placement.verdict_on(host)?))
+            }),
+        );
         let survey = async move {
+            let controllers =
+                if wanted > 1 { 1 + around.standbys.count_ready(&around.peers).await } else { 1 };
+            if controllers < wanted {
+                pending.push(format!("{wanted} controllers, of which {controllers} are here"));
+            }
             let servers: Vec<_> = survey_log_servers(&around).await?.collect().await;
-            let silent = servers.iter().filter(|server| server.room.is_none() && !server.draining);
-            pending.extend(silent.map(|server| format!("log server {} to answer", server.name)));
+            for LogServerStatus { name, room, .. } in servers.into_iter().filter(|server| !server.draining) {
+                let verdict = sick.get(&Component::LogServer(name.clone()));
+                pending.extend(match room {
+                    None => Some(format!("log server {name} to answer")),
+                    Some(_) => verdict.map(|verdict| format!("log server {name}, which is sick: {verdict}")),
+                });
+            }
             pending.extend(around.logs.census(None).await?);
             Ok(pending)
         };

@@ -1,11 +1,12 @@
-//! What a standby controller asks of the one that leads.
+//! What a standby controller asks of the one that leads, and the reverse.
 
-use anabranch_model::OwnerEpoch;
+use anabranch_model::{Address, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
 crate::service! {
     StandbyCall = 7 {
         1: Follow -> Standing,
+        2: CanTakeOver -> bool,
     }
 }
 
@@ -14,7 +15,12 @@ crate::service! {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Follow {
     pub epoch: OwnerEpoch,
+    pub standby: Address,
 }
+
+/// Whether this controller reaches all that it would need in order to lead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CanTakeOver;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {

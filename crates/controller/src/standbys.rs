@@ -1,0 +1,32 @@
+//! The controllers that follow this one, and how many of them could replace it.
+//!
+//! A frozen standby keeps its call open, and one that has reconnected may have two. So each is asked afresh.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, Weak};
+
+use anabranch_model::Address;
+use anabranch_wire::calls::standby::CanTakeOver;
+use anabranch_wire::rpc::Peers;
+use futures::future::join_all;
+
+#[derive(Clone, Default)]
+pub struct Standbys(Arc<Mutex<Vec<Weak<Address>>>>);
+
+impl Standbys {
+    /// The standby is listed until the result is dropped.
+    pub fn list(&self, address: Address) -> Arc<Address> {
+        let (listed, mut all) = (Arc::new(address), self.0.lock().expect("a panic stops the process"));
+        all.retain(|it| it.strong_count() > 0);
+        all.push(Arc::downgrade(&listed));
+        listed
+    }
+
+    pub async fn count_ready(&self, peers: &Peers) -> usize {
+        let addresses: BTreeSet<_> =
+            self.0.lock().expect("a panic stops the process").iter().filter_map(Weak::upgrade).collect();
+        let answers =
+            join_all(addresses.into_iter().map(|address| peers.get(&address).call(&CanTakeOver))).await;
+        answers.into_iter().filter(|answer| *answer == Ok(true)).count()
+    }
+}
