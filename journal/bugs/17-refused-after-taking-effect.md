@@ -1,0 +1,33 @@
+# Bug 17: the command said "refused" after it had taken effect
+
+## How it showed
+
+With stdout on a full disk, `write`, `txn commit` and `stream delete` did their work and exited with 1. A script that believed that would write its events again.
+
+## Cause
+
+A failure to print has no kind, and an error without a kind gave 1. Three siblings had the same fault:
+
+- `client quota` gave the kind of the query with which it shows the result.
+- A failure to write to stderr, by a message or by the log, panicked.
+- `txn begin` gave the kind of its second call.
+
+## Fix
+
+All that a command does after its change goes through `exit::after_change`, which gives 4. Writing to stderr can no longer panic.
+
+## Tests
+
+`a_command_that_has_taken_effect_and_cannot_print_is_not_said_to_be_refused` in `cargo test -p anabranch-cli --test operators`, and `every_command_that_changes_something_says_so_though_it_cannot_print` in `--test commands`.
+
+## Cost
+
+None.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.

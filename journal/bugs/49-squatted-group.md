@@ -1,0 +1,29 @@
+# Bug 49: a stage was silently put in another client's group
+
+## How it showed
+
+A client that could only read made the group `scoring` at a stream's tail. The real stage, which administered the stream, asked for `scoring` from the head. It was let in, and never saw the earlier events.
+
+## Cause
+
+A stream's administrators could join any group on it, and a group that exists ignores the joiner's `start`.
+
+## Fix
+
+Only a group's own client may join it. An administrator is refused with the owner's name, and may still list and delete the group.
+
+## Tests
+
+`a_stage_is_not_silently_put_in_a_group_that_a_mere_reader_made` in `cargo test -p anabranch-cli --test hostile`. The table of rights in `--test security` now requires that both kinds of administrator are refused the join.
+
+## Cost
+
+Two clients can no longer share a group. Give the workers tokens of one client, or pass the group on with `client free`.
+
+## What failed on the way
+
+Nothing. Names are still shared among clients, so a squatter can keep a name from another client, which is told so.
+
+## Attempt to break it
+
+Not yet made.
