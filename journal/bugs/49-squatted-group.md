@@ -10,19 +10,20 @@ A stream's administrators could join any group on it, and a group that exists ig
 
 ## Fix
 
-Only a group's own client may join it. An administrator is refused with the owner's name, and may still list and delete the group.
+An administrator may join another client's group only if that client administered the stream too when it got the group. Otherwise it is refused with the owner's name, and may still list and delete the group.
 
 ## Tests
 
-`a_stage_is_not_silently_put_in_a_group_that_a_mere_reader_made` in `cargo test -p anabranch-cli --test hostile`. The table of rights in `--test security` now requires that both kinds of administrator are refused the join.
+`a_stage_is_not_silently_put_in_a_group_that_a_mere_reader_made` in `cargo test -p anabranch-cli --test hostile`. The table of rights in `--test security` now requires that both kinds of administrator are refused the join of a reader's group.
 
 ## Cost
 
-Two clients can no longer share a group. Give the workers tokens of one client, or pass the group on with `client free`.
+The controller's log has one more flag for each group. An administrator's workers can no longer help with a reader's group, until `client free` passes that on.
 
 ## What failed on the way
 
-Nothing. Names are still shared among clients, so a squatter can keep a name from another client, which is told so.
+The first fix let no one join another client's group. The `redelivery` scenario then failed in 8 seeds of 32, since its administrators share groups, as the documents allow.
+Names are still shared among clients, so a squatter can keep a name from another client, which is told so.
 
 ## Attempt to break it
 

@@ -112,7 +112,7 @@ fn declare_lost(args: &ClientArgs, server: &NodeName, registry: &RegistryArgs) -
         let logs = Vec::from_iter(logs.iter().map(ToString::to_string));
         let named = if logs.is_empty() { "none".into() } else { joined(&logs, ", ") };
         let text = format!("{server} is declared lost, and may start on an empty folder. Logs that go on without it: {named}.");
-        output.show(&json!({ "state": "lost", "logs": logs }), text)
+        output.confirm(&json!({ "state": "lost", "logs": logs }), text)
     })
 }
 

@@ -106,7 +106,7 @@ impl Rules<'_> {
                 let (groups, group) = (&self.state.groups, &call.request.group);
                 match groups.stream_of(group).filter(|_| groups.owner(group) == Some(&None)) {
                     Some(stream_of_unowned) => self.stream(Right::Read, stream_of_unowned),
-                    None => self.group(group).and_then(|()| self.own_group(group)),
+                    None => self.group(group).and_then(|()| self.trusted_group(group)),
                 }
             }
             C::Poll(call) => self.group(&call.request.member.group),
@@ -156,12 +156,15 @@ impl Rules<'_> {
         self.principal.require_that(allowed, "may not use another client's group")
     }
 
-    /// A group's owner chose where it starts, and can move its position. So not even an administrator may join another's.
-    fn own_group(&self, name: &GroupName) -> Result<()> {
+    /// A group's owner chose where it starts, and can move its position. So an administrator may join another client's
+    /// only if that client could have done as much harm anyway.
+    fn trusted_group(&self, name: &GroupName) -> Result<()> {
         match self.state.groups.owner(name).and_then(Option::as_ref) {
-            Some(owner) if *owner != self.principal.client => Err(Error::Denied(format!(
-                "group {name} belongs to client {owner}; choose another name, or delete that group"
-            ))),
+            Some(owner) if *owner != self.principal.client && !self.state.groups.is_administrators(name) => {
+                Err(Error::Denied(format!(
+                    "group {name} belongs to client {owner}; choose another name, or delete that group"
+                )))
+            }
             _ => Ok(()),
         }
     }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anabranch_model::Resource::{self, MemberTimeoutSeconds, MetadataBytes};
 use anabranch_model::{
-    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Offset, Result, SegmentId, StreamId,
-    TxnId,
+    AbortReason, Error, Generation, GroupName, KeyRange, MemberName, Offset, Result, Right, SegmentId,
+    StreamId, TxnId,
 };
 use anabranch_wire::calls::control::{
     Attempt, GroupDescription, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
@@ -55,6 +55,8 @@ pub(super) struct Group {
     held_ranges: usize,
     members_bytes: u64,
     pub bill: Bill,
+    /// Whether its owner administered the stream when it got the group.
+    is_administrators: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -133,6 +135,10 @@ impl Groups {
 
     pub fn owner(&self, group: &GroupName) -> Option<&Owner> {
         self.groups.get(group).map(|group| &group.bill.owner)
+    }
+
+    pub fn is_administrators(&self, group: &GroupName) -> bool {
+        self.groups.get(group).is_some_and(|group| group.is_administrators)
     }
 
     pub fn memberships(&self) -> impl Iterator<Item = Membership> {
@@ -262,7 +268,13 @@ impl State {
         for more in [(Resource::Groups, groups), (Resource::Members, members), (MetadataBytes, bytes)] {
             self.accounts.require(&owner, more, purpose, bounds)?;
         }
-        Ok(Some(Record::JoinGroup(JoinGroup { start: start.cloned(), ..request.clone() }.into(), owner)))
+        let is_administrator =
+            bounds.caller.is_none_or(|it| it.principal.require(Right::Admin, &stream.name).is_ok());
+        Ok(Some(Record::JoinGroup(
+            JoinGroup { start: start.cloned(), ..request.clone() }.into(),
+            owner,
+            is_administrator,
+        )))
     }
 
     pub fn admit_release(&self, request: Release, bounds: &Bounds) -> Result<Option<Record>> {
@@ -331,7 +343,7 @@ impl State {
         self.groups.groups.iter().filter(|(name, _)| is_wanted(name)).map(describe).collect()
     }
 
-    pub(super) fn join_group(&mut self, request: JoinGroup, owner: Owner) {
+    pub(super) fn join_group(&mut self, request: JoinGroup, owner: Owner, is_administrators: bool) {
         let JoinGroup { request_id, group: name, stream, member, start, timeout } = request;
         let group = self.groups.groups.entry(name.clone()).or_insert_with(|| {
             let start = start
@@ -339,11 +351,21 @@ impl State {
             let committed = to_spots(spots_of(&start));
             let free = [span(KeyRange::ALL)].into();
             let (members, dues, bill) = (BTreeMap::new(), Dues::default(), Bill::new(None));
-            Group { stream, committed, members, dues, free, held_ranges: 0, members_bytes: 0, bill }
+            Group {
+                stream,
+                committed,
+                members,
+                dues,
+                free,
+                held_ranges: 0,
+                members_bytes: 0,
+                bill,
+                is_administrators,
+            }
         });
         if group.bill.owner.is_none() {
             self.accounts.clear(&mut group.bill);
-            group.bill.owner = owner;
+            (group.bill.owner, group.is_administrators) = (owner, is_administrators);
         }
         match group.members.get(&member).map(|replaced| replaced.membership(&name, &member)) {
             Some(replaced) => self.dismiss(replaced, AbortReason::MemberReplaced),

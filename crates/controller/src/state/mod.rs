@@ -97,7 +97,8 @@ pub enum Record {
     GiveUpPieces(BTreeMap<ContainerId, Vec<(PieceId, Offset)>>),
 
     /// The group becomes the owner's, unless it is someone's already.
-    JoinGroup(Box<JoinGroup>, Owner),
+    /// With whether the caller administers the stream.
+    JoinGroup(Box<JoinGroup>, Owner, bool),
     ShareOut(GroupName),
     Release(Membership, Vec<KeyRange>),
     LeaveGroup(Membership),
@@ -190,7 +191,9 @@ impl State {
                 }
             }
 
-            Record::JoinGroup(request, owner) => self.join_group(*request, owner),
+            Record::JoinGroup(request, owner, is_administrator) => {
+                self.join_group(*request, owner, is_administrator)
+            }
             Record::ShareOut(group) => self.share_out(&group),
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
