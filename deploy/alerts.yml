@@ -100,6 +100,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Long-term storage is falling behind {{ $labels.log }}."
+      - alert: AnabranchStorageNotRecognized
+        expr: increase(anabranch_occurrences_total{what="storage_not_recognized"}[1m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The long-term storage of {{ $labels.instance }} is unmounted, empty or an old copy. Nothing is put there, so its logs are filling."
       - alert: AnabranchCollectionHeldBack
         expr: increase(anabranch_occurrences_total{what=~"index_page_unreadable|collection_failed"}[2m]) > 0
         for: 10m

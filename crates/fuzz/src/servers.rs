@@ -105,7 +105,10 @@ pub fn file_store_calls(dice: Dice) {
             let name = caller.dice.pick(&["a/b", "a/b", "a", "", "../a", "a//", "é"]).to_owned();
             match caller.dice.below(10) {
                 0..3 => {
-                    upload = caller.subscribe(Put { name, bytes: 100 }).await.map_or(upload, |it| it.upload)
+                    upload = caller
+                        .subscribe(Put { name, bytes: 100, beside: None })
+                        .await
+                        .map_or(upload, |it| it.upload)
                 }
                 3..6 => {
                     let piece = Piece { upload, offset: 0, checksum: Checksum::of(&bytes) };

@@ -3,10 +3,14 @@
 //! Every name is put under `cluster-ID/` here, and nowhere else is storage called. So a cluster cannot read, list,
 //! overwrite or delete another's objects, whatever storage they share.
 //!
-//! A host that was given another folder, or the file stores in another order, would still put objects where no other
-//! host looks, and then truncate the log. So the first host leaves a badge, which is a small object in each of the
-//! storage's places, and notes that in the registry. A host puts, gets and deletes nothing in a place until it has
-//! found the badge there, and if any is missing it stops.
+//! A host that was given another folder, or whose mount has gone, would still put objects where no other host looks, and
+//! then truncate the log. So the storage has a badge, which is a small object in each of its places and is named in the
+//! registry. Every object is put beside the badge or not at all. A host that does not find the badge as it starts stops.
+//! One that loses it later takes the storage to be unavailable, and the events stay in the log.
+//!
+//! A copy of the storage has the badge too, so the badge is replaced as objects are added (`renewal`).
+
+mod renewal;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,57 +22,106 @@ use anabranch_registry::{Registry, Swap};
 use anabranch_storage::{Listing, LongTerm};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join_all;
-use tokio::sync::SetOnce;
+use futures::future::{try_join, try_join_all};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce};
 
-use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL};
+use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL};
 
 const BADGES: &str = "badges/";
+/// Only a badge's name counts.
+const CONTENTS: Bytes = Bytes::from_static(b"anabranch badge\n");
 
 pub(crate) struct Badged {
+    env: Env,
     storage: Arc<dyn LongTerm>,
     folder: String,
-    /// The badge's object, once it has been found. By place, so that one which is down holds up no other.
-    is_found: Vec<SetOnce<String>>,
+    /// The latest that the registry is known to have named.
+    latest: Mutex<Badge>,
+    /// Whether the badge has ever been found. By place, so that one which is down holds up no other.
+    is_found: Vec<SetOnce<()>>,
+    /// Tells the renewal that an object has been put.
+    has_grown: Notify,
 }
 
 impl Badged {
-    pub fn new(storage: Arc<dyn LongTerm>, cluster: ClusterId) -> Self {
-        let is_found = storage.name_in_each_place("").iter().map(|_| SetOnce::new()).collect();
-        Self { storage, folder: format!("cluster-{cluster}/"), is_found }
+    pub fn new(env: &Env, storage: Arc<dyn LongTerm>, cluster: ClusterId) -> Self {
+        Self {
+            env: env.clone(),
+            is_found: storage.name_in_each_place("").iter().map(|_| SetOnce::new()).collect(),
+            storage,
+            folder: format!("cluster-{cluster}/"),
+            latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
+            has_grown: Notify::new(),
+        }
     }
 
     /// Waits for the storage and the registry for as long as it takes.
-    pub async fn find_badge(&self, env: &Env, registry: &Registry) -> Result<()> {
-        let own = Badge(env.random());
-        let badge = persist(env, || self.agree_on_badge(registry, own)).await?;
-        let find = async |name: &String| {
-            persist(env, || self.storage.get(name, 0..1)).await?;
-            self.is_found_beside(name).set(name.clone()).expect("it is looked for once");
-            Ok(())
+    pub async fn find_badge(&self, registry: &Registry) -> Result<()> {
+        let own = Badge { generation: 0, nonce: self.env.random() };
+        self.learn_of(persist(&self.env, || self.agree_on_badge(registry, own)).await?);
+        let find = async |place: usize| {
+            persist(&self.env, || self.badge_in(place)).await?;
+            self.is_found[place].set(()).expect("it is looked for once");
+            Ok::<_, Error>(())
         };
-        let objects = self.objects_of(badge);
-        try_join_all(objects.iter().map(find)).await?;
-        if let Err(error) = self.delete_badges_except(&objects).await {
-            tracing::info!(%error, "leaving unused badges to the next host that starts");
-        }
+        try_join_all(self.places().map(find)).await?;
+        self.delete_unused_badges().await;
         Ok(())
     }
 
-    /// Shows that every place can be reached.
+    /// Shows that every place can be reached, and is the cluster's.
     pub async fn read_badge(&self) -> Result<()> {
-        let read = async |place: &SetOnce<String>| self.storage.get(place.wait().await, 0..1).await;
-        try_join_all(self.is_found.iter().map(read)).await.map(drop)
+        let read = async |place: usize| {
+            self.is_found[place].wait().await;
+            self.require_badge_in(place).await
+        };
+        try_join_all(self.places().map(read)).await.map(drop)
     }
 
-    /// Hosts that start together each leave a badge, and the registry names only one.
-    async fn delete_badges_except(&self, kept: &[String]) -> Result<()> {
-        for name in self.storage.list(&self.full_name(BADGES)).await?.into_keys() {
-            if !kept.contains(&name) {
-                self.storage.delete(&name).await?;
-            }
+    /// Gives the latest badge, or else a later one, since this host may be out of touch with the registry.
+    /// With neither, it is `Error::NotFound`.
+    async fn badge_in(&self, place: usize) -> Result<Badge> {
+        let latest = self.latest();
+        let missing = match self.storage.get(&self.object_of(latest, place), 0..1).await {
+            Err(missing @ Error::NotFound(_)) => missing,
+            read => return read.map(|_| latest),
+        };
+        let names = self.storage.list_place(place, &self.full_name(BADGES)).await?.into_keys();
+        let own = names.filter_map(|name| self.parse(&name).filter(|it| self.object_of(*it, place) == name));
+        let current = own.filter(|it| *it == latest || it.generation > latest.generation);
+        current.max_by_key(|it| it.generation).ok_or(missing)
+    }
+
+    /// For a host that has found the badge before. The storage may well come back.
+    async fn require_badge_in(&self, place: usize) -> Result<Badge> {
+        self.badge_in(place).await.map_err(|error| self.unavailable_if_missing(error))
+    }
+
+    fn unavailable_if_missing(&self, error: Error) -> Error {
+        let Error::NotFound(what) = error else { return error };
+        self.env.count("storage_not_recognized");
+        let reason = format!("long-term storage lacks {what}, so it is unmounted, empty or an old copy");
+        tracing::error!("{reason}; see \"Other long-term storage\" in the runbook");
+        Error::Unavailable(reason)
+    }
+
+    /// Hosts that make a badge at once each leave one, and the registry names only one. A few earlier generations stay,
+    /// for hosts that have yet to hear of the latest.
+    async fn delete_unused_badges(&self) {
+        let latest = self.latest();
+        let is_unused = |badge: Badge| {
+            (badge.generation == latest.generation && badge != latest)
+                || badge.generation + KEPT_BADGES <= latest.generation
+        };
+        let delete = async {
+            let names = self.storage.list(&self.full_name(BADGES)).await?;
+            let unused = names.keys().filter(|name| self.parse(name).is_some_and(is_unused));
+            try_join_all(unused.map(|name| self.storage.delete(name))).await
+        };
+        if let Err(error) = delete.await {
+            tracing::info!(%error, "leaving unused badges until the next is made");
         }
-        Ok(())
     }
 
     /// Gives the badge that counts, which is another host's if that was first.
@@ -76,24 +129,49 @@ impl Badged {
         if let Some(first) = registry.get::<Badge>(Badge::KEY).await? {
             return Ok(first.value);
         }
-        let put = async |name: &String| self.storage.put(name, vec![Bytes::from_static(b"\n")]).await;
-        try_join_all(self.objects_of(own).iter().map(put)).await?;
+        let put = async |place| self.storage.put(&self.object_of(own, place), vec![CONTENTS]).await;
+        try_join_all(self.places().map(put)).await?;
         Ok(match registry.swap(Badge::KEY, None, &own).await? {
             Swap::Conflict(Some(first)) => first.value,
             Swap::Written(_) | Swap::Conflict(None) => own,
         })
     }
 
-    fn objects_of(&self, Badge(number): Badge) -> Vec<String> {
-        self.storage.name_in_each_place(&self.full_name(&format!("{BADGES}{number:016x}")))
+    fn latest(&self) -> Badge {
+        *self.latest.lock()
+    }
+
+    /// Answers from the registry may come in any order.
+    fn learn_of(&self, badge: Badge) {
+        let mut latest = self.latest.lock();
+        if badge.generation >= latest.generation {
+            *latest = badge;
+        }
+    }
+
+    fn object_of(&self, Badge { generation, nonce }: Badge, place: usize) -> String {
+        let stem = self.full_name(&format!("{BADGES}{generation:012}-{nonce:016x}"));
+        self.storage.name_in_each_place(&stem).swap_remove(place)
+    }
+
+    fn parse(&self, object: &str) -> Option<Badge> {
+        let mut parts = object.strip_prefix(&self.folder)?.strip_prefix(BADGES)?.split('-');
+        let generation = parts.next()?.parse().ok()?;
+        Some(Badge { generation, nonce: u64::from_str_radix(parts.next()?, 16).ok()? })
     }
 
     fn full_name(&self, name: &str) -> String {
         format!("{}{name}", self.folder)
     }
 
-    fn is_found_beside(&self, full_name: &str) -> &SetOnce<String> {
-        &self.is_found[self.storage.place_of(full_name)]
+    fn places(&self) -> Range<usize> {
+        0..self.is_found.len()
+    }
+
+    fn require_found(&self, place: usize) -> Result<()> {
+        let not_yet =
+            || Error::Unavailable("the host has not found its long-term storage's badge yet".into());
+        self.is_found[place].initialized().then_some(()).ok_or_else(not_yet)
     }
 }
 
@@ -105,8 +183,8 @@ async fn persist<T, F: Future<Output = Result<T>>>(env: &Env, attempt: impl Fn()
             Ok(answer) => return Ok(answer),
             Err(Error::NotFound(what)) => {
                 return Err(Error::Invalid(format!(
-                    "this is not the cluster's long-term storage, since it lacks {what}; give --long-term as the \
-                     other hosts have it, or see \"Other long-term storage\" in the runbook"
+                    "this is not the cluster's long-term storage, or is an old copy of it, since it lacks {what}; \
+                     give --long-term as the other hosts have it, or see \"Other long-term storage\" in the runbook"
                 )));
             }
             Err(error @ Error::WrongVersion { .. }) => return Err(error),
@@ -124,31 +202,56 @@ impl LongTerm for Badged {
 
     async fn put_with_checksums(&self, name: &str, parts: Vec<Bytes>, checksums: &[Checksum]) -> Result<()> {
         let name = &self.full_name(name);
-        self.is_found_beside(name).wait().await;
-        self.storage.put_with_checksums(name, parts, checksums).await
+        let place = self.storage.place_of(name);
+        self.is_found[place].wait().await;
+        let put_beside = async |badge| {
+            self.storage.put_beside(&self.object_of(badge, place), name, parts.clone(), checksums).await
+        };
+        let outcome = match put_beside(self.latest()).await {
+            Err(Error::NotFound(_)) => put_beside(self.require_badge_in(place).await?).await,
+            outcome => outcome,
+        };
+        outcome.map_err(|error| self.unavailable_if_missing(error))?;
+        self.has_grown.notify_one();
+        Ok(())
     }
 
     /// This does not wait, since a read holds a turn that reads from other places need.
+    ///
+    /// What is found needs no badge, since every block's checksum covers its object's name.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let name = &self.full_name(name);
-        if !self.is_found_beside(name).initialized() {
-            return Err(Error::Unavailable(
-                "the host has not found its long-term storage's badge yet".into(),
-            ));
+        let place = self.storage.place_of(name);
+        self.require_found(place)?;
+        match self.storage.get(name, range.clone()).await {
+            Err(Error::NotFound(_)) => {
+                self.require_badge_in(place).await?;
+                // The storage may have come back only just now.
+                let read = self.storage.get(name, range).await;
+                if let Err(Error::NotFound(_)) = read {
+                    self.require_badge_in(place).await?;
+                }
+                read
+            }
+            read => read,
         }
-        self.storage.get(name, range).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing> {
+        self.places().try_for_each(|place| self.require_found(place))?;
+        self.read_badge().await?;
         let objects = self.storage.list(&self.full_name(prefix)).await?;
+        self.read_badge().await?;
         let within = |(name, bytes): (String, u64)| Some((name.strip_prefix(&self.folder)?.into(), bytes));
         Ok(objects.into_iter().filter_map(within).collect())
     }
 
+    /// Only garbage is deleted, so a deletion that reaches other storage does no harm. It must only not count as done.
     async fn delete(&self, name: &str) -> Result<()> {
         let name = &self.full_name(name);
-        self.is_found_beside(name).wait().await;
-        self.storage.delete(name).await
+        let place = self.storage.place_of(name);
+        self.is_found[place].wait().await;
+        try_join(self.require_badge_in(place), self.storage.delete(name)).await.map(drop)
     }
 }
 

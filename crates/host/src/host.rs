@@ -34,6 +34,7 @@ use crate::routes::RouteTable;
 use crate::state::State;
 use crate::tenancy::Tenancies;
 use crate::tickets::Tickets;
+use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
 
 pub(crate) struct Host {
     pub env: Env,
@@ -63,8 +64,8 @@ pub async fn run(
     settings: Settings,
 ) -> Result<Infallible> {
     let cluster = registry.cluster().await?;
-    let storage = Arc::new(Badged::new(storage, cluster));
-    let mut badge_found = pin!(storage.find_badge(env, &registry).fuse());
+    let storage = Arc::new(Badged::new(env, storage, cluster));
+    let mut badge_found = pin!(storage.find_badge(&registry).fuse());
     // A host should not join only to stop, but it is needed most when storage is down.
     env.timeout(settings.patience / 4, &mut badge_found).await.transpose()?;
     let Node { name, machine, address } = node.clone();
@@ -129,11 +130,13 @@ pub async fn run(
     let rounds = host.surroundings.rounds.clone();
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     let _postman = env.spawn(host.clone().serve_datagrams());
+    let renewal_interval = host.settings.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL);
     tokio::select! {
         biased;
         Err(error) = badge_found => Err(error),
         never = server.run(listener) => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),
+        never = storage.keep_current(&registry, renewal_interval, || host.hosts_up()) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
     }
 }

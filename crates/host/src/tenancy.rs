@@ -93,6 +93,10 @@ impl Host {
         others.get(self.env.random() as usize % others.len().max(1)).copied().cloned()
     }
 
+    pub fn hosts_up(&self) -> usize {
+        self.tenancies.lock().assigned.hosts.len()
+    }
+
     pub fn has_route_to(&self, host: &Address) -> bool {
         self.tenancies.lock().routes.values().any(|owner| owner == host)
     }
@@ -259,6 +263,7 @@ impl Host {
                     segments: Vec::new(),
                     to_open: Vec::new(),
                     stored_bytes: None,
+                    tiering_error: None,
                     unreadable: Vec::new(),
                 },
             });

@@ -162,3 +162,8 @@ pub const DIRECTORY_ENTRIES: usize = 100_000;
 pub const REQUEST_WINDOW_WORDS: usize = 4;
 /// A process has one ticket at a time, but may use two or three of one master key.
 pub const TICKETS_PER_CONNECTION: u64 = 4;
+/// The storage's badge is renewed about this often while objects are put, or as often as they are if that is sooner.
+/// A copy of the storage is known to be old only from then on.
+pub const BADGE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// A host that is more generations behind than this must list the badges before each put.
+pub const KEPT_BADGES: u64 = 16;

@@ -29,7 +29,12 @@ impl Record for Cluster {
 
 /// Names the objects by which a host knows the cluster's long-term storage. They exist before this does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Badge(pub u64);
+pub struct Badge {
+    /// It rises as objects are added to the storage, so an old copy of that has only earlier ones.
+    pub generation: u64,
+    /// Tells apart the badges of hosts that make the same generation at once.
+    pub nonce: u64,
+}
 
 impl Badge {
     pub const KEY: &str = "badge";

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{Checksum, Error, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -19,6 +19,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::task::spawn_blocking;
 
 use crate::long_term::{check_name, missing};
+use crate::open_folder::OpenFolder;
 use crate::{Listing, LongTerm, partial_files};
 
 pub(crate) struct Bucket {
@@ -77,6 +78,17 @@ impl LongTerm for Bucket {
         self.sync_path_to(name).await.map_err(interrupted)
     }
 
+    async fn put_beside(&self, witness: &str, name: &str, parts: Vec<Bytes>, _: &[Checksum]) -> Result<()> {
+        let Some(root) = self.root.clone() else {
+            self.get(witness, 0..1).await?;
+            return self.put(name, parts).await;
+        };
+        check_name(witness).and(check_name(name))?;
+        let names = (witness.to_owned(), name.to_owned());
+        let put = spawn_blocking(move || put_file_beside(&root, &names.0, &names.1, &parts));
+        put.await.map_err(interrupted)?.map_err(interrupted)?.then_some(()).ok_or_else(|| missing(witness))
+    }
+
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         check_name(name)?;
         self.read(&name.into(), range).await.map_err(|error| match error {
@@ -121,6 +133,16 @@ impl LongTerm for Bucket {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(interrupted(error)),
         }
+    }
+}
+
+/// Tells whether the witness was there. It holds open the last folder that both are in, since any above may be a mount point.
+fn put_file_beside(root: &Path, witness: &str, name: &str, parts: &[Bytes]) -> io::Result<bool> {
+    let folder_ends = name.match_indices('/').map(|(at, _)| at + 1);
+    let shared = folder_ends.take_while(|&end| witness.starts_with(&name[..end])).last().unwrap_or(0);
+    match partial_files::unless_gone(OpenFolder::open(&root.join(&name[..shared])))? {
+        Some(folder) if folder.has(&witness[shared..])? => folder.put(&name[shared..], parts).map(|()| true),
+        _ => Ok(false),
     }
 }
 

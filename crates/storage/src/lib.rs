@@ -6,6 +6,7 @@ mod bucket;
 pub mod file_store;
 mod location;
 mod long_term;
+mod open_folder;
 mod partial_files;
 
 pub use location::Location;

@@ -28,12 +28,33 @@ pub trait LongTerm: Send + Sync + 'static {
         self.put(name, parts).await
     }
 
+    /// As [`LongTerm::put_with_checksums`], but only into storage that has the object `witness`, which must be in the
+    /// same place. Otherwise it is `Error::NotFound`, and stores nothing.
+    ///
+    /// A mount can go and come back at any moment, so storage that is in a folder looks for the witness and stores the
+    /// object through one open handle on that folder.
+    async fn put_beside(
+        &self,
+        witness: &str,
+        name: &str,
+        parts: Vec<Bytes>,
+        checksums: &[Checksum],
+    ) -> Result<()> {
+        self.get(witness, 0..1).await?;
+        self.put_with_checksums(name, parts, checksums).await
+    }
+
     /// A range past the object's end is cut short. A missing object is `Error::NotFound`.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;
 
     /// Every object whose name starts with `prefix`, or else an error. It includes what a killed process left
     /// half-written, if that takes room.
     async fn list(&self, prefix: &str) -> Result<Listing>;
+
+    /// As [`LongTerm::list`], but it asks only one of the places among which objects are divided.
+    async fn list_place(&self, _place: usize, prefix: &str) -> Result<Listing> {
+        self.list(prefix).await
+    }
 
     /// Succeeds also if there is no such object, and then removes anything that was left half-written under the name.
     async fn delete(&self, name: &str) -> Result<()>;

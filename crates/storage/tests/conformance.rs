@@ -1,5 +1,7 @@
 //! What every kind of long-term storage must do.
 
+use std::sync::mpsc::TryRecvError;
+
 use anabranch_model::{Address, Error};
 use anabranch_platform::{Env, Task};
 use anabranch_storage::file_store::{self, Conditions, DiskShelf, MemoryShelf, Shelf};
@@ -7,6 +9,7 @@ use anabranch_storage::{Location, LongTerm};
 use anabranch_world::World;
 use bytes::Bytes;
 use futures::future::try_join_all;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 const MIB: usize = 1 << 20;
 
@@ -86,6 +89,57 @@ async fn conforms(env: &Env, location: &str) {
     a_list_has_every_name_with_the_prefix_and_its_size(&*store).await;
     a_deleted_object_is_missing_and_can_be_deleted_again(&*store).await;
     names_cannot_lead_elsewhere(&*store).await;
+    an_object_is_put_beside_a_witness_only_if_that_is_there(&*store).await;
+}
+
+async fn an_object_is_put_beside_a_witness_only_if_that_is_there(store: &dyn LongTerm) {
+    let (name, object) = ("beside/deep/down/object", random(MIB + 1));
+    let witness = &store.name_in_each_place("beside/witnesses/1")[store.place_of(name)];
+    let put = || store.put_beside(witness, name, parts(&object, 1000), &[]);
+    assert!(matches!(put().await, Err(Error::NotFound(_))));
+    assert!(store.list("beside/").await.unwrap().is_empty());
+    store.put(witness, vec![random(1)]).await.unwrap();
+    try_join_all([put(), put(), put()]).await.unwrap();
+    assert!(store.get(name, 0..u64::MAX).await.unwrap() == object);
+    let listed = store.list_place(store.place_of(name), "beside/").await.unwrap();
+    assert_eq!(listed, [(name.into(), object.len() as u64), (witness.clone(), 1)].into());
+}
+
+/// The folder and an empty one change places again and again, as they would if a mount kept going and coming back.
+#[tokio::test]
+async fn every_put_beside_a_witness_is_in_the_witnesss_folder_however_often_that_is_swapped() {
+    for is_file_store in [false, true] {
+        let (env, root) = (Env::real(), tempfile::tempdir().unwrap());
+        let [folder, other] = ["folder", "other"].map(|name| root.path().join(name));
+        std::fs::create_dir(&other).unwrap();
+        let (address, _server) = start(&env, DiskShelf::open(&folder).unwrap(), "127.0.0.1:0").await;
+        let location = if is_file_store {
+            Location::FileStore(vec![address])
+        } else {
+            Location::Directory(folder.clone())
+        };
+        let store = location.connect(&env).unwrap();
+        store.put("witness", vec![random(1)]).await.unwrap();
+        let (keeps_swapping, stop) = std::sync::mpsc::channel::<()>();
+        let swapper = tokio::task::spawn_blocking(move || {
+            let swap = || renameat_with(CWD, &folder, CWD, &other, RenameFlags::EXCHANGE).unwrap();
+            while stop.try_recv() == Err(TryRecvError::Empty) {
+                (0..2).for_each(|_| swap());
+            }
+        });
+        let (mut stored, mut refused) = (Vec::new(), 0);
+        while stored.len() < 50 || refused < 50 {
+            let name = format!("object-{}", stored.len());
+            match store.put_beside("witness", &name, vec![random(9)], &[]).await {
+                Ok(()) => stored.push(name),
+                Err(_) => refused += 1,
+            }
+        }
+        drop(keeps_swapping);
+        swapper.await.unwrap();
+        let listed = store.list("object-").await.unwrap();
+        assert!(stored.iter().all(|name| listed.contains_key(name)), "{stored:?} are not all in {listed:?}");
+    }
 }
 
 fn random(bytes: usize) -> Bytes {

@@ -177,8 +177,9 @@ fn a_list_fails_while_any_instance_is_away() {
 fn callers_that_never_send_do_not_stop_the_others() {
     Rig::run(1, async |rig| {
         let intruder = rig.intruder();
-        let _silent: Vec<_> =
-            (0..40).map(|_| intruder.subscribe(&Put { name: "x".into(), bytes: 9 }, 999)).collect();
+        let _silent: Vec<_> = (0..40)
+            .map(|_| intruder.subscribe(&Put { name: "x".into(), bytes: 9, beside: None }, 999))
+            .collect();
         rig.world.sleep(SECOND).await;
         assert!(rig.time(rig.put("a", 10)).await < 60 * SECOND);
     });
@@ -188,7 +189,7 @@ fn callers_that_never_send_do_not_stop_the_others() {
 fn bytes_that_were_damaged_on_the_way_are_not_stored() {
     Rig::run(1, async |rig| {
         let peer = rig.intruder();
-        let mut put = peer.subscribe(&Put { name: "a".into(), bytes: 4 }, 999);
+        let mut put = peer.subscribe(&Put { name: "a".into(), bytes: 4, beside: None }, 999);
         let upload = put.try_next().await.unwrap().unwrap().0.upload;
         drop(peer.call_with(
             &Piece { upload, offset: 0, checksum: Checksum::of(b"good") },

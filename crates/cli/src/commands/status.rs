@@ -97,10 +97,12 @@ fn containers(status: &Status) -> String {
 }
 
 fn state(report: &ContainerReport) -> String {
-    match &report.phase {
+    let phase = match &report.phase {
         Phase::Serving if report.throttled => "serving, THROTTLED".into(),
         phase => phase.to_string(),
-    }
+    };
+    let tiering = report.tiering_error.as_ref().map(|error| format!(", CANNOT TIER: {error}"));
+    phase + &tiering.unwrap_or_default()
 }
 
 fn log_servers(status: &Status) -> String {

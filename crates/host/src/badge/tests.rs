@@ -1,5 +1,6 @@
 //! Hosts' badges, on a simulated registry and file stores.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_registry::Location;
@@ -10,6 +11,7 @@ use futures::FutureExt;
 
 use super::*;
 
+const SECOND: Duration = Duration::from_secs(1);
 const AGES: Duration = Duration::from_secs(60);
 const CLUSTER: ClusterId = ClusterId(7);
 
@@ -46,14 +48,41 @@ impl Rig {
 
     /// Gives `None` if the search does not end.
     async fn look(&self, host: &Badged) -> Option<Result<()>> {
+        self.world.env().timeout(AGES, host.find_badge(&self.registry)).await
+    }
+
+    /// A host that has found its badge, and renews it if `renews`.
+    async fn host(&self, store: &str, renews: bool) -> Arc<Badged> {
+        let (env, registry) = (self.world.env(), self.registry.clone());
+        let host = Arc::new(self.unstarted_host(store));
+        assert_eq!(self.look(&host).await, Some(Ok(())));
+        let renewer = host.clone();
+        if renews {
+            env.spawn(async move { renewer.keep_current(&registry, SECOND, || 1).await }).detach();
+        }
+        host
+    }
+
+    fn unstarted_host(&self, store: &str) -> Badged {
         let env = self.world.env();
-        env.timeout(AGES, host.find_badge(&env, &self.registry)).await
+        Badged::new(&env, Arc::new(FileStore::new(&env, &[self.world.node(store).address(1)])), CLUSTER)
+    }
+
+    async fn start_copy(&self, of: &MemoryShelf, name: &str) {
+        self.start_store(name).await.swap_for(of.objects());
+    }
+
+    /// Leaves time for the renewal.
+    async fn put(&self, host: &Badged, name: &str) -> Result<()> {
+        let outcome = host.put(name, vec!["ours".into()]).await;
+        self.world.sleep(2 * SECOND).await;
+        outcome
     }
 
     /// A cluster whose storage is "a" and "b", and the name of an object in each.
     async fn found_cluster(&self) -> Vec<String> {
         futures::join!(self.start_store("a"), self.start_store("b"));
-        let first = Badged::new(self.storage(["a", "b"]), CLUSTER);
+        let first = Badged::new(&self.world.env(), self.storage(["a", "b"]), CLUSTER);
         assert_eq!(self.look(&first).await, Some(Ok(())));
         let names = first.storage.name_in_each_place(&first.full_name("events"));
         let names = Vec::from_iter(names.iter().map(|name| name.replace(&first.folder, "")));
@@ -65,7 +94,8 @@ impl Rig {
 #[test]
 fn a_first_host_that_must_try_again_leaves_one_badge() {
     Rig::run(async |rig| {
-        let (shelf, host) = (rig.start_store("a").await, Badged::new(rig.storage(["a", "b"]), CLUSTER));
+        let (shelf, host) =
+            (rig.start_store("a").await, Badged::new(&rig.world.env(), rig.storage(["a", "b"]), CLUSTER));
         let start_late = rig.world.sleep(AGES / 2).then(|()| rig.start_store("b"));
         let (found, late_shelf) = futures::join!(rig.look(&host), start_late);
         assert_eq!(found, Some(Ok(())));
@@ -77,7 +107,7 @@ fn a_first_host_that_must_try_again_leaves_one_badge() {
 fn hosts_that_start_together_leave_one_badge() {
     Rig::run(async |rig| {
         let shelves = futures::join!(rig.start_store("a"), rig.start_store("b"));
-        let hosts = [(); 3].map(|()| Badged::new(rig.storage(["a", "b"]), CLUSTER));
+        let hosts = [(); 3].map(|()| Badged::new(&rig.world.env(), rig.storage(["a", "b"]), CLUSTER));
         let found = futures::future::join_all(hosts.iter().map(|host| rig.look(host))).await;
         assert_eq!(found, [const { Some(Ok(())) }; 3]);
         assert_eq!([shelves.0.objects().len(), shelves.1.objects().len()], [1, 1]);
@@ -89,7 +119,7 @@ fn a_place_that_is_down_holds_up_no_other() {
     Rig::run(async |rig| {
         let names = rig.found_cluster().await;
         rig.world.node("b").crash();
-        let host = Badged::new(rig.storage(["a", "b"]), CLUSTER);
+        let host = Badged::new(&rig.world.env(), rig.storage(["a", "b"]), CLUSTER);
         assert_eq!(rig.look(&host).await, None);
         assert_eq!(host.get(&names[0], 0..9).await.unwrap(), "ours");
         assert_eq!(
@@ -104,7 +134,7 @@ fn other_storage_is_neither_read_nor_changed_and_is_found_out_though_part_of_it_
     Rig::run(async |rig| {
         let (name, shelf) = (&rig.found_cluster().await[1], rig.start_store("other").await);
         let other = rig.storage(["down", "other"]);
-        let host = Badged::new(other.clone(), CLUSTER);
+        let host = Badged::new(&rig.world.env(), other.clone(), CLUSTER);
         other.put(&host.full_name(name), vec!["theirs".into()]).await.unwrap();
 
         assert!(matches!(host.get(name, 0..9).await, Err(Error::Unavailable(_))));
@@ -112,5 +142,101 @@ fn other_storage_is_neither_read_nor_changed_and_is_found_out_though_part_of_it_
         let changes = futures::future::join(host.put(name, vec!["ours".into()]), host.delete(name));
         assert_eq!(rig.world.env().timeout(AGES, changes).await, None);
         assert_eq!(shelf.objects()[&host.full_name(name)], "theirs");
+    });
+}
+
+fn is_unavailable<T>(outcome: Result<T>) -> bool {
+    matches!(outcome, Err(Error::Unavailable(_)))
+}
+
+#[test]
+fn storage_that_is_emptied_or_swapped_for_an_old_copy_is_unavailable_to_every_call_until_it_is_back() {
+    for is_copy in [false, true] {
+        Rig::run(async |rig| {
+            let (shelf, host) = (rig.start_store("a").await, rig.host("a", true).await);
+            let other = if is_copy { shelf.objects() } else { BTreeMap::new() };
+            rig.put(&host, "first").await.unwrap();
+            shelf.swap_for(other.clone());
+            assert!(is_unavailable(rig.put(&host, "second").await));
+            assert!(is_unavailable(host.get("first", 0..9).await));
+            assert!(is_unavailable(host.list("").await));
+            assert!(is_unavailable(host.delete("first").await));
+            assert!(is_unavailable(host.read_badge().await));
+            assert_eq!(shelf.swap_back(), other);
+            rig.put(&host, "second").await.unwrap();
+            assert_eq!(host.get("first", 0..9).await.unwrap(), "ours");
+            assert!(matches!(host.get("third", 0..9).await, Err(Error::NotFound(_))));
+        });
+    }
+}
+
+#[test]
+fn every_put_that_succeeds_is_in_the_storage_however_often_its_mount_goes_and_comes_back() {
+    Rig::run(async |rig| {
+        let (shelf, host) = (rig.start_store("a").await, rig.host("a", true).await);
+        let (env, flapping) = (rig.world.env(), shelf.clone());
+        let _flaps = rig.world.env().spawn(async move {
+            for is_away in [true, false].into_iter().cycle() {
+                if is_away {
+                    flapping.swap_for(BTreeMap::new())
+                } else {
+                    drop(flapping.swap_back())
+                }
+                env.sleep(Duration::from_micros(env.random() % 3000)).await;
+            }
+        });
+        let mut stored = 0;
+        for name in (0..1000).map(|number| format!("object-{number}")) {
+            if host.put(&name, vec!["ours".into()]).await.is_ok() {
+                assert!(shelf.objects().contains_key(&host.full_name(&name)), "{name} went astray");
+                stored += 1;
+            }
+        }
+        assert!((100..900).contains(&stored), "{stored} were stored");
+    });
+}
+
+#[test]
+fn a_copy_is_taken_only_if_nothing_has_been_put_since_it_was_made() {
+    Rig::run(async |rig| {
+        let (shelf, first) = (rig.start_store("a").await, rig.host("a", true).await);
+        rig.start_copy(&shelf, "old").await;
+        rig.put(&first, "first").await.unwrap();
+        rig.start_copy(&shelf, "new").await;
+        assert!(matches!(rig.look(&rig.unstarted_host("old")).await, Some(Err(Error::Invalid(_)))));
+
+        let moved = rig.host("new", true).await;
+        rig.put(&moved, "second").await.unwrap();
+        assert!(is_unavailable(rig.put(&first, "third").await), "the original is the old copy now");
+    });
+}
+
+#[test]
+fn a_host_that_hears_of_no_renewal_goes_on_and_few_badges_are_kept() {
+    Rig::run(async |rig| {
+        let (shelf, renewer) = (rig.start_store("a").await, rig.host("a", true).await);
+        let out_of_touch = rig.host("a", false).await;
+        for _ in 0..3 * KEPT_BADGES {
+            rig.put(&renewer, "first").await.unwrap();
+        }
+        rig.put(&out_of_touch, "second").await.unwrap();
+        assert_eq!(out_of_touch.read_badge().await, Ok(()));
+        assert_eq!(shelf.objects().len() as u64, KEPT_BADGES + 2);
+    });
+}
+
+#[test]
+fn the_storage_is_still_taken_when_the_registry_has_gone_back() {
+    Rig::run(async |rig| {
+        let (_shelf, host) = (rig.start_store("a").await, rig.host("a", true).await);
+        let first = host.latest();
+        for _ in 0..3 * KEPT_BADGES {
+            rig.put(&host, "first").await.unwrap();
+        }
+        let revision = rig.registry.get::<Badge>(Badge::KEY).await.unwrap().unwrap().revision;
+        rig.registry.swap(Badge::KEY, Some(revision), &first).await.unwrap();
+        let restarted = rig.host("a", true).await;
+        rig.put(&restarted, "second").await.unwrap();
+        assert!(restarted.latest().generation > 3 * KEPT_BADGES, "copies from before must now be old");
     });
 }

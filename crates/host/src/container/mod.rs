@@ -101,6 +101,8 @@ pub(crate) struct Container {
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
     inventory: Mutex<Inventory>,
+    /// Of the latest try at an upload.
+    tiering_error: Mutex<Option<String>>,
     unreadable: Mutex<unreadable::Unreadable>,
     fetches: Fetches,
     block_fetches: Semaphore,
@@ -133,6 +135,7 @@ impl Container {
             report_due,
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             inventory: Mutex::default(),
+            tiering_error: Mutex::default(),
             unreadable: Mutex::default(),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
             cold_reads: Semaphore::new(BLOCK_FETCHES),
@@ -240,6 +243,7 @@ impl Container {
             segments: core.segment_reports(),
             to_open: core.streams_to_open(),
             stored_bytes,
+            tiering_error: self.tiering_error.lock().clone(),
             unreadable,
         }
     }

@@ -178,11 +178,15 @@ async fn upload(
                 container.inventory.lock().note_upload(name, bytes);
                 break;
             }
-            Err(error) => tracing::warn!(%name, %error, "cannot store an object yet"),
+            Err(error) => {
+                tracing::warn!(%name, %error, "cannot store an object yet");
+                *container.tiering_error.lock() = Some(error.to_string());
+            }
         }
         container.env.count("upload_retried");
         backoff.wait(&container.env).await;
     }
+    *container.tiering_error.lock() = None;
     (plan.record, object.blocks)
 }
 

@@ -21,7 +21,7 @@ const OCCURRENCES: Metric =
     Metric::new("occurrences_total", "Uncommon things that have happened, such as ledger_rolled");
 
 /// Prometheus cannot see a rise in a counter that it has not seen before, so those that alerts need start at 0.
-const ALARMING: [&str; 10] = [
+const ALARMING: [&str; 11] = [
     "collection_failed",
     "container_lost_quorum",
     "controller_took_over",
@@ -31,6 +31,7 @@ const ALARMING: [&str; 10] = [
     "log_server_read_damaged_entry",
     "piece_lost",
     "piece_unreadable",
+    "storage_not_recognized",
     "wrong_version",
 ];
 

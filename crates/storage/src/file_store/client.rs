@@ -61,6 +61,31 @@ impl FileStore {
             .try_for_each(|answer| answer.map(drop))
     }
 
+    async fn upload(
+        &self,
+        name: &str,
+        beside: Option<String>,
+        parts: Vec<Bytes>,
+        checksums: &[Checksum],
+    ) -> Result<()> {
+        let peer = &self.holder(name).puts;
+        let known = by_place(&parts, checksums);
+        let put = Put { name: name.into(), bytes: parts.iter().map(|part| part.len() as u64).sum(), beside };
+        let (mut unsent, mut offset) = (VecDeque::from(parts), 0);
+        let mut wishes = peer.subscribe(&put, u32::MAX);
+        while let Some((Wanted { upload, bytes }, _)) = wishes.try_next().await? {
+            for start in (0..bytes).step_by(PIECE_BYTES) {
+                let piece_bytes = (bytes - start).min(PIECE_BYTES);
+                let body = take_front(&mut unsent, piece_bytes);
+                let work_out = || Checksum::of_parts(body.iter().map(|part| &part[..]));
+                let checksum = known.get(&(offset, piece_bytes)).copied().unwrap_or_else(work_out);
+                drop(peer.call_with(&Piece { upload, offset, checksum }, &body));
+                offset += piece_bytes as u64;
+            }
+        }
+        Ok(())
+    }
+
     fn holder(&self, name: &str) -> &Instance {
         &self.instances[self.place_of(name)]
     }
@@ -108,22 +133,17 @@ impl LongTerm for FileStore {
     }
 
     async fn put_with_checksums(&self, name: &str, parts: Vec<Bytes>, checksums: &[Checksum]) -> Result<()> {
-        let peer = &self.holder(name).puts;
-        let known = by_place(&parts, checksums);
-        let put = Put { name: name.into(), bytes: parts.iter().map(|part| part.len() as u64).sum() };
-        let (mut unsent, mut offset) = (VecDeque::from(parts), 0);
-        let mut wishes = peer.subscribe(&put, u32::MAX);
-        while let Some((Wanted { upload, bytes }, _)) = wishes.try_next().await? {
-            for start in (0..bytes).step_by(PIECE_BYTES) {
-                let piece_bytes = (bytes - start).min(PIECE_BYTES);
-                let body = take_front(&mut unsent, piece_bytes);
-                let work_out = || Checksum::of_parts(body.iter().map(|part| &part[..]));
-                let checksum = known.get(&(offset, piece_bytes)).copied().unwrap_or_else(work_out);
-                drop(peer.call_with(&Piece { upload, offset, checksum }, &body));
-                offset += piece_bytes as u64;
-            }
-        }
-        Ok(())
+        self.upload(name, None, parts, checksums).await
+    }
+
+    async fn put_beside(
+        &self,
+        witness: &str,
+        name: &str,
+        parts: Vec<Bytes>,
+        checksums: &[Checksum],
+    ) -> Result<()> {
+        self.upload(name, Some(witness.into()), parts, checksums).await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
@@ -143,6 +163,10 @@ impl LongTerm for FileStore {
         let list = List { prefix: prefix.into() };
         let shares = try_join_all(self.instances.iter().map(|instance| instance.list(&list))).await?;
         Ok(shares.into_iter().flatten().collect())
+    }
+
+    async fn list_place(&self, place: usize, prefix: &str) -> Result<Listing> {
+        Ok(Listing::from_iter(self.instances[place].list(&List { prefix: prefix.into() }).await?))
     }
 
     async fn delete(&self, name: &str) -> Result<()> {

@@ -23,6 +23,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::blocks::{Block, Blocks, PAGE_BYTES};
 use super::{Draft, Shelf};
 use crate::Listing;
+use crate::open_folder::OpenFolder;
 use crate::partial_files::unless_gone;
 
 /// No object's name starts with this.
@@ -62,7 +63,7 @@ impl DiskShelf {
     }
 
     fn path_of(&self, name: &str) -> PathBuf {
-        self.0.path.join(name.replace('/', "+"))
+        self.0.path.join(file_name(name))
     }
 }
 
@@ -71,10 +72,12 @@ impl Shelf for DiskShelf {
     type Draft = DiskDraft;
 
     async fn begin(&self, name: &str, bytes: u64) -> io::Result<DiskDraft> {
-        let (folder, target) = (self.0.clone(), self.path_of(name));
-        let path = folder.path.join(format!("{DRAFT_PREFIX}{}", folder.drafts_begun.fetch_add(1, Relaxed)));
+        let (folder, target) = (self.0.clone(), file_name(name));
+        let name = format!("{DRAFT_PREFIX}{}", folder.drafts_begun.fetch_add(1, Relaxed));
         let create = move || {
-            let unpublished = Arc::new(Unpublished { file: direct(File::create_new(&path)?)?, path, folder });
+            let within = OpenFolder::open(&folder.path)?;
+            let file = direct(within.create_new(&name)?)?;
+            let unpublished = Arc::new(Unpublished { file, name, within, folder });
             match rustix::fs::fallocate(&unpublished.file, FallocateFlags::empty(), 0, bytes.max(1)) {
                 Ok(()) | Err(Errno::OPNOTSUPP) => {}
                 Err(error) => return Err(error.into()),
@@ -112,7 +115,7 @@ impl Shelf for DiskShelf {
     }
 
     async fn list(&self, prefix: &str) -> io::Result<Listing> {
-        let (folder, prefix) = (self.0.clone(), prefix.replace('/', "+"));
+        let (folder, prefix) = (self.0.clone(), file_name(prefix));
         let list = move || {
             let mut listing = Listing::new();
             for name in file_names(&folder.path, &prefix)?.into_iter().filter(|name| !name.starts_with('.')) {
@@ -134,7 +137,7 @@ impl Shelf for DiskShelf {
 /// Fills one block while the one before it is written.
 pub struct DiskDraft {
     unpublished: Arc<Unpublished>,
-    target: PathBuf,
+    target: String,
     pushed_bytes: u64,
     filling: Option<Block>,
     writing: Option<JoinHandle<io::Result<()>>>,
@@ -151,6 +154,11 @@ impl DiskDraft {
 
 #[async_trait]
 impl Draft for DiskDraft {
+    async fn is_beside(&mut self, name: &str) -> io::Result<bool> {
+        let (unpublished, name) = (self.unpublished.clone(), file_name(name));
+        spawn_blocking(move || unpublished.within.has(&name)).await?
+    }
+
     fn push(&mut self, piece: &[u8]) {
         let block = self.filling.get_or_insert_with(|| self.unpublished.folder.blocks.take());
         block[self.pushed_bytes as usize % BLOCK_BYTES..][..piece.len()].copy_from_slice(piece);
@@ -173,11 +181,10 @@ impl Draft for DiskDraft {
     async fn publish(mut self) -> io::Result<()> {
         self.written().await?;
         let publish = move || {
-            let Unpublished { file, path, folder } = &*self.unpublished;
+            let Unpublished { file, name, within, .. } = &*self.unpublished;
             file.set_len(self.pushed_bytes)?;
             file.sync_data()?;
-            fs::rename(path, &self.target)?;
-            File::open(&folder.path)?.sync_all()
+            within.rename(name, &self.target)
         };
         spawn_blocking(publish).await?
     }
@@ -186,14 +193,15 @@ impl Draft for DiskDraft {
 /// A draft's file, which goes when the draft and its last write have both ended.
 struct Unpublished {
     file: File,
-    path: PathBuf,
+    name: String,
+    within: OpenFolder,
     folder: Arc<Folder>,
 }
 
 impl Drop for Unpublished {
     fn drop(&mut self) {
         // After a rename there is nothing to remove, and after a failure the next start will.
-        fs::remove_file(&self.path).ok();
+        self.within.remove(&self.name).ok();
     }
 }
 
@@ -206,6 +214,10 @@ fn direct(file: File) -> io::Result<File> {
         Ok(()) | Err(Errno::INVAL) => Ok(file),
         Err(error) => Err(error.into()),
     }
+}
+
+fn file_name(object: &str) -> String {
+    object.replace('/', "+")
 }
 
 fn file_names(folder: &Path, prefix: &str) -> io::Result<Vec<String>> {

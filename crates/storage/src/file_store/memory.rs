@@ -12,18 +12,49 @@ use parking_lot::Mutex;
 use super::{Draft, Shelf};
 use crate::Listing;
 
+type Volume = Arc<Mutex<BTreeMap<String, Bytes>>>;
+type Harm = Box<dyn FnMut(&mut Vec<u8>) + Send>;
+
 /// Clones share their contents.
 #[derive(Clone, Default)]
-pub struct MemoryShelf(Arc<Mutex<BTreeMap<String, Bytes>>>);
+pub struct MemoryShelf {
+    own: Volume,
+    /// What is served instead, while its own volume is away.
+    stand_in: Arc<Mutex<Option<Volume>>>,
+    harm_to_reads: Arc<Mutex<Option<Harm>>>,
+}
 
 impl MemoryShelf {
     pub fn objects(&self) -> BTreeMap<String, Bytes> {
-        self.0.lock().clone()
+        self.own.lock().clone()
+    }
+
+    /// Serves another volume with these objects. With none, that is the empty folder which a lost mount leaves.
+    pub fn swap_for(&self, objects: BTreeMap<String, Bytes>) {
+        *self.stand_in.lock() = Some(Arc::new(objects.into()));
+    }
+
+    /// Serves its own volume again. Gives what the other had.
+    pub fn swap_back(&self) -> BTreeMap<String, Bytes> {
+        self.stand_in.lock().take().map(|volume| volume.lock().clone()).unwrap_or_default()
+    }
+
+    /// Lets `harm` change what each read gives from now on. The objects stay as they are.
+    pub fn spoil_reads(&self, harm: impl FnMut(&mut Vec<u8>) + Send + 'static) {
+        *self.harm_to_reads.lock() = Some(Box::new(harm));
+    }
+
+    pub fn mend_reads(&self) {
+        *self.harm_to_reads.lock() = None;
+    }
+
+    fn served(&self) -> Volume {
+        self.stand_in.lock().as_ref().unwrap_or(&self.own).clone()
     }
 
     /// Lets `harm` flip bits in an object, or cut it short.
     pub fn damage(&self, name: &str, harm: impl FnOnce(&mut Vec<u8>)) {
-        let mut objects = self.0.lock();
+        let mut objects = self.own.lock();
         let object = objects.get_mut(name).expect("only an object that exists can be damaged");
         let mut bytes = object.to_vec();
         harm(&mut bytes);
@@ -31,7 +62,7 @@ impl MemoryShelf {
     }
 
     pub fn lose(&self, name: &str) {
-        self.0.lock().remove(name);
+        self.own.lock().remove(name);
     }
 }
 
@@ -40,35 +71,44 @@ impl Shelf for MemoryShelf {
     type Draft = MemoryDraft;
 
     async fn begin(&self, name: &str, _: u64) -> io::Result<MemoryDraft> {
-        Ok(MemoryDraft { shelf: self.clone(), name: name.into(), bytes: Vec::new() })
+        Ok(MemoryDraft { volume: self.served(), name: name.into(), bytes: Vec::new() })
     }
 
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let object = self.0.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
+        let object = self.served().lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
         let end = range.end.min(object.len() as u64);
-        Ok(object.slice(range.start.min(end) as usize..end as usize))
+        let read = object.slice(range.start.min(end) as usize..end as usize);
+        let Some(harm) = &mut *self.harm_to_reads.lock() else { return Ok(read) };
+        let mut bytes = read.to_vec();
+        harm(&mut bytes);
+        Ok(bytes.into())
     }
 
     async fn list(&self, prefix: &str) -> io::Result<Listing> {
-        let objects = self.0.lock();
+        let volume = self.served();
+        let objects = volume.lock();
         let wanted = objects.iter().filter(|(name, _)| name.starts_with(prefix));
         Ok(wanted.map(|(name, object)| (name.clone(), object.len() as u64)).collect())
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        self.lose(name);
+        self.served().lock().remove(name);
         Ok(())
     }
 }
 
 pub struct MemoryDraft {
-    shelf: MemoryShelf,
+    volume: Volume,
     name: String,
     bytes: Vec<u8>,
 }
 
 #[async_trait]
 impl Draft for MemoryDraft {
+    async fn is_beside(&mut self, name: &str) -> io::Result<bool> {
+        Ok(self.volume.lock().contains_key(name))
+    }
+
     fn push(&mut self, piece: &[u8]) {
         self.bytes.extend_from_slice(piece);
     }
@@ -78,7 +118,7 @@ impl Draft for MemoryDraft {
     }
 
     async fn publish(self) -> io::Result<()> {
-        self.shelf.0.lock().insert(self.name, self.bytes.into());
+        self.volume.lock().insert(self.name, self.bytes.into());
         Ok(())
     }
 }

@@ -118,6 +118,15 @@ impl<S: Shelf> Instance<S> {
     async fn receive(&self, put: &Put, mut upload: Upload<'_>) -> Result<S::Draft> {
         let _turn = self.upload_turns.acquire().await;
         let mut draft = self.shelf.begin(&put.name, put.bytes).await.map_err(unavailable)?;
+        if let Some(witness) = &put.beside {
+            check_name(witness)?;
+            draft
+                .is_beside(witness)
+                .await
+                .map_err(unavailable)?
+                .then_some(())
+                .ok_or_else(|| missing(witness))?;
+        }
         for start in (0..put.bytes.max(1)).step_by(BLOCK_BYTES) {
             let bytes = (put.bytes - start).min(BLOCK_BYTES as u64);
             self.gate.spend(bytes as usize).await?;

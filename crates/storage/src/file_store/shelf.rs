@@ -25,6 +25,9 @@ pub trait Shelf: Send + Sync + 'static {
 /// An object that is arriving. Nothing remains of one that is dropped.
 #[async_trait]
 pub trait Draft: Send + 'static {
+    /// Whether there is an object of this name on the very disk where this one will be published.
+    async fn is_beside(&mut self, name: &str) -> io::Result<bool>;
+
     fn push(&mut self, piece: &[u8]);
 
     /// Called after each whole block, and after the object's last byte.

@@ -28,6 +28,8 @@ pub const BLOCK_BYTES: usize = 2 << 20;
 pub struct Put {
     pub name: String,
     pub bytes: u64,
+    /// It is refused with `Error::NotFound` unless the instance has this object.
+    pub beside: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -98,6 +98,8 @@ pub struct ContainerReport {
     pub to_open: Vec<StreamId>,
     /// What each stream has among its long-term objects. `None` until this owner has listed them.
     pub stored_bytes: Option<BTreeMap<StreamId, u64>>,
+    /// Why an object cannot be stored, while it is being tried again.
+    pub tiering_error: Option<String>,
     /// The pieces that its merges wait for, and whose last read found them damaged or missing. There may be more.
     pub unreadable: Vec<UnreadablePiece>,
 }

@@ -27,6 +27,7 @@ fn rates_survive_a_new_leader_a_takeover_and_an_old_owners_reports() {
             segments,
             to_open: Vec::new(),
             stored_bytes: None,
+            tiering_error: None,
             unreadable: Vec::new(),
         });
         meter.sample(Duration::from_secs(1), streams);
@@ -54,6 +55,7 @@ fn a_stored_size_needs_every_container_and_stands_until_a_new_owner_has_listed()
             segments: Vec::new(),
             to_open: Vec::new(),
             stored_bytes: bytes.map(|bytes| [(stream, bytes), (StreamId(2), 7)].into()),
+            tiering_error: None,
             unreadable: Vec::new(),
         });
         meter.stored_bytes(stream, [0, 1].map(ContainerId))

@@ -68,6 +68,7 @@ impl Hosts {
                 segments: Vec::new(),
                 to_open: Vec::new(),
                 stored_bytes: None,
+                tiering_error: None,
                 unreadable: Vec::new(),
             }
         };

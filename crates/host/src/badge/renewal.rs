@@ -1,0 +1,88 @@
+//! Replaces the badge soon after objects have been put, so that no earlier copy of the storage passes for it.
+//!
+//! A new badge is put beside the one that the registry names, and is named there only then. So if two hosts have been
+//! given two copies, the first renewal makes the other copy an old one. No put waits for any of this, so tiering goes on
+//! without the registry.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anabranch_model::{Error, Result};
+use anabranch_platform::Backoff;
+use anabranch_registry::records::Badge;
+use anabranch_registry::{Registry, Swap, Versioned};
+use futures::future::{join, try_join_all};
+
+use super::{Badged, CONTENTS};
+
+impl Badged {
+    /// Among them, the hosts that put objects renew the badge about once in each `interval`, however many they are.
+    pub async fn keep_current(
+        &self,
+        registry: &Registry,
+        interval: Duration,
+        hosts: impl Fn() -> usize,
+    ) -> Infallible {
+        let pause = || interval.mul_f64((1.0 + self.env.random_fraction() * hosts() as f64) / 2.0);
+        join(self.follow(registry), self.renew_after_puts(registry, pause)).await.0
+    }
+
+    async fn follow(&self, registry: &Registry) -> Infallible {
+        let mut backoff = Backoff::default();
+        loop {
+            let follow = async {
+                registry.watch_one::<Badge>(Badge::KEY, self.look_up(registry).await?.revision).await
+            };
+            match follow.await {
+                Ok(()) => backoff.reset(),
+                Err(_) => backoff.wait(&self.env).await,
+            }
+        }
+    }
+
+    async fn renew_after_puts(&self, registry: &Registry, pause: impl Fn() -> Duration) -> Infallible {
+        loop {
+            self.has_grown.notified().await;
+            let nonce = self.env.random();
+            loop {
+                let before = self.latest();
+                self.env.sleep(pause()).await;
+                if self.latest() != before {
+                    continue;
+                }
+                match self.renew(registry, nonce).await {
+                    Ok(true) => break,
+                    Ok(false) => {}
+                    Err(error) => tracing::debug!(%error, "cannot renew the storage's badge yet"),
+                }
+            }
+            self.env.count("badge_renewed");
+            self.delete_unused_badges().await;
+        }
+    }
+
+    /// Tells whether it did, or another host came first.
+    async fn renew(&self, registry: &Registry, nonce: u64) -> Result<bool> {
+        let revision = self.look_up(registry).await?.revision;
+        let found = try_join_all(self.places().map(|place| self.badge_in(place))).await?;
+        let generation = found.iter().map(|badge| badge.generation).fold(0, u64::max) + 1;
+        let own = Badge { generation, nonce };
+        let put = async |place: usize| {
+            let (witness, name) = (self.object_of(found[place], place), self.object_of(own, place));
+            self.storage.put_beside(&witness, &name, vec![CONTENTS], &[]).await
+        };
+        try_join_all(self.places().map(put)).await?;
+        let is_written = matches!(registry.swap(Badge::KEY, Some(revision), &own).await?, Swap::Written(_));
+        if is_written {
+            self.learn_of(own);
+        }
+        Ok(is_written)
+    }
+
+    async fn look_up(&self, registry: &Registry) -> Result<Versioned<Badge>> {
+        let named = registry.get::<Badge>(Badge::KEY).await?;
+        let named = named.ok_or_else(|| Error::Unavailable("the registry names no badge yet".into()))?;
+        self.learn_of(named.value);
+        Ok(named)
+    }
+}

@@ -1,0 +1,38 @@
+# Bug 2: storage that is unmounted under a running host swallows events
+
+## How it showed
+
+The mount of a long-term folder went away, and left an empty one. Hosts put objects there, and truncated their logs. When the mount came back, it hid the only copies. Nothing showed it.
+
+## Cause
+
+A host looked for the storage's badge once, as it started, and trusted the storage for ever after.
+
+## Fix
+
+Every put is conditional on the badge (`LongTerm::put_beside`). For a folder and for a file store, the look and the put go through one open handle on the folder, so a mount that goes and comes back between them cannot part them. For S3, which has no mounts, the look comes just before the put.
+
+While the badge is missing the storage is unavailable. Uploads are tried again, and the events stay in the log. A read says "unavailable" and not "does not exist". A listing fails, and a deletion does not count as done.
+`status` says `CANNOT TIER` and why, and `AnabranchStorageNotRecognized` fires. All of it ends unaided when the storage is back.
+
+Reads, listings and deletions look for the badge in calls of their own. A mount that flaps within one of those can give one reader a false "does not exist", or leave garbage and a wrong stored size until the next listing. It cannot lose an event.
+
+## Tests
+
+- `cargo test -p anabranch-cli --test absent_folder`, and `--test operators storage::`: the reproductions. A run with a real `umount` read 0 of 2,000 events before the fix, and all of them after it.
+- `cargo test -p anabranch-host --lib badge`: every kind of call on an empty folder, and a mount that flaps.
+- `cargo test -p anabranch-storage --test conformance`: a real folder that keeps changing places with an empty one, as a directory and under a file store.
+- The storms of `pipeline` and `redelivery` now lose the mount, and require that nothing is put under it.
+
+## Cost
+
+One more small read before each put to S3, beside each deletion, and before and after each listing. A put to a folder or a file store takes no further round trip.
+The file store's protocol changed (`Put::beside`), and so did `ContainerReport`.
+
+## What failed on the way
+
+Looking for the badge before and after each put was rejected without being tried, since a mount can go and come back between the two looks.
+
+## Attempt to break it
+
+Not yet made.
