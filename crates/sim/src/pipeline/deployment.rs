@@ -16,6 +16,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 
 use super::Tuning;
+use super::storage_faults::VANISHED_MOUNT;
 use super::tokens::{create_token, draw_secret};
 use crate::cluster::address_of;
 use crate::credential::Credential;
@@ -84,15 +85,17 @@ impl Deployment {
     pub fn add_host(&self) {
         let name = format!("host-{}", self.hosts().len());
         let (node, settings) = (identify(&self.cluster, &name), self.tuning.host.clone());
-        let file_stores = self.file_stores.clone();
+        let (file_stores, world) = (self.file_stores.clone(), self.world().clone());
         let host = self.cluster.add(&name, move |env, registry| {
             let (node, settings, storage) =
                 (node.clone(), settings.clone(), FileStore::new(&env, &file_stores));
+            let world = world.clone();
             async move {
                 let listener = listen(&env, &node.address).await;
                 let Err(error) =
                     anabranch_host::run(&env, node, registry, Arc::new(storage), listener, settings).await;
-                panic!("a host stopped: {error}");
+                let lacks_badge = error.to_string().contains("not the cluster's long-term storage");
+                assert!(lacks_badge && world.count(VANISHED_MOUNT) > 0, "a host stopped: {error}");
             }
         });
         self.hosts.lock().push(host);

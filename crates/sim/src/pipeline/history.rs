@@ -124,6 +124,10 @@ impl History {
         Self { world: world.clone(), notes: Arc::default() }
     }
 
+    pub(super) fn world(&self) -> &World {
+        &self.world
+    }
+
     pub(super) fn notes(&self) -> MutexGuard<'_, Notes> {
         self.notes.lock()
     }

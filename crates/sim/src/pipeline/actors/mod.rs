@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 
 use super::administration::Administration;
 use super::history::History;
+use super::storage_faults::BAD_READ;
 use super::tuning::millis;
 use super::workload::{DOOMED, TRIMMED, Workload};
 use crate::Chance;
@@ -164,6 +165,10 @@ impl Actor {
             Error::Aborted { reason: AbortReason::StreamDeleted, .. } => opened.contains(&DOOMED),
             Error::Aborted { reason, .. } => *reason != AbortReason::FalseReceipt,
             Error::Replaced { .. } => true,
+            // This is only what one read found. A marker of loss has other words, and nothing explains one.
+            Error::Damaged(why) => {
+                why.contains("is not intact") && self.play.history.world().count(BAD_READ) > 0
+            }
             error => error.kind() != ErrorKind::Refused,
         };
         assert!(is_explained, "{} was refused for no reason: {error}", self.name);
