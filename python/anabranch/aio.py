@@ -264,7 +264,7 @@ class NamedWriter:
         await wait(self._native.flush(), timeout)
 
     async def counts(self) -> WriteCounts:
-        """Of all that has been acknowledged since the writer was opened. After a flush, that is all."""
+        """Of all events since the writer was opened. Flush first, or some may still be uncounted."""
         return WriteCounts(*await wait(self._native.counts()))
 
     async def __aenter__(self) -> NamedWriter:

@@ -262,7 +262,7 @@ class NamedWriter:
         Call.wait(self._native.flush(), timeout)
 
     def counts(self) -> WriteCounts:
-        """Of all that has been acknowledged since the writer was opened. After a flush, that is all."""
+        """Of all events since the writer was opened. Flush first, or some may still be uncounted."""
         return WriteCounts(*Call.wait(self._native.counts()))
 
     def __enter__(self) -> NamedWriter:

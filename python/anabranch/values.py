@@ -24,10 +24,15 @@ class Autoscale(NamedTuple):
 
 
 class WriteCounts(NamedTuple):
-    """How many events a named writer stored, and how many it skipped as stored under its name already."""
+    """How many events a named writer stored, and how many it skipped as stored under its name already.
+
+    `uncounted` is how many it has accepted that are not known to be either, such as those on their way. After
+    a flush that is 0, unless an answer went astray while eight other openings of the name stored events.
+    """
 
     stored: int
     skipped: int
+    uncounted: int = 0
 
 
 @dataclass(frozen=True)

@@ -65,8 +65,15 @@ impl NamedWriter {
     fn counts(&self) -> PyResult<Call> {
         let writer = self.0.get()?.clone();
         Ok(Call::new(async move {
-            let WriteCounts { stored, skipped } = writer.lock().await.counts();
-            Ok((stored, skipped))
+            let writer = writer.lock().await;
+            // Answers may come in between, and then an event must not be in two of the numbers, or in none.
+            loop {
+                let (counts @ WriteCounts { stored, skipped }, uncounted) =
+                    (writer.counts(), writer.uncounted());
+                if counts == writer.counts() {
+                    return Ok((stored, skipped, uncounted));
+                }
+            }
         }))
     }
 }

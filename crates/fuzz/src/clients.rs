@@ -114,6 +114,7 @@ impl<'a> Scene<'a> {
             }
             _ => Source::Writer(Sequenced {
                 writer,
+                opening: None,
                 previous: Sequence(0),
                 first: Sequence(self.calls),
                 last: Sequence(self.calls),

@@ -74,6 +74,7 @@ fn append(
 ) -> Append {
     let sequenced = Sequenced {
         writer: WriterId::Anonymous([1; 16]),
+        opening: None,
         previous: Sequence(0),
         first: Sequence(number),
         last: Sequence(number),

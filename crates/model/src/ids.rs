@@ -94,6 +94,11 @@ id!(
     TokenId(u64),
     "{:016x}"
 );
+id!(
+    /// Drawn at random each time that a named writer is opened.
+    OpeningId(u64),
+    "{:016x}"
+);
 counter!(
     /// Raised by each takeover of a log. It has nothing to do with a stream's [`Epoch`].
     OwnerEpoch(u64)

@@ -101,7 +101,8 @@ pub fn is_reliable(outcome: &Outcome, is_named: bool, took: Duration) -> bool {
 }
 
 /// Whether it says that no later copy will be stored, and nothing of earlier ones. A named writer that is told
-/// "stored already" counts its event as skipped, which would be false if an earlier copy had stored it.
+/// "stored already", and whose counter has been dropped, counts its event as skipped. That would be false if an earlier
+/// copy had stored it.
 pub fn is_rejection(outcome: &Outcome, is_named: bool) -> bool {
     match outcome {
         Outcome::Failed(Error::Denied(_) | Error::Invalid(_) | Error::OverQuota { .. }) => false,

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anabranch_client::{Client, NamedWriter, Stream, Transaction, Writer};
+use anabranch_client::{Client, NamedWriter, Stream, Transaction, WriteCounts, Writer};
 use anabranch_model::{CommitNumber, Error, ErrorKind, Event, Sequence, StreamName, TxnId};
 use anabranch_platform::Env;
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -116,10 +116,15 @@ async fn write(
         });
     }
     let commit = sink.finish().await?;
-    let (stored, skipped) = (events - sink.skipped(), sink.skipped());
+    let WriteCounts { stored, skipped } = sink.counts(events);
     let mut text = format!("wrote {stored} event{}", if stored == 1 { "" } else { "s" });
     text.extend(commit.map(|commit| format!(", as commit {commit}")));
     text.extend(settings.writer.as_ref().map(|_| format!(", and skipped {skipped} as stored already")));
+    if let uncounted @ 1.. = events - stored - skipped {
+        bail!(PartlyDone(format!(
+            "{text}; {uncounted} more are saved, but other writers with the same name may have stored them first"
+        )));
+    }
     if skipped > 0 && !settings.resume {
         bail!(PartlyDone(format!("{text}; another writer is using the same name and numbers")));
     }
@@ -213,10 +218,11 @@ impl Sink {
         Ok(None)
     }
 
-    fn skipped(&self) -> u64 {
+    /// Of these `events`, once it has finished.
+    fn counts(&self, events: u64) -> WriteCounts {
         match self {
-            Self::Named(writer) => writer.counts().skipped,
-            Self::Plain(_) | Self::Transaction { .. } => 0,
+            Self::Named(writer) => writer.counts(),
+            Self::Plain(_) | Self::Transaction { .. } => WriteCounts { stored: events, skipped: 0 },
         }
     }
 

@@ -107,6 +107,7 @@ impl Scene {
         let (oldest_stamp, newest_stamp) = (Timestamp(0), Timestamp(0));
         Source::Writer(Sequenced {
             writer,
+            opening: None,
             previous: none,
             first: one,
             last: one,

@@ -70,6 +70,7 @@ impl Scene<'_> {
         let append = |writer: u64| {
             let source = Source::Writer(Sequenced {
                 writer: WriterId::Anonymous(u128::from(writer).to_le_bytes()),
+                opening: None,
                 previous: none,
                 first: one,
                 last: one,

@@ -1,11 +1,15 @@
 //! What a client knows of a stream's segments, and how it learns more.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Epoch, KeyHash, KeyRange, Result, Segment, Sequence, StreamId, StreamMap};
+use anabranch_model::{
+    ContainerId, Epoch, KeyHash, KeyRange, Result, Segment, Sequence, StreamId, StreamMap,
+};
 use anabranch_wire::calls::control::{GetMap, GetSegments};
+use anabranch_wire::calls::events::Registration;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -16,23 +20,38 @@ use crate::hosts::{Awaited, Hosts, Wait};
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub map: Arc<StreamMap>,
-    /// A named writer's marks, highest first: final ones in the segments of earlier epochs, and those so far in this one's.
-    marks: Vec<(KeyRange, Sequence)>,
+    pub named: Stored,
 }
 
-impl Layout {
-    pub fn new(map: Arc<StreamMap>, mut marks: Vec<(KeyRange, Sequence)>) -> Self {
+/// What a name's containers said of it. An anonymous writer has nothing here.
+#[derive(Clone, Debug, Default)]
+pub struct Stored {
+    /// Highest first: final ones in the segments of earlier epochs, and those so far in this one's.
+    marks: Vec<(KeyRange, Sequence)>,
+    pub next_counters: BTreeMap<ContainerId, u64>,
+}
+
+impl Stored {
+    pub fn new(mut marks: Vec<(KeyRange, Sequence)>, registrations: &[(ContainerId, Registration)]) -> Self {
         marks.sort_by_key(|&(_, mark)| std::cmp::Reverse(mark));
-        Self { map, marks }
+        let next_counters =
+            registrations.iter().map(|(container, it)| (*container, it.next_counter)).collect();
+        Self { marks, next_counters }
     }
 
-    /// Whether some life of the writer had stored this event when the marks were asked for.
-    pub fn has_stored(&self, sequence: Sequence, hash: KeyHash) -> bool {
+    /// Whether some opening of the writer had stored this event when the containers were asked.
+    pub fn contains(&self, sequence: Sequence, hash: KeyHash) -> bool {
         self.marks.iter().take_while(|(_, mark)| sequence <= *mark).any(|(range, _)| range.contains(hash))
     }
 
     pub fn highest_mark(&self) -> Option<Sequence> {
         self.marks.first().map(|&(_, mark)| mark)
+    }
+}
+
+impl Layout {
+    pub fn new(map: Arc<StreamMap>) -> Self {
+        Self { map, named: Stored::default() }
     }
 
     pub fn has(&self, segment: Segment) -> bool {
@@ -95,7 +114,7 @@ impl Atlas {
         self.hosts.env.count("client_followed_scale");
         match named {
             Some(writer) => self.layout_of(map, writer, None).await,
-            None => Ok(Layout::new(map, Vec::new())),
+            None => Ok(Layout::new(map)),
         }
     }
 
@@ -107,10 +126,10 @@ impl Atlas {
     ) -> Result<Layout> {
         let request = GetSegments { stream: self.stream, through: map.epoch };
         let all = self.hosts.query_until(&request, deadline, Wait::Suspicious).await?;
-        let current = Layout::new(map, Vec::new());
-        let marks =
+        let current = Layout::new(map);
+        let named =
             self.hosts.waits.watch(Awaited::Writes, |_| true, writer.marks(all, &current, deadline)).await?;
-        Ok(Layout::new(current.map, marks))
+        Ok(Layout { named, ..current })
     }
 
     /// Those that the stream was created with, in key order.

@@ -15,7 +15,7 @@ use anabranch_model::{ContainerId, Epoch, Error, Timestamp};
 use anabranch_wire::calls::events::{Append, Outcome};
 use bytes::Bytes;
 
-pub use atlas::{Atlas, Layout};
+pub use atlas::{Atlas, Layout, Stored};
 pub use gates::{Dose, Gates};
 pub use pump::Pump;
 pub use registration::{Name, Named};

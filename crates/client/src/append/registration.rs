@@ -24,8 +24,10 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::{Atlas, Layout};
+use super::{Atlas, Layout, Stored};
 use crate::hosts::{Awaited, Hosts, Need, Wait, retry, retry_query};
+
+type Marks = Vec<(KeyRange, Sequence)>;
 
 /// A writer's name in one stream.
 pub struct Name {
@@ -164,7 +166,7 @@ impl Named {
         segments: Vec<Segment>,
         current: &Layout,
         deadline: Option<Duration>,
-    ) -> Result<Vec<(KeyRange, Sequence)>> {
+    ) -> Result<Stored> {
         let (env, containers) = (&self.name.hosts().env, by_container(segments));
         let asks = containers.values().flat_map(|all| all.chunks(MAX_CALL_ITEMS)).map(|segments| {
             retry_query(env, deadline, move || self.marks_in(segments[0].container, segments, current))
@@ -174,7 +176,8 @@ impl Named {
             // It may have no marks there only because they have just been dropped.
             retry_query(env, deadline, || self.name.require_current(self.generation)).await?;
         }
-        Ok(found.into_iter().flatten().flatten().collect())
+        let (marks, registrations): (Vec<_>, Vec<_>) = found.into_iter().flatten().unzip();
+        Ok(Stored::new(marks.concat(), &registrations))
     }
 
     /// `None` if it is not registered there.
@@ -183,7 +186,7 @@ impl Named {
         container: ContainerId,
         segments: &[Segment],
         current: &Layout,
-    ) -> Result<Option<Vec<(KeyRange, Sequence)>>> {
+    ) -> Result<Option<(Marks, (ContainerId, Registration))>> {
         let (found, marks) = self.name.marks(container, segments.iter().map(|it| it.id).collect()).await?;
         let is_settled = |(&segment, mark): (_, &Mark)| mark.sealed || current.has(segment);
         if marks.len() != segments.len() || !segments.iter().zip(&marks).all(is_settled) {
@@ -194,7 +197,7 @@ impl Named {
         }
         _ = self.registered.lock().entry(container).or_default().set(());
         let all = segments.iter().zip(marks).map(|(segment, mark)| (segment.range, mark.sequence));
-        Ok(Some(all.filter(|(_, mark)| *mark > Sequence(0)).collect()))
+        Ok(Some((all.filter(|(_, mark)| *mark > Sequence(0)).collect(), (container, found))))
     }
 }
 

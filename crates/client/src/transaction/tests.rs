@@ -137,9 +137,7 @@ fn write_at_random(has_detours: bool) {
                     shadows.answer(now, ticket, outcome);
                 }),
                 90..93 => store.epochs.scale_at_random(&mut rng),
-                _ if shadows.outdated().is_some() => {
-                    shadows.adopt(now, Layout::new(store.epochs.latest(), vec![]))
-                }
+                _ if shadows.outdated().is_some() => shadows.adopt(now, Layout::new(store.epochs.latest())),
                 _ => {}
             }
         }
@@ -262,7 +260,7 @@ fn a_participant_that_is_told_of_a_seal_moves_to_the_successors() {
     shadows.push(now, &event(0, 1));
     store.serve(now + PACING.linger, &mut shadows);
     assert_eq!(shadows.outdated(), Some(store.epochs.maps[0].epoch));
-    shadows.adopt(now, Layout::new(store.epochs.latest(), vec![]));
+    shadows.adopt(now, Layout::new(store.epochs.latest()));
     shadows.push(now, &event(0, 2));
     assert_eq!(Vec::from_iter(shadows.lengths().map(|(segment, _)| segment.0)), [1, 2]);
 }
@@ -356,7 +354,7 @@ fn events_that_wait_for_the_flush_go_straight_to_successors_but_for_one_append()
     assert!(appends == 1 && shadows.outdated().is_some());
 
     let now = start + SECOND * 10;
-    shadows.adopt(now, Layout::new(store.epochs.latest(), vec![]));
+    shadows.adopt(now, Layout::new(store.epochs.latest()));
     shadows.flush(now);
     assert_eq!(store.serve(now, &mut shadows), [(KEYS as usize - 1) * event(0, 0).encoded().len()]);
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, Event, Result, Segment, Sequence, Timestamp, WriterId};
-use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Mark, Sequenced, Source};
+use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Opening, Sequenced, Source};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::append::{Dose, Parcel, Pass, Ticket};
@@ -75,15 +75,6 @@ impl Pending {
     }
 }
 
-/// Counts among the events that one answer acknowledges.
-#[derive(Clone, Copy, Default)]
-pub struct Attribution {
-    /// Stored by another life of the writer.
-    pub skipped: usize,
-    /// The answer that would have said who stored them was lost or overtaken.
-    pub presumed: usize,
-}
-
 pub struct Lane {
     pub segment: Segment,
     /// In sequence order. An event leaves only when its fate in this segment is final.
@@ -112,6 +103,7 @@ impl Lane {
     pub fn send(
         &mut self,
         writer: WriterId,
+        opening: Option<Opening>,
         acknowledged: Sequence,
         dose: Dose,
         stamp: Timestamp,
@@ -121,8 +113,16 @@ impl Lane {
         let first = self.events[from].sequence;
         let previous = from.checked_sub(1).map_or(Sequence(0), |before| self.events[before].sequence);
         let (oldest_stamp, newest_stamp) = (Timestamp(u64::MAX), Timestamp(0));
-        let mut sequenced =
-            Sequenced { writer, previous, first, last: first, acknowledged, oldest_stamp, newest_stamp };
+        let mut sequenced = Sequenced {
+            writer,
+            opening,
+            previous,
+            first,
+            last: first,
+            acknowledged,
+            oldest_stamp,
+            newest_stamp,
+        };
         let (mut body, mut bytes) = (Vec::new(), 0);
         for pending in self.events.range_mut(from..) {
             let encoded = pending.event.encoded();
@@ -163,22 +163,6 @@ impl Lane {
 
     pub fn is_led_by(&self, append: &Sequenced) -> bool {
         self.events.front().is_some_and(|front| front.sequence == append.first)
-    }
-
-    /// Which life of a named writer stored the events that `mark` covers. The mark is the answer to `append`, which
-    /// has been noted.
-    ///
-    /// An event with a copy whose answer was lost counts as this life's. So does one with a copy still unanswered,
-    /// unless this answer shows another life at work: it covers the append, though no copy of that was stored.
-    pub fn attribute(&self, append: &Sequenced, mark: Mark) -> Attribution {
-        let covered = || self.events.iter().take_while(|pending| pending.sequence <= mark.sequence);
-        let stored_before = || covered().filter(|pending| !(mark.stored && pending.sequence >= append.first));
-        let foreign = || stored_before().filter(|pending| !pending.may_be_stored());
-        let skipped = match foreign().any(|pending| pending.sequence == append.first) {
-            true => covered().filter(|pending| !pending.in_doubt).count(),
-            false => foreign().count(),
-        };
-        Attribution { skipped, presumed: stored_before().filter(|pending| pending.may_be_stored()).count() }
     }
 
     pub fn take_through(&mut self, mark: Sequence, saved: &mut Vec<Pending>) {

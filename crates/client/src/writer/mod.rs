@@ -2,6 +2,7 @@
 
 mod lane;
 mod queue;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod writers;
@@ -11,7 +12,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
-use anabranch_model::{Error, ErrorKind, Event, Result, Sequence, StreamMap, WriterGeneration, WriterId};
+use anabranch_model::{
+    Error, ErrorKind, Event, OpeningId, Result, Sequence, StreamMap, WriterGeneration, WriterId,
+};
 use bytes::BytesMut;
 use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -52,11 +55,12 @@ pub(crate) struct Outlet {
 
 impl Outlet {
     pub fn anonymous(atlas: &Arc<Atlas>, buffer: &Buffer) -> Self {
-        Self::new(atlas, buffer, None, Layout::new(atlas.map(), Vec::new()))
+        Self::new(atlas, buffer, None, Layout::new(atlas.map()))
     }
 
     fn new(atlas: &Arc<Atlas>, buffer: &Buffer, named: Option<Arc<Named>>, layout: Layout) -> Self {
-        let writers = Writers::new(layout, atlas.hosts.clock(), atlas.hosts.settings.linger);
+        let opening = named.is_some().then(|| OpeningId(atlas.hosts.env.random()));
+        let writers = Writers::new(layout, opening, atlas.hosts.clock(), atlas.hosts.settings.linger);
         Self { pump: Pump::new(atlas, named, writers), buffer: buffer.clone() }
     }
 }
@@ -147,11 +151,10 @@ fn stopped_in_doubt(cause: &Error) -> Error {
 /// event, since a new event under a used number is skipped too. [`NamedWriter::counts`] shows when that has happened.
 pub struct NamedWriter(Writer, Option<Sequence>);
 
-/// What has become of a named writer's acknowledged events. An event whose acknowledgement was lost, and which the
-/// writer then found in the store, counts as stored.
+/// How many of a named writer's events are known to have been stored by it, and how many to have been skipped.
 ///
-/// The counts are exact unless two writers use one name at the same time. Then, if an answer is also lost or
-/// overtaken, an event may be counted for the wrong one, or for both.
+/// The store does the counting, so lost answers and other processes under the same name make no difference. An event
+/// is in neither count for as long as it is not known which it belongs in: see [`NamedWriter::uncounted`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WriteCounts {
     /// By this writer.
@@ -164,7 +167,7 @@ impl NamedWriter {
     pub(crate) async fn open(beside: &Outlet, map: Arc<StreamMap>, named: Named) -> Result<Self> {
         let (atlas, id) = (&beside.pump.atlas, named.id());
         let layout = atlas.layout_of(map, &named, atlas.hosts.settings.call_deadline).await?;
-        let highest = layout.highest_mark();
+        let highest = layout.named.highest_mark();
         let outlet = Outlet::new(atlas, &beside.buffer, Some(Arc::new(named)), layout);
         Ok(Self(
             Writer { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() },
@@ -178,16 +181,21 @@ impl NamedWriter {
         self.1
     }
 
-    /// Of all that has been acknowledged since the writer was opened. After a flush, that is every event.
+    /// Since the writer was opened. After a flush they include every event, but for any that are
+    /// [uncounted](Self::uncounted).
     pub fn counts(&self) -> WriteCounts {
         let Fates { stored, skipped, .. } = &*self.0.failure;
         WriteCounts { stored: stored.load(Relaxed), skipped: skipped.load(Relaxed) }
     }
 
-    /// How many of those were counted on the assumption that no one else has used the name since this writer was
-    /// opened, because the answer that would have said who stored them was lost or overtaken.
-    pub fn presumed(&self) -> u64 {
-        self.0.failure.presumed.load(Relaxed)
+    /// How many of the events that it has accepted are in neither of the [counts](Self::counts), such as those that
+    /// are on their way or have failed.
+    ///
+    /// After a flush it is 0, unless an answer went astray while eight other openings of the name stored events. Such
+    /// events are saved, but it cannot be known whether this writer stored them.
+    pub fn uncounted(&self) -> u64 {
+        let WriteCounts { stored, skipped } = self.counts();
+        self.0.accepted.saturating_sub(stored + skipped)
     }
 
     /// Which life of the name this is. It changes only when the name is forgotten and then opened again.

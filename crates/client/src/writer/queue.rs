@@ -12,7 +12,8 @@ use std::time::Instant;
 use anabranch_model::{Error, Segment, SegmentId, Sequence};
 use tokio::sync::oneshot;
 
-use super::lane::{Attribution, Lane, Pending};
+use super::lane::{Lane, Pending};
+use super::tally::Tally;
 use crate::append::{Layout, Pass};
 
 pub type Failure = Arc<Fates>;
@@ -24,17 +25,17 @@ pub struct Fates {
     pub cause: OnceLock<Error>,
     /// How many of its events have failed, and cannot have been stored.
     pub unstored: AtomicU64,
+    /// How many are in the store.
+    pub saved: AtomicU64,
+    /// How many a named writer is known to have stored itself, and to have skipped. See [`Tally`].
     pub stored: AtomicU64,
-    /// How many another life of the writer had stored.
     pub skipped: AtomicU64,
-    /// How many were found stored without an answer that says by which life.
-    pub presumed: AtomicU64,
 }
 
 impl Fates {
     /// How many events are known to be in the store, or known never to get there.
     pub fn settled(&self) -> u64 {
-        [&self.stored, &self.skipped, &self.unstored].iter().map(|count| count.load(Relaxed)).sum()
+        self.saved.load(Relaxed) + self.unstored.load(Relaxed)
     }
 }
 
@@ -44,6 +45,8 @@ pub struct Terrain {
     /// Segments of the layout that have been found sealed.
     pub sealed: BTreeSet<SegmentId>,
     pub passes: Pass,
+    /// A named writer shares nothing with others, and has this too.
+    pub tally: Option<Tally>,
 }
 
 pub struct Queue {
@@ -76,8 +79,9 @@ impl Queue {
     /// Takes the writer's next event. Gives the segment of its lane, if that had nothing else to send.
     pub fn place(&mut self, pending: Pending, terrain: &mut Terrain) -> Option<Segment> {
         let hash = pending.event.key_hash();
-        if terrain.layout.has_stored(pending.sequence, hash) {
-            self.note_saved(1, Attribution { skipped: 1, presumed: 0 });
+        if terrain.layout.named.contains(pending.sequence, hash) {
+            terrain.tally.iter_mut().for_each(Tally::note_found_stored);
+            self.note_saved(1, terrain.tally.as_ref());
             pending.acknowledge();
             return None;
         }
@@ -127,14 +131,9 @@ impl Queue {
     }
 
     /// Counts events that are about to be acknowledged.
-    pub fn note_saved(&self, events: usize, Attribution { skipped, presumed }: Attribution) {
-        self.failure.stored.fetch_add((events - skipped) as u64, Relaxed);
-        if skipped > 0 {
-            self.failure.skipped.fetch_add(skipped as u64, Relaxed);
-        }
-        if presumed > 0 {
-            self.failure.presumed.fetch_add(presumed as u64, Relaxed);
-        }
+    pub fn note_saved(&self, events: usize, tally: Option<&Tally>) {
+        self.failure.saved.fetch_add(events as u64, Relaxed);
+        tally.inspect(|tally| tally.publish(&self.failure));
     }
 
     pub fn note_answer(&mut self) {

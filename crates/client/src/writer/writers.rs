@@ -5,13 +5,14 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Epoch, Error, ErrorKind, Segment, SegmentId, WriterId};
+use anabranch_model::{ContainerId, Epoch, Error, ErrorKind, OpeningId, Segment, SegmentId, WriterId};
 use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Outcome, Sequenced, Source};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use super::lane::{Attribution, Lane, Pending};
+use super::lane::{Lane, Pending};
 use super::queue::{Failure, Queue, Terrain};
+use super::tally::Tally;
 use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, StoreClock, Ticket, smaller_append_bytes};
 use crate::tuning::BUSY_WRITER_FACTOR;
 
@@ -42,8 +43,10 @@ enum Verdict {
 }
 
 impl Writers {
-    pub fn new(layout: Layout, clock: StoreClock, linger: Duration) -> Self {
-        let terrain = Terrain { layout, sealed: BTreeSet::new(), passes: Pass::default() };
+    /// With an `opening`, it serves only that one named writer.
+    pub fn new(layout: Layout, opening: Option<OpeningId>, clock: StoreClock, linger: Duration) -> Self {
+        let tally = opening.map(|id| Tally::new(id, layout.named.next_counters.clone()));
+        let terrain = Terrain { layout, sealed: BTreeSet::new(), passes: Pass::default(), tally };
         Self {
             queues: FxHashMap::default(),
             terrain,
@@ -130,7 +133,7 @@ impl Appender for Writers {
     }
 
     fn take(&mut self, now: Instant) -> Vec<Parcel> {
-        let mut parcels = Vec::new();
+        let (mut parcels, opening) = (Vec::new(), self.terrain.tally.as_ref().map(|tally| tally.opening));
         self.gates.release(now, |(writer, segment), dose| {
             let Some(queue) = self.queues.get_mut(&writer).filter(|queue| !queue.is_stopped()) else {
                 return 0;
@@ -138,7 +141,7 @@ impl Appender for Writers {
             let acknowledged = queue.acknowledged();
             let Some(lane) = queue.lane(segment) else { return 0 };
             let stamp = self.clocks.get(&lane.segment.container).unwrap_or(&self.first_clock).stamp(now);
-            let appends = std::iter::from_fn(|| lane.send(writer, acknowledged, dose, stamp));
+            let appends = std::iter::from_fn(|| lane.send(writer, opening, acknowledged, dose, stamp));
             let before = parcels.len();
             parcels.extend(appends.take(if dose == Dose::All { usize::MAX } else { 1 }));
             parcels[before..].iter().map(|parcel| parcel.ticket.append.bytes).sum()
@@ -156,10 +159,13 @@ impl Appender for Writers {
         self.gates.answered(ticket, matches!(outcome, Outcome::Mark(_)), now);
         let Some(queue) = self.queues.get_mut(&append.writer) else { return };
         let Some(lane) = queue.lane(ticket.append.segment) else { return };
-        let (segment, saved_before, mut attribution) =
-            (lane.segment, self.saved.len(), Attribution::default());
-        let verdict = judge(lane, &append, ticket.pass, outcome, &mut self.saved, &mut attribution);
-        queue.note_saved(self.saved.len() - saved_before, attribution);
+        let (segment, saved_before) = (lane.segment, self.saved.len());
+        let verdict = judge(lane, &append, ticket.pass, &outcome, &mut self.saved);
+        let saved = &self.saved[saved_before..];
+        if let (Some(tally), Outcome::Mark(mark)) = (&mut self.terrain.tally, outcome) {
+            tally.note_answer(segment.container, &append, mark, saved);
+        }
+        queue.note_saved(saved.len(), self.terrain.tally.as_ref());
         self.carry_out(now, append.writer, segment, verdict);
     }
 
@@ -210,26 +216,22 @@ impl Appender for Writers {
     }
 }
 
-/// Moves what the outcome proves stored to `saved`, says which life of a named writer stored it, and decides about the rest.
+/// Moves what the outcome proves stored to `saved`, and decides about the rest.
 fn judge(
     lane: &mut Lane,
     append: &Sequenced,
     pass: Option<Pass>,
-    outcome: Outcome,
+    outcome: &Outcome,
     saved: &mut Vec<Pending>,
-    attribution: &mut Attribution,
 ) -> Verdict {
-    let unknown = matches!(&outcome, Outcome::Failed(error) if error.kind() == ErrorKind::Unknown);
+    let unknown = matches!(outcome, Outcome::Failed(error) if error.kind() == ErrorKind::Unknown);
     let in_doubt = lane.answered(append, unknown);
-    if let Some(append_bytes) = smaller_append_bytes(&outcome) {
+    if let Some(append_bytes) = smaller_append_bytes(outcome) {
         lane.append_bytes = append_bytes;
     }
     let (leads, current) = (lane.is_led_by(append), pass == Some(lane.pass));
     match outcome {
-        Outcome::Mark(mark @ Mark { sequence, sealed, .. }) => {
-            if matches!(append.writer, WriterId::Named(..)) {
-                *attribution = lane.attribute(append, mark);
-            }
+        &Outcome::Mark(Mark { sequence, sealed, .. }) => {
             lane.take_through(sequence, saved);
             // A higher mark may have expired. The store rules that out only for this append's own stamps, so the
             // answer speaks for the whole lane only if this append leads it.
@@ -244,7 +246,7 @@ fn judge(
         Outcome::Stale if leads && in_doubt => {
             Verdict::Fail(Error::Forgotten("an event whose acknowledgement was lost".into()))
         }
-        Outcome::Failed(error) if error.is_refusal() => Verdict::Fail(error),
+        Outcome::Failed(error) if error.is_refusal() => Verdict::Fail(error.clone()),
         Outcome::Stale | Outcome::Failed(_) if current => Verdict::ResendLater,
         Outcome::Stale | Outcome::Failed(_) => Verdict::GoOn,
         Outcome::Shadow { .. } | Outcome::Ended => {

@@ -23,6 +23,7 @@ impl Container {
                     sequence: named.mark(key, id),
                     sealed: state.segment(id)?.is_sealed(),
                     stored: false,
+                    counter: None,
                 })
             };
             Ok((named.registration(key), segments.iter().map(mark).collect::<Result<_>>()?))

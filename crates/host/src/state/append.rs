@@ -11,7 +11,7 @@ use anabranch_model::{
     CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, LOSS_MARKER, Offset, Resource, Result,
     SegmentId, ShadowId, StreamId, WriterId,
 };
-use anabranch_wire::calls::events::{Append, Mark, Outcome, Sequenced, Source};
+use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, Sequenced, Source};
 use anabranch_wire::voucher::Voucher;
 
 use super::marks::{MarkUpdate, Marks};
@@ -59,8 +59,9 @@ impl State {
                 verdict
             }
             _ if append.bytes == 0 => return Err(Error::Invalid("an append must not be empty".into())),
-            Source::Writer(events) => {
-                self.judge_writer(id, self.segment(id)?, append.caller, &events, limits)?
+            Source::Writer(sequenced) => {
+                let count_events = || check_events(events, keys, saw);
+                return self.judge_writer(id, append.caller, &sequenced, limits, count_events);
             }
             Source::Shadow { .. } | Source::Detour { .. } => self.judge_shadow(append),
         };
@@ -108,14 +109,16 @@ impl State {
         self.shadow(shadow).is_none_or(|run| run.logged.is_empty()).then_some(Verdict { record, ..verdict })
     }
 
+    /// `count_events` checks the events, and is called only if they are to be stored.
     fn judge_writer(
         &self,
         id: SegmentId,
-        segment: &SegmentState,
         caller: CallerId,
         append: &Sequenced,
         limits: &Limits,
+        count_events: impl FnOnce() -> Result<u64>,
     ) -> Result<Verdict> {
+        let segment = self.segment(id)?;
         if append.previous.max(append.acknowledged) >= append.first || append.first > append.last {
             return Err(Error::Invalid("an append's sequence numbers must rise".into()));
         }
@@ -132,11 +135,15 @@ impl State {
                 None => return Ok(Verdict { record: None, outcome: Outcome::Stale }),
             },
         };
+        let counter = match (append.writer, append.opening) {
+            (WriterId::Named(name, _), Some(opening)) => named.counter((stream, name), opening.id),
+            _ => None,
+        };
         let sealed = segment.is_sealed();
         // What the writer has seen acknowledged is stored, whether or not this container has been told before.
         let mark = mark.max(append.acknowledged);
         if sealed || !(append.previous..append.first).contains(&mark) {
-            let outcome = Outcome::Mark(Mark { sequence: mark, sealed, stored: false });
+            let outcome = Outcome::Mark(Mark { sequence: mark, sealed, stored: false, counter });
             return Ok(Verdict { record: None, outcome });
         }
         if let WriterId::Named(name, _) = append.writer {
@@ -147,8 +154,10 @@ impl State {
                 limits.of(caller.client, Resource::NamedWriters),
             )?;
         }
-        let record = Record::Append { segment: id, mark: MarkUpdate::new(caller, append) };
-        let outcome = Outcome::Mark(Mark { sequence: append.last, sealed, stored: true });
+        let events = count_events()?;
+        let record = Record::Append { segment: id, mark: MarkUpdate::new(caller, append, events) };
+        let counter = counter.map(|before| Counter { stored: before.stored + events, ..before });
+        let outcome = Outcome::Mark(Mark { sequence: append.last, sealed, stored: true, counter });
         Ok(Verdict { record: Some(record), outcome })
     }
 
@@ -221,8 +230,9 @@ fn weight_once_longer(run: &Run) -> u64 {
     (run.tiered.len() + run.logged.len() + 1).div_ceil(EXTENTS_PER_WEIGHT) as u64
 }
 
-/// A bad event would be met by every reader, and could hide those behind it, so none is let in.
-fn check_events(mut events: &[u8], range: KeyRange, mut saw: impl FnMut(KeyHash)) -> Result<()> {
+/// A bad event would be met by every reader, and could hide those behind it, so none is let in. Gives their number.
+fn check_events(mut events: &[u8], range: KeyRange, mut saw: impl FnMut(KeyHash)) -> Result<u64> {
+    let mut count = 0;
     while !events.is_empty() {
         let header = EventHeader::verify(events)?;
         // Everything after this goes by the hash alone, so a false one would give a key to two workers.
@@ -233,7 +243,7 @@ fn check_events(mut events: &[u8], range: KeyRange, mut saw: impl FnMut(KeyHash)
             return Err(Error::Invalid(format!("an event's key is outside its segment's range, {range}")));
         }
         saw(header.key_hash);
-        events = &events[header.event_bytes()..];
+        (events, count) = (&events[header.event_bytes()..], count + 1);
     }
-    Ok(())
+    Ok(count)
 }

@@ -120,13 +120,12 @@ impl Batch {
         let skipped = if let Some((name, generation)) = &self.writer {
             let (first, last) = (self.events[0].0, self.events[self.events.len() - 1].0);
             let mut writer = target.take_writer(stream, name, generation.within(stream)?, first).await?;
-            let (skipped_before, presumed_before) = (writer.counts().skipped, writer.presumed());
+            let skipped_before = writer.counts().skipped;
             for (sequence, event) in &self.events {
                 acks.push(writer.write_event(*sequence, event.clone()).await);
             }
             outcome(acks).await?;
-            // Earlier requests may have gone through other hosts, of which this writer knows nothing.
-            if writer.presumed() > presumed_before {
+            if writer.uncounted() > 0 {
                 let reason = "an answer was lost, so it is not known whether this request stored its events";
                 return Err(Error::Interrupted(reason.into()).into());
             }

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_client::{StoredEvent, Stream};
+use anabranch_client::{NamedWriter, StoredEvent, Stream, WriteCounts};
 use anabranch_model::{
-    CommitNumber, Error, ErrorKind, KeyHash, Offset, Position, Result, SegmentId, StreamId, TxnId,
+    CommitNumber, Error, ErrorKind, KeyHash, Offset, Position, Result, SegmentId, StreamId, Timestamp, TxnId,
 };
 use anabranch_world::World;
 use parking_lot::{Mutex, MutexGuard};
@@ -66,6 +66,30 @@ pub(super) struct Seen {
     pub offset: Offset,
     pub end: Offset,
     pub commit: Option<CommitNumber>,
+    pub time: Timestamp,
+}
+
+/// One opening of a named writer. It gives its events its own `time`, which shows who stored each.
+#[derive(Clone, Debug)]
+pub struct Opening {
+    pub(super) author: Author,
+    pub(super) began: Moment,
+    pub(super) events: Vec<EventId>,
+}
+
+/// What an opening said of its events.
+#[derive(Debug)]
+pub(super) struct Counted {
+    pub opening: Opening,
+    pub counts: WriteCounts,
+    pub uncounted: u64,
+    pub has_flushed: bool,
+}
+
+impl Opening {
+    pub fn time(&self) -> Timestamp {
+        Timestamp(self.began.0)
+    }
 }
 
 /// A transaction that has none was never asked to commit.
@@ -98,6 +122,7 @@ pub(super) struct Notes {
     pub endings: BTreeMap<TxnId, Ending>,
     pub readings: Vec<Reading>,
     pub cuts: Vec<TakenCut>,
+    pub counted: Vec<Counted>,
     moments: u64,
 }
 
@@ -180,6 +205,16 @@ impl History {
         matches!(self.notes().events[event.0].fate, Fate::Saved(_))
     }
 
+    /// To be called before the writer is opened.
+    pub fn begin_opening(&self, author: Author) -> Opening {
+        Opening { author, began: self.now(), events: Vec::new() }
+    }
+
+    pub fn note_counts(&self, opening: Opening, writer: &NamedWriter, has_flushed: bool) {
+        let (counts, uncounted) = (writer.counts(), writer.uncounted());
+        self.notes().counted.push(Counted { opening, counts, uncounted, has_flushed });
+    }
+
     pub fn ask_to_commit(&self, txn: TxnId) {
         self.notes().endings.entry(txn).or_insert(Ending::Unknown);
     }
@@ -219,8 +254,13 @@ impl History {
             (stream, event.key(), event.payload()) == (fact.stream, &key, &payload),
             "{fact:?} was altered"
         );
-        let seen =
-            Seen { segment: event.segment, offset: event.offset, end: event.end(), commit: event.commit };
+        let seen = Seen {
+            segment: event.segment,
+            offset: event.offset,
+            end: event.end(),
+            commit: event.commit,
+            time: event.time(),
+        };
         assert!(*fact.seen.get_or_insert(seen) == seen, "stored twice: {fact:?} is also {seen:?}");
         id
     }

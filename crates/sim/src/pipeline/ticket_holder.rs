@@ -74,6 +74,7 @@ impl TicketHolder {
         let (none, one, stamp) = (Sequence(0), Sequence(1), Timestamp(u64::MAX / 4));
         let source = Source::Writer(Sequenced {
             writer: WriterId::Anonymous(u128::from(self.env.random()).to_le_bytes()),
+            opening: None,
             previous: none,
             first: one,
             last: one,

@@ -49,6 +49,7 @@ fn append_at(
     let (none, one) = (Sequence(0), Sequence(1));
     let source = Source::Writer(Sequenced {
         writer,
+        opening: None,
         previous: none,
         first: one,
         last: one,

@@ -6,6 +6,7 @@ use anabranch_client::{Client, ReadOptions, Settings, Stream, WriteCounts};
 use anabranch_model::{Address, ErrorKind, KeyHash, Result, Sequence};
 use anabranch_platform::{Env, MailboxFor};
 use anabranch_sim::pipeline::Tuning;
+use anabranch_wire::calls::events::COUNTERS_PER_NAME;
 use anabranch_wire::datagram::{Datagram, DatagramId};
 use anabranch_world::{Node, World};
 use futures::future::try_join_all;
@@ -193,6 +194,32 @@ fn a_named_writer_does_not_count_its_event_as_skipped_because_a_copy_finds_it_st
     }
 }
 
+/// The writer stores an event and hears nothing, while other openings of its name each store one.
+#[test]
+fn an_event_is_left_uncounted_only_if_its_answer_was_lost_and_its_counter_dropped() {
+    for (rivals, stored) in [(COUNTERS_PER_NAME - 1, 1), (COUNTERS_PER_NAME, 0)] {
+        World::run(0, async |world| {
+            let terminal =
+                Terminal::start(&world, Settings { patience: GREAT_PATIENCE, ..Settings::default() }).await;
+            let mut writer = terminal.stream.named_writer("till").await.unwrap();
+            world.cut_one_way(&terminal.rig.deployment.hosts()[0].node, &terminal.node);
+            let ack = writer.write(Sequence(1), "key", "once").await.unwrap();
+            world.sleep(10 * MILLISECOND).await;
+            for number in 2..2 + rivals {
+                let mut rival = terminal.rig.stream.named_writer("till").await.unwrap();
+                rival.write(Sequence(number), "key", "later").await.unwrap().await.unwrap();
+            }
+            world.sleep(3 * SECOND).await;
+            world.heal();
+            assert!(world.release_copies() > 0);
+            ack.await.unwrap();
+            writer.write(Sequence(100), "key", "last").await.unwrap().await.unwrap();
+            assert_eq!(writer.counts(), WriteCounts { stored: stored + 1, skipped: 0 });
+            assert_eq!(writer.uncounted(), 1 - stored);
+        });
+    }
+}
+
 #[test]
 fn a_named_writer_counts_what_another_process_has_just_stored_as_skipped_even_if_the_log_is_slow() {
     World::run(0, async |world| {
@@ -205,12 +232,14 @@ fn a_named_writer_counts_what_another_process_has_just_stored_as_skipped_even_if
         servers().for_each(|server| server.node.disk().stall(true));
         let _behind = other.write(Sequence(2), "key", "later").await.unwrap();
         world.sleep(50 * MILLISECOND).await;
+        let failures = world.count("client_append_failed");
         let mut ack = writer.write(Sequence(1), "key", "once").await.unwrap();
         assert!(world.env().timeout(700 * MILLISECOND, &mut ack).await.is_none());
         servers().for_each(|server| server.node.disk().stall(false));
         ack.await.unwrap();
         assert_eq!(writer.counts(), WriteCounts { stored: 0, skipped: 1 });
         assert!(world.count("datagram_held") > 0);
+        assert_eq!(world.count("client_append_failed"), failures, "the answer was not believed");
     });
 }
 
@@ -235,15 +264,23 @@ fn a_named_writers_datagram_that_finds_no_room_is_not_refused_since_a_copy_may_f
     });
 }
 
-/// With datagrams both would count it as stored, since a copy of one that was turned down might have been.
+#[test]
+fn of_two_processes_that_are_turned_down_at_first_one_counts_the_event_as_skipped() {
+    turn_down_two_processes_at_first(Settings::default());
+}
+
 #[test]
 fn of_two_processes_without_datagrams_that_are_turned_down_at_first_one_counts_the_event_as_skipped() {
+    turn_down_two_processes_at_first(Settings { datagrams: false, ..Settings::default() });
+}
+
+fn turn_down_two_processes_at_first(settings: Settings) {
     World::run(0, async |world| {
         let rig = Rig::start(&world, Tuning { hosts: 1, ..Tuning::default() }, 1).await;
         let (hosts, mut writers, mut acks) = (rig.deployment.host_addresses(), Vec::new(), Vec::new());
         for name in ["terminal-0", "terminal-1"] {
-            let settings = Settings { datagrams: false, ..Settings::default() };
-            let client = Client::connect_with(&world.node(name).env(), &hosts, settings).await.unwrap();
+            let client =
+                Client::connect_with(&world.node(name).env(), &hosts, settings.clone()).await.unwrap();
             let stream = client.stream("payments").await.unwrap();
             for _ in 0..FIRST_EVENTS {
                 rig.send(&mut stream.writer(), 0..1, 0).await.await.unwrap();

@@ -118,6 +118,7 @@ fn a_stamp_from_the_end_of_time_does_not_stop_the_writers_of_an_insecure_cluster
             let event = Event::encode(&mut BytesMut::new(), b"", b"", stamp).unwrap().encoded().clone();
             let source = Source::Writer(Sequenced {
                 writer: WriterId::Anonymous([writer; 16]),
+                opening: None,
                 previous: Sequence(0),
                 first: Sequence(1),
                 last: Sequence(1),

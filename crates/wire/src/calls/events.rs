@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anabranch_model::{
-    CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, OrderNumber, Participant,
-    Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, Timestamp, TokenId, TxnId,
+    CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, OpeningId, OrderNumber,
+    Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, Timestamp, TokenId, TxnId,
     WriterGeneration, WriterId, WriterName, WritersRevision,
 };
 use serde::{Deserialize, Serialize};
@@ -100,6 +100,8 @@ impl Append {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequenced {
     pub writer: WriterId,
+    /// Which opening of a named writer sends it. An anonymous writer has none.
+    pub opening: Option<Opening>,
     /// The writer's event before `first` in this segment, if that is not yet acknowledged. Otherwise 0, so an
     /// idle writer need remember nothing about segments.
     pub previous: Sequence,
@@ -113,6 +115,12 @@ pub struct Sequenced {
     /// stored. A named writer's stamps are ignored.
     pub oldest_stamp: Timestamp,
     pub newest_stamp: Timestamp,
+}
+
+/// One opening of a named writer, by one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    pub id: OpeningId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +173,24 @@ pub struct Mark {
     pub sealed: bool,
     /// The append that this answers was stored, and moved the mark here.
     pub stored: bool,
+    /// In the answer to an append that names an [`Opening`].
+    pub counter: Option<Counter>,
+}
+
+/// For so many openings of one name a container counts the events that each has stored.
+pub const COUNTERS_PER_NAME: u64 = 8;
+
+/// How many events one opening of a name has stored in one container, as of the mark that this comes with.
+///
+/// An opening gets a counter with the first append that it stores. One more than [`COUNTERS_PER_NAME`] takes the place of
+/// the oldest, whose opening gets a new one if it stores again. An opening without a counter is told what a new one would say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counter {
+    /// How many counters the container had begun for the name before this one.
+    pub number: u64,
+    pub stored: u64,
+    /// The highest event that any counter had counted which was dropped before this one began.
+    pub dropped_through: Sequence,
 }
 
 /// What a container knows of a name in one stream, with its marks in some of that stream's segments, in the same order.
@@ -181,6 +207,8 @@ pub struct Registration {
     /// The only one whose appends the container takes.
     pub generation: Option<WriterGeneration>,
     pub revision: WritersRevision,
+    /// The number that its next [`Counter`] will have.
+    pub next_counter: u64,
 }
 
 impl Registration {

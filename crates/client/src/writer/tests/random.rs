@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, ErrorKind, Event, WriterId};
-use anabranch_wire::calls::events::Outcome;
+use anabranch_model::{Error, ErrorKind, Event, OpeningId, WriterId};
+use anabranch_wire::calls::events::{COUNTERS_PER_NAME, Outcome};
 use fastrand::Rng;
 
 use super::{Life, Store, TILL, lost, named};
@@ -158,6 +158,45 @@ fn a_named_writer_counts_exactly_what_it_stored_and_skipped_whatever_answers_are
         mixed += u64::from(stored > 0 && skipped > 0);
     }
     assert!(mixed > SEEDS / 2);
+}
+
+#[test]
+fn lives_that_write_at_once_count_exactly_unless_they_are_too_many_and_never_count_too_much() {
+    let mut left_uncounted = 0;
+    for seed in 0..SEEDS / 8 {
+        let (mut run, lives) = (Run::new(seed, TILL), [2, 3, COUNTERS_PER_NAME, 14][seed as usize % 4]);
+        run.lives.extend((1..lives).map(|_| Life::new(TILL, &run.store, run.origin)));
+        run.outbox.clear();
+        let require_true_counts = |run: &Run, is_settled: bool| {
+            let uncounted = (0..).zip(&run.lives).map(|(opening, life)| {
+                let own = run.store.stored_by.get(&OpeningId(opening)).copied().unwrap_or(0);
+                let (others, (stored, skipped)) = (life.written.len() as u64 - own, life.counts());
+                assert!(stored <= own && skipped <= others, "seed {seed}");
+                own + others - stored - skipped
+            });
+            let uncounted: u64 = uncounted.sum();
+            assert!(uncounted == 0 || !is_settled || lives > COUNTERS_PER_NAME, "seed {seed}");
+            uncounted
+        };
+        // They keep abreast, so that any of them may be the one to store an event.
+        for event in (1..=100).map(|number| event(number % KEYS, number)) {
+            run.lives.iter_mut().for_each(|life| life.write(run.now, event.clone()));
+            run.step();
+            for (index, life) in run.lives.iter_mut().enumerate() {
+                life.follow(run.now, &run.store);
+                run.requests.extend(life.writers.take(run.now).into_iter().map(|it| (Some(index), it)));
+            }
+            run.now += Duration::from_millis(20);
+            for _ in 0..2 * lives {
+                run.deliver_request();
+                run.deliver_reply();
+            }
+            require_true_counts(&run, false);
+        }
+        run.settle();
+        left_uncounted += require_true_counts(&run, true);
+    }
+    assert!(left_uncounted > 0, "no counter was ever missed");
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! The store's rules on marks, in the fewest words.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use anabranch_model::{ContainerId, Event, Segment, SegmentId, Sequence, Timestamp, WriterId};
-use anabranch_wire::calls::events::{Append, Mark, Outcome, Source};
+use anabranch_model::{ContainerId, Event, OpeningId, Segment, SegmentId, Sequence, Timestamp, WriterId};
+use anabranch_wire::calls::events::{Append, COUNTERS_PER_NAME, Counter, Mark, Outcome, Source};
 
-use crate::append::{Layout, Parcel};
+use crate::append::{Layout, Parcel, Stored};
 use crate::testing::Epochs;
 
 pub struct Store {
@@ -14,6 +15,9 @@ pub struct Store {
     writers: BTreeMap<(ContainerId, WriterId), Memory>,
     /// The newest stamp of any writer that has been forgotten.
     horizon: Option<Timestamp>,
+    openings: Cell<u64>,
+    /// The truth, which no container knows for long.
+    pub stored_by: BTreeMap<OpeningId, u64>,
 }
 
 /// What one container remembers of one writer.
@@ -22,17 +26,33 @@ struct Memory {
     acknowledged: Sequence,
     marks: BTreeMap<SegmentId, Sequence>,
     stamp: Timestamp,
+    /// All that were ever begun, each with its count and its highest event. Only the last few are looked at.
+    counters: Vec<(OpeningId, u64, Sequence)>,
 }
 
 impl Memory {
     fn mark(&self, segment: SegmentId) -> Sequence {
         self.marks.get(&segment).copied().unwrap_or(self.acknowledged)
     }
+
+    fn counter(&self, opening: OpeningId) -> Counter {
+        let dropped_before = |number: usize| number.saturating_sub(COUNTERS_PER_NAME as usize);
+        let next = self.counters.len();
+        let number = (dropped_before(next)..next).find(|at| self.counters[*at].0 == opening).unwrap_or(next);
+        let dropped = self.counters[..dropped_before(number)].iter().map(|(.., highest)| *highest);
+        let stored = self.counters.get(number).map_or(0, |(_, stored, _)| *stored);
+        Counter { number: number as u64, stored, dropped_through: dropped.max().unwrap_or_default() }
+    }
 }
 
 impl Store {
     pub fn new(cuts: &[u64]) -> Self {
-        Self { epochs: Epochs::new(cuts), events: BTreeMap::new(), writers: BTreeMap::new(), horizon: None }
+        let (events, writers, horizon, openings, stored_by) = Default::default();
+        Self { epochs: Epochs::new(cuts), events, writers, horizon, openings, stored_by }
+    }
+
+    pub fn new_opening(&self) -> OpeningId {
+        OpeningId(self.openings.replace(self.openings.get() + 1))
     }
 
     /// In an order that a reader might see.
@@ -51,20 +71,32 @@ impl Store {
         if is_old && !memory.marks.contains_key(&segment) && mark < append.first {
             return Outcome::Stale;
         }
+        let counter = |memory: &Memory| append.opening.map(|opening| memory.counter(opening.id));
         if sealed || !(append.previous..append.first).contains(&mark) {
-            return Outcome::Mark(Mark { sequence: mark, sealed, stored: false });
+            return Outcome::Mark(Mark { sequence: mark, sealed, stored: false, counter: counter(&memory) });
         }
         memory.acknowledged = memory.acknowledged.max(append.acknowledged);
         memory.stamp = memory.stamp.max(append.newest_stamp);
         memory.marks.retain(|_, mark| *mark > memory.acknowledged);
         memory.marks.insert(segment, append.last);
+        if let Some(opening) = append.opening {
+            let (number, events) = (memory.counter(opening.id).number as usize, parcel.body.len() as u64);
+            match memory.counters.get_mut(number) {
+                Some((_, stored, highest)) => {
+                    (*stored, *highest) = (*stored + events, append.last.max(*highest))
+                }
+                None => memory.counters.push((opening.id, events, append.last)),
+            }
+            *self.stored_by.entry(opening.id).or_default() += events;
+        }
+        let counter = counter(&memory);
         self.writers.insert((container, append.writer), memory);
         for bytes in &parcel.body {
             let event = Event::split_from(&mut bytes.clone()).unwrap();
             assert_eq!(self.epochs.latest().segment_for(event.key_hash()).id, segment);
             self.events.entry(segment).or_default().push(event);
         }
-        Outcome::Mark(Mark { sequence: append.last, sealed, stored: true })
+        Outcome::Mark(Mark { sequence: append.last, sealed, stored: true, counter })
     }
 
     pub fn expire_marks(&mut self) {
@@ -77,6 +109,6 @@ impl Store {
         let all = self.epochs.maps[..=epoch].iter().flat_map(|map| &map.segments);
         let mark = |it: &Segment| Some((it.range, self.writers.get(&(it.container, named?))?.mark(it.id)));
         let marks = all.filter_map(mark).collect();
-        Layout::new(map, marks)
+        Layout { map, named: Stored::new(marks, &[]) }
     }
 }

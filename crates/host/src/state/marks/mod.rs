@@ -7,10 +7,11 @@
 
 mod anonymous;
 mod by_stream;
+mod counters;
 mod named;
 
 use anabranch_model::{CallerId, ClientId, SegmentId, Sequence, StreamId, Timestamp, WriterId};
-use anabranch_wire::calls::events::Sequenced;
+use anabranch_wire::calls::events::{Opening, Sequenced};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -32,15 +33,25 @@ pub(crate) struct Marks {
 pub(crate) struct MarkUpdate {
     caller: CallerId,
     writer: WriterId,
+    /// With how many events it stores.
+    opening: Option<(Opening, u64)>,
     mark: Sequence,
     acknowledged: Sequence,
     stamp: Timestamp,
 }
 
 impl MarkUpdate {
-    pub fn new(caller: CallerId, append: &Sequenced) -> Self {
+    pub fn new(caller: CallerId, append: &Sequenced, events: u64) -> Self {
         let stamp = append.newest_stamp.max(append.oldest_stamp);
-        Self { caller, writer: append.writer, mark: append.last, acknowledged: append.acknowledged, stamp }
+        let opening = append.opening.map(|opening| (opening, events));
+        Self {
+            caller,
+            writer: append.writer,
+            opening,
+            mark: append.last,
+            acknowledged: append.acknowledged,
+            stamp,
+        }
     }
 }
 

@@ -7,12 +7,14 @@
 use std::collections::BTreeMap;
 
 use anabranch_model::{
-    ClientId, Error, Result, SegmentId, Sequence, StreamId, WriterGeneration, WriterName, WritersRevision,
+    ClientId, Error, OpeningId, Result, SegmentId, Sequence, StreamId, WriterGeneration, WriterName,
+    WritersRevision,
 };
-use anabranch_wire::calls::events::{Registration, Sequenced, WriterChange};
+use anabranch_wire::calls::events::{Counter, Registration, Sequenced, WriterChange};
 use serde::{Deserialize, Serialize};
 
 use super::by_stream::ByStream;
+use super::counters::Counters;
 use super::{MarkUpdate, WriterMarks};
 use crate::state::holdings::{Holdings, Limit};
 
@@ -36,6 +38,7 @@ struct Writer {
     generation: WriterGeneration,
     registered_at: WritersRevision,
     marks: WriterMarks,
+    counters: Counters,
 }
 
 impl NamedWriters {
@@ -44,7 +47,16 @@ impl NamedWriters {
     }
 
     pub fn registration(&self, key: Key) -> Registration {
-        Registration { generation: self.writers.get(&key).map(|it| it.generation), revision: self.revision }
+        let writer = self.writers.get(&key);
+        Registration {
+            generation: writer.map(|it| it.generation),
+            revision: self.revision,
+            next_counter: writer.map_or(0, |it| it.counters.next_number()),
+        }
+    }
+
+    pub fn counter(&self, key: Key, opening: OpeningId) -> Option<Counter> {
+        self.writers.get(&key).map(|writer| writer.counters.of(opening))
     }
 
     /// That of whichever generation is registered.
@@ -86,9 +98,10 @@ impl NamedWriters {
         self.revision = self.revision.next();
         let dropped = match change {
             WriterChange::Register { generation, .. } => {
-                let marks = WriterMarks::default();
+                let (marks, counters) = (WriterMarks::default(), Counters::default());
                 self.held.change(client, 0, marks.weight());
-                self.writers.insert(key, Writer { client, generation, registered_at: self.revision, marks })
+                self.writers
+                    .insert(key, Writer { client, generation, registered_at: self.revision, marks, counters })
             }
             WriterChange::Forget { before } => {
                 self.forgotten_at.insert((client, key.1.0[0]), self.revision);
@@ -103,6 +116,9 @@ impl NamedWriters {
         let writer = self.writers.get_mut(&key).expect("an append was judged");
         let before = writer.marks.weight();
         writer.marks.update(segment, update);
+        if let Some((opening, events)) = update.opening {
+            writer.counters.add(opening.id, events, update.mark);
+        }
         self.held.change(writer.client, before, writer.marks.weight());
     }
 

@@ -11,6 +11,7 @@ use super::{Bench, MAX_HELD, Record, event};
 pub(super) fn sequenced(writer: u32, previous: u64, events: RangeInclusive<u64>, stamp: u64) -> Sequenced {
     Sequenced {
         writer: WriterId::Anonymous(u128::from(writer).to_le_bytes()),
+        opening: None,
         previous: Sequence(previous),
         first: Sequence(*events.start()),
         last: Sequence(*events.end()),
@@ -25,7 +26,7 @@ pub(super) fn numbered(writer: u32, previous: u64, events: RangeInclusive<u64>, 
 }
 
 pub(super) fn mark(sequence: u64) -> Outcome {
-    Outcome::Mark(Mark { sequence: Sequence(sequence), sealed: false, stored: false })
+    Outcome::Mark(Mark { sequence: Sequence(sequence), sealed: false, stored: false, counter: None })
 }
 
 impl Bench {
@@ -77,7 +78,7 @@ fn a_lost_acknowledgement_is_answered_after_a_seal_and_a_truncation() {
     bench.offer(1, numbered(1, 0, 1..=1, 10));
     bench.order(Order::Seal { segment, successors: Vec::new() });
     bench.order(Order::Truncate { segment, offset: Offset(u64::MAX) });
-    let last_word = Outcome::Mark(Mark { sequence: Sequence(1), sealed: true, stored: false });
+    let last_word = Outcome::Mark(Mark { sequence: Sequence(1), sealed: true, stored: false, counter: None });
     assert_eq!(bench.offer(1, numbered(1, 0, 1..=1, 10)), (last_word.clone(), false));
     assert_eq!(bench.offer(1, numbered(1, 1, 2..=2, 10)), (last_word, false));
 }

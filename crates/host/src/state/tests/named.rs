@@ -1,10 +1,12 @@
 //! No copy of a named writer's calls does any harm, however late it comes.
 
 use anabranch_model::{
-    ClientId, Error, Resource, Result, SegmentId, Sequence, WriterGeneration, WriterId, WriterName,
-    WritersRevision,
+    ClientId, Error, OpeningId, Resource, Result, SegmentId, Sequence, WriterGeneration, WriterId,
+    WriterName, WritersRevision, codec,
 };
-use anabranch_wire::calls::events::{Registration, Sequenced, Source, WriterChange};
+use anabranch_wire::calls::events::{
+    COUNTERS_PER_NAME, Opening, Outcome, Registration, Sequenced, Source, WriterChange,
+};
 use anabranch_wire::calls::orders::Order;
 
 use super::marks::{mark, sequenced};
@@ -50,6 +52,27 @@ impl Bench {
     pub(super) fn open(&mut self, name: WriterName) -> Result<WriterGeneration> {
         self.change(name, self.opening()).map(Option::unwrap)
     }
+}
+
+#[test]
+fn a_name_keeps_counters_for_only_its_latest_openings_and_says_what_it_has_dropped() {
+    let mut bench = Bench::with_segments(1);
+    let writer = WriterId::Named(TILL, bench.open(TILL).unwrap());
+    let write_two = |bench: &mut Bench, opening: u64, last: u64| {
+        let opening = Some(Opening { id: OpeningId(opening) });
+        let source = Source::Writer(Sequenced { writer, opening, ..sequenced(0, 0, last - 1..=last, 0) });
+        let Ok(Outcome::Mark(mark)) = bench.append(1, source, &event(b"event").repeat(2)) else { panic!() };
+        bench.restart_from_snapshot();
+        mark.counter.map(|it| (it.number, it.stored, it.dropped_through.0)).unwrap()
+    };
+    assert_eq!([2, 4, 4].map(|last| write_two(&mut bench, 0, last)), [(0, 2, 0), (0, 4, 0), (0, 4, 0)]);
+    for opening in 1..=COUNTERS_PER_NAME {
+        assert_eq!(write_two(&mut bench, 0, 4), (0, 4, 0));
+        assert_eq!(write_two(&mut bench, opening, 4 + 2 * opening), (opening, 2, 0));
+    }
+    assert_eq!(write_two(&mut bench, 0, 4), (COUNTERS_PER_NAME + 1, 0, 4));
+    (100..1100).for_each(|opening| _ = write_two(&mut bench, opening, 2 * opening));
+    assert!(codec::encode(bench.state.marks()).len() < 200);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! or a deletion has taken is judged as far as some reader saw it in time.
 
 mod administration;
+mod counts;
 mod order;
 mod transactions;
 
@@ -52,6 +53,7 @@ impl History {
         case.transactions_have_one_order();
         case.segments_have_no_gaps();
         case.keys_keep_their_order();
+        case.notes.counted.iter().for_each(|counted| case.counts_are_exact(counted));
         case.notes.cuts.iter().for_each(|cut| case.cut_is_consistent(cut));
         case.notes.readings.iter().for_each(|reading| case.reading_is_exact(reading));
         truth.stages.iter().for_each(|&(source, sink)| case.stage_is_exactly_once(source, sink));
