@@ -21,7 +21,8 @@ proves nothing about the tail. A timer thus turned a pause into a second failure
 - What an empty, old or damaged disk lacks no longer counts, even if every member lacks it. A restart used to turn "damaged" into "old", and so
   gave data up. That also settles an older limit, by which a journal that ended before its mark held a takeover up until that server was restarted again:
   one such disk holds up nothing once all members answer, and two take the same command.
-- The simulator's `lost_machine` fault now also strikes at the default, where a simulated operator takes the step. The model in `specs/` has the new rules.
+- The simulator's `lost_machine` fault now also strikes at the default, where a simulated operator takes the step. The new fault `bad_disk_and_long_pause` draws this bug's sequence.
+  The model in `specs/` has the new rules.
 
 ## Tests
 

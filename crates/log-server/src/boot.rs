@@ -5,6 +5,7 @@
 //! lineage replaces the old in both, so a disk that lost something cannot clear its name by restarting again.
 //!
 //! A server does not start, and writes nothing, if its disk shows that the registry has gone back in time.
+//! If it is not on the disk that it last ran on, it first waits until that disk is not needed (`rejoin`).
 
 use std::io;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use crate::index::Index;
 use crate::journal::{Geometry, Journal, Manifest, Position};
 use crate::mark::{MarkFile, Noted, is_about};
 use crate::recovery::{Recovered, recover};
+use crate::rejoin::await_clearance;
 use crate::store::Store;
 
 /// With fewer, the file that is being filled could leave no room that truncation can free.
@@ -42,6 +44,7 @@ pub async fn boot(
     disk: Arc<dyn Disk>,
     registry: &Registry,
     settings: &Settings,
+    waiting: &(dyn Fn() + Sync),
 ) -> Result<Booted> {
     let mut found = FoundManifests::read(&*disk).await?;
     let cluster = registry.cluster().await?;
@@ -61,6 +64,9 @@ pub async fn boot(
     let found_mark = mark.as_ref().map(|mark| mark.value);
     let marks = Marks::read(registry).await?;
     marks.require(&settings.name, confirmed).or_else(|stale| excuse(stale, settings))?;
+    if found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot)) {
+        await_clearance(env, registry, cluster, &settings.name, waiting).await?;
+    }
     let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
     let mut recovered = recover(env, &folder, manifest, Position(marked)).await.map_err(disk_failed)?;

@@ -22,6 +22,7 @@ mod queue;
 mod rate_limit;
 mod reader;
 mod recovery;
+mod rejoin;
 mod server;
 mod settings;
 mod store;

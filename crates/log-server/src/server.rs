@@ -40,7 +40,7 @@ pub async fn run(
     listener: Box<dyn Listener>,
     settings: Settings,
 ) -> Error {
-    match LogServer::start(env, disk, registry, settings).await {
+    match LogServer::start(env, disk, registry, settings, &|| {}).await {
         Ok(server) => server.serve(listener).await,
         Err(error) => error,
     }
@@ -58,14 +58,17 @@ pub struct LogServer {
 
 impl LogServer {
     /// Recovers the journal and registers the server, waiting for the registry for as long as it takes.
+    ///
+    /// Calls `waiting` if it has to wait for other log servers or an operator, because this is not its last disk.
     pub async fn start(
         env: &Env,
         disk: Arc<dyn Disk>,
         registry: Registry,
         settings: Settings,
+        waiting: &(dyn Fn() + Sync),
     ) -> Result<Self> {
         let Booted { cluster, store, folder, manifests, noted, confirmed, mark_file } =
-            boot(env, disk, &registry, &settings).await?;
+            boot(env, disk, &registry, &settings, waiting).await?;
         let shared = Arc::new(Shared {
             env: env.clone(),
             folder,

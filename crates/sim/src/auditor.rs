@@ -91,6 +91,14 @@ impl Auditor {
         }
     }
 
+    /// Whether every log server has run, and some log has a ledger.
+    pub(crate) async fn is_in_use(&self) -> bool {
+        let marks =
+            Registry::new(&self.cluster.world.env(), self.backend.clone()).list::<JournalMark>().await;
+        marks.is_ok_and(|marks| marks.entries.len() == self.cluster.log_servers.len())
+            && self.logs().await.is_ok_and(|logs| logs.iter().any(|(_, log)| !log.ledgers.is_empty()))
+    }
+
     /// Waits until `server` has been seen to note a new position this many times.
     pub(crate) async fn wait_for_marks(&self, server: &NodeName, times: usize) {
         let (registry, mut seen) =

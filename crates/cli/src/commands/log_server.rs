@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use anabranch_http::monitor;
 use anabranch_log_server::LogServer;
@@ -63,8 +63,13 @@ pub fn run(settings: &Settings) -> Result<()> {
         };
         let registry = settings.registry.connect(&env);
         settings.node.serve_http(&env, Some(&registry), monitor::routes(&env, None)).await?;
-        let server = LogServer::start(&env, Arc::new(disk), registry, chosen).await.with_context(context)?;
-        announce(&listener.address());
+        // Whoever starts servers one after another must get on to those that this one waits for.
+        let (announced, address) = (Once::new(), listener.address());
+        let announce = || announced.call_once(|| announce(&address));
+        let server = LogServer::start(&env, Arc::new(disk), registry, chosen, &announce)
+            .await
+            .with_context(context)?;
+        announce();
         Err(server.serve(listener).await.into())
     })
 }

@@ -124,7 +124,7 @@ impl Rig {
         let location = Location::Embedded(self.registry_node.address(PORT));
         self.node.start(|env| async move {
             let listener = env.listen(&settings.address).await.unwrap();
-            match LogServer::start(&env, disk, location.connect(&env), settings).await {
+            match LogServer::start(&env, disk, location.connect(&env), settings, &|| {}).await {
                 Ok(server) => {
                     started.send(Ok(())).ok();
                     let error = server.serve(listener).await;

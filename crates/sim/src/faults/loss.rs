@@ -10,6 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anabranch_ledger::LogSettings;
 use parking_lot::Mutex;
 
 use super::{Strike, passing};
@@ -17,6 +18,9 @@ use crate::{Auditor, Chance, Cluster, Process};
 
 /// How long after a storm a server may still be out of touch.
 const AFTERMATH: Duration = Duration::from_secs(10);
+
+/// Longer than anyone would have a takeover wait for a server that is taken for dead.
+const LONG_PAUSE: Duration = Duration::from_secs(40);
 
 /// How long an operator takes to act on an alert.
 const OPERATOR_DELAY: Duration = Duration::from_secs(5);
@@ -28,6 +32,8 @@ pub struct Losses {
     auditor: Auditor,
     victims: Mutex<Vec<Arc<Process>>>,
     may_go_unnoticed: bool,
+    /// Held by the one fault at a time that the storm's end must not cut short.
+    pub must_finish: tokio::sync::Mutex<()>,
 }
 
 impl Losses {
@@ -36,6 +42,7 @@ impl Losses {
         Self {
             auditor: Auditor::new(cluster),
             victims: Mutex::default(),
+            must_finish: Default::default(),
             may_go_unnoticed: believe_after.is_none_or(|wait| wait > storm + AFTERMATH),
         }
     }
@@ -109,6 +116,71 @@ pub async fn flipped_bits(mut strike: Strike) {
     strike.losses.auditor.wait_until_made_good(&victim.name()).await;
     strike.tamper(&victim, "loss_by_wipe", || victim.node.disk().wipe()).await;
     strike.release_once_made_good(&victim).await;
+}
+
+/// One disk loses its last moment, while one server is behind and another sleeps through the power cut that follows.
+/// With the default settings a pause is no failure, however long it is.
+pub async fn bad_disk_and_long_pause(mut strike: Strike) {
+    let (cluster, losses) = (strike.cluster.clone(), strike.losses.clone());
+    let is_default = cluster.shape.believe_after == LogSettings::default().believe_after;
+    let Some(turn) = losses.must_finish.try_lock().ok().filter(|_| is_default) else { return };
+    let Some(victim) = strike.claim_victim() else { return };
+    let mut others = cluster.log_servers.clone();
+    others.retain(|server| server.node != victim.node);
+    strike.rng.shuffle(&mut others);
+    let (sleeper, laggard) = (&others[0].node, others[1].node.disk());
+
+    laggard.stall(true);
+    let copy = victim.node.disk().copy();
+    cluster.world.sleep(strike.rng.span(Duration::from_millis(500))).await;
+    let mut restarted = cluster.processes();
+    restarted.retain(|process| process.node != *sleeper);
+    restarted.iter().for_each(|process| process.lose_power());
+    sleeper.pause();
+    laggard.stall(false);
+    let is_flipped = strike.rng.bool();
+    if is_flipped {
+        (0..strike.rng.up_to(64, 6)).for_each(|_| victim.node.disk().flip_any_bit());
+    } else {
+        victim.node.disk().restore(&copy);
+    }
+    strike.count("loss_by_bad_disk_in_a_long_pause");
+    restarted.iter().for_each(|process| process.start());
+    cluster.world.sleep(LONG_PAUSE).await;
+    sleeper.resume();
+    drop(turn);
+
+    // As in `flipped_bits`.
+    if is_flipped {
+        losses.auditor.wait_until_made_good(&victim.name()).await;
+        strike.tamper(&victim, "loss_by_wipe", || victim.node.disk().wipe()).await;
+    }
+    strike.release_once_made_good(&victim).await;
+}
+
+/// Every log server starts on an empty folder, and later on its own disk again. That must be no loss at all.
+///
+/// In a cluster that is still new, an empty folder is what a server is meant to start on.
+pub async fn empty_folders(mut strike: Strike) {
+    let (cluster, losses) = (strike.cluster.clone(), strike.losses.clone());
+    if !losses.auditor.is_in_use().await {
+        return;
+    }
+    let Ok(_turn) = losses.must_finish.try_lock() else { return };
+    let servers = &cluster.log_servers;
+    let mut stopped = if strike.rng.bool() { cluster.processes() } else { servers.clone() };
+    stopped.iter().for_each(|process| process.lose_power());
+    let disks = Vec::from_iter(servers.iter().map(|server| server.node.disk().copy()));
+    servers.iter().for_each(|server| server.node.disk().wipe());
+    strike.count("started_on_empty_folders");
+    strike.rng.shuffle(&mut stopped);
+    stopped.iter().for_each(|process| process.start());
+    strike.last().await;
+    for (server, disk) in servers.iter().zip(&disks) {
+        server.lose_power();
+        server.node.disk().restore(disk);
+        server.start();
+    }
 }
 
 /// Half of the time, it goes in a power cut. Without a spare to take its place, it counts as failed for good.

@@ -57,6 +57,8 @@ const FAULTS: &[Fault] = faults![
     loss::old_copy,
     loss::flipped_bits,
     loss::lost_machine,
+    loss::bad_disk_and_long_pause,
+    loss::empty_folders,
 ];
 
 #[derive(Clone, Debug)]
@@ -83,16 +85,22 @@ impl Storm {
     }
 
     pub async fn run(&self, cluster: &Arc<Cluster>) {
-        let mut under_way = Vec::new();
-        cluster.world.env().timeout(self.length, self.strike_again_and_again(cluster, &mut under_way)).await;
+        let (mut under_way, losses) = (Vec::new(), Arc::new(Losses::new(cluster, self.length)));
+        let strikes = self.strike_again_and_again(cluster, &losses, &mut under_way);
+        cluster.world.env().timeout(self.length, strikes).await;
+        let _finished = losses.must_finish.lock().await;
         drop(under_way);
         passing::put_right(cluster);
         tracing::info!("the storm is over");
     }
 
-    async fn strike_again_and_again(&self, cluster: &Arc<Cluster>, under_way: &mut Vec<Task>) {
+    async fn strike_again_and_again(
+        &self,
+        cluster: &Arc<Cluster>,
+        losses: &Arc<Losses>,
+        under_way: &mut Vec<Task>,
+    ) {
         let (world, env, mut rng) = (&cluster.world, cluster.world.env(), cluster.world.rng());
-        let losses = Arc::new(Losses::new(cluster, self.length));
         loop {
             world.sleep(Duration::from_micros(rng.up_to(self.longest_gap.as_micros() as u64, 6))).await;
             let aim = if rng.bool() { env.timeout(LONGEST_AIM, aim(cluster, &mut rng)).await } else { None };

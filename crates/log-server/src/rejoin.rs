@@ -1,0 +1,104 @@
+//! Keeps a server that is not on the disk that it last ran on from joining, unless every log can do without that disk.
+//!
+//! The disk may be gone, or only not mounted, and nothing here can tell which. A server that joins disowns the other disk,
+//! and takes entries that would vanish if that one came back. For a minority that is one failed disk, which logs survive.
+//! So the others must vouch for every log, and a server that waits here vouches for nothing, since it answers no one.
+//! It writes nothing either, so its own disk can return as if it had only been stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anabranch_model::{ClusterId, LogId, NodeName, Result};
+use anabranch_platform::{Checkup, Env};
+use anabranch_registry::Registry;
+use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, LostDisk, Member};
+use anabranch_wire::calls::log_server::{Holdings, Survey};
+use anabranch_wire::rpc::{PeerSettings, Peers};
+use futures::future::join_all;
+use rangemap::RangeSet;
+
+const PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+/// Returns once the server's last disk is not needed, or is declared lost. Calls `waiting` if that is not at once.
+pub async fn await_clearance(
+    env: &Env,
+    registry: &Registry,
+    cluster: ClusterId,
+    name: &NodeName,
+    waiting: &(dyn Fn() + Sync),
+) -> Result<()> {
+    let peers = Peers::new(env, PeerSettings { cluster: Some(cluster), patience: PATIENCE });
+    let mut last_needed_by = None;
+    while !is_declared_lost(registry, name).await? {
+        let Some(log) = first_log_in_need(registry, &peers, name).await? else { break };
+        if last_needed_by.replace(log) != Some(log) {
+            let obstacle = format!(
+                "its folder is empty, or is not the one that it last ran on, and the other log servers cannot vouch \
+                 for log {log}. Start them, and start this one on its own disk. If that disk is gone for good, run `{} \
+                 {name}`",
+                LostDisk::COMMAND
+            );
+            tracing::warn!("the log server waits, and has written nothing: {obstacle}");
+            env.count("log_server_waited_for_its_disk");
+            let checkup = move || Checkup { obstacles: vec![obstacle.clone()], readings: Vec::new() };
+            env.vitals().examine_with(move || Some(checkup()));
+            waiting();
+        }
+        env.sleep(RETRY_AFTER).await;
+    }
+    Ok(())
+}
+
+async fn is_declared_lost(registry: &Registry, name: &NodeName) -> Result<bool> {
+    let Some(lost) = registry.get_patiently::<LostDisk>(name).await? else { return Ok(false) };
+    let mark = registry.get_patiently::<JournalMark>(name).await?;
+    Ok(mark.is_some_and(|mark| mark.value.number == lost.value.mark))
+}
+
+/// Logs that never used this server count too, or they would roll to it when their own servers are on empty folders.
+async fn first_log_in_need(registry: &Registry, peers: &Peers, name: &NodeName) -> Result<Option<LogId>> {
+    let servers = registry.list_patiently::<LogServerRecord>().await?.entries;
+    let others = Vec::from_iter(servers.into_iter().map(|(_, it)| it.value).filter(|it| it.name != *name));
+    let mut checks = Vec::new();
+    for (log, stored) in registry.list_patiently::<LogRecord>().await?.entries {
+        let (log, others) = (log.parse()?, &others);
+        checks.push(async move {
+            let answers = survey(peers, others, log, &stored.value).await;
+            (!is_intact(&stored.value, &answers)).then_some(log)
+        });
+    }
+    Ok(join_all(checks).await.into_iter().flatten().next())
+}
+
+async fn survey(
+    peers: &Peers,
+    servers: &[LogServerRecord],
+    log: LogId,
+    record: &LogRecord,
+) -> BTreeMap<NodeName, Holdings> {
+    // A server takes a survey for a sign of the log's owner, and so does not look up where the log starts.
+    let survey = &Survey { start: record.log_start(), ..Survey::of(log) };
+    let holders = BTreeSet::from_iter(record.servers());
+    let calls = servers.iter().filter(|server| holders.contains(&server.name)).map(|server| async move {
+        let holdings = peers.get(&server.address).call(survey).await.ok()?;
+        (holdings.identity == server.identity).then(|| (server.name.clone(), holdings))
+    });
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
+/// Whether those who answered have every entry of the closed ledgers, and could prove where the open one ends.
+fn is_intact(record: &LogRecord, answers: &BTreeMap<NodeName, Holdings>) -> bool {
+    let Some(open) = record.ledgers.last() else { return true };
+    let is_unbroken = |Member { server, identity }: &&Member| {
+        answers.get(server).is_some_and(|holdings| holdings.identity.lineage == identity.lineage)
+    };
+    let doubted = open.members.len() - open.members.iter().filter(is_unbroken).count();
+    doubted <= open.copies / 2
+        && record.closed_ledgers().all(|(ledger, entries)| {
+            let runs = ledger.servers().filter_map(|server| answers.get(server)).flat_map(|it| &it.held);
+            let held = runs.filter(|(of, run)| *of == ledger.number && !run.is_empty());
+            entries.is_empty()
+                || RangeSet::from_iter(held.map(|(_, run)| run.clone())).gaps(&entries).next().is_none()
+        })
+}
