@@ -1,6 +1,6 @@
 //! Starts a server: recovers its journal, settles its lineage, and registers it.
 //!
-//! A lineage is kept only if the disk is undamaged, has seen the mark's boot, and has reached the mark's
+//! A lineage is kept only if the disk has no new damage, has seen the mark's boot, and has reached the mark's
 //! position. A boot goes on the disk before it goes in the registry, so a crash in between costs nothing. A new
 //! lineage replaces the old in both, so a disk that lost something cannot clear its name by restarting again.
 //!
@@ -83,7 +83,7 @@ pub async fn boot(
     let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
     let mark_file = MarkFile::allocate(&*disk).await.map_err(disk_failed)?;
 
-    let Recovered { mut journal, index, damaged } = recovered;
+    let Recovered { mut journal, index, damaged, .. } = recovered;
     let max_files = gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;
     let identity = noted.mark.identity;
     let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
@@ -141,14 +141,15 @@ async fn settle_lineage(
     loop {
         // A journal that ends before its own mark may be an old copy, but so it looks if its last header is damaged.
         let own_mark = previous.as_ref().filter(|mark| is_about(&mark.value, &journal.manifest));
-        recovered.damaged |= own_mark.is_some_and(|mark| position.0 < mark.value.position);
-        let is_unbroken = own_mark.is_some() && !recovered.damaged;
-        if recovered.damaged || (previous.is_some() && !is_unbroken) {
+        recovered.newly_damaged |= own_mark.is_some_and(|mark| position.0 < mark.value.position);
+        recovered.damaged |= recovered.newly_damaged;
+        let is_unbroken = own_mark.is_some() && !recovered.newly_damaged;
+        if recovered.newly_damaged || (previous.is_some() && !is_unbroken) {
             env.count("log_server_lineage_broken");
             tracing::warn!("the disk is damaged, empty or old, so what it lacks will not be believed");
         }
         if !is_unbroken {
-            journal.manifest.lineage = Lineage(env.random());
+            (journal.manifest.lineage, journal.manifest.lineage_from) = (Lineage(env.random()), position);
         }
         journal.manifest.damaged = recovered.damaged;
         manifests.write(journal.next_manifest()).await.map_err(disk_failed)?;

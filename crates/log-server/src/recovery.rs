@@ -8,7 +8,8 @@
 //! | a bad last batch that starts before the mark | damage, since the mark says that it was durable |
 //! | any other bad last batch | torn, and never acknowledged; the next batch overwrites it |
 //!
-//! The entries of a full file are checked only when they are read.
+//! The entries of a full file are checked only when they are read. Damage stays on the disk after a repair, so it is new
+//! only if it reaches past the beginning of the lineage.
 
 use std::io;
 
@@ -24,10 +25,15 @@ const FILES_AT_ONCE: usize = 8;
 /// How much an unreadable sector takes with it.
 const CHUNK_BYTES: u64 = 1 << 20;
 
+/// For a file that is missing or short. A start leaves neither for the next to find.
+const ANYWHERE: Position = Position(u64::MAX);
+
 pub struct Recovered {
     pub journal: Journal,
     pub index: Index,
     pub damaged: bool,
+    /// The damage may have taken something that was stored during the present lineage.
+    pub newly_damaged: bool,
 }
 
 /// `marked` is how far this disk is known to have been durable.
@@ -38,13 +44,13 @@ pub async fn recover(
     marked: Position,
 ) -> io::Result<Recovered> {
     let (geometry, mut files, mut index) = (manifest.geometry, Files::default(), Index::default());
-    let (mut newest, mut spoiled, mut damaged) = (None, Vec::new(), false);
+    let (mut newest, mut spoiled, mut damage_end) = (None, Vec::new(), None);
     let read = |listed| async move { (listed, read_file(env, folder, listed, geometry, marked).await) };
     let mut reads = stream::iter(manifest.files.clone()).map(read).buffered(FILES_AT_ONCE);
     while let Some((listed, contents)) = reads.next().await {
         let Some(contents) = contents? else {
             tracing::error!(slot = listed.slot.0, "a journal file is missing");
-            damaged = true;
+            damage_end = Some(ANYWHERE);
             continue;
         };
         files.add_used(listed);
@@ -52,9 +58,9 @@ pub async fn recover(
             files.pin(listed.turn, record);
             index.add(record);
         }
-        if contents.damaged {
+        if contents.damage_end.is_some() {
             tracing::error!(slot = listed.slot.0, "a journal file is damaged");
-            damaged = true;
+            damage_end = damage_end.max(contents.damage_end);
         }
         spoiled.extend(contents.spoiled);
         if listed.summary.is_none() {
@@ -64,7 +70,13 @@ pub async fn recover(
     for record in spoiled {
         index.log(record.log).discard(record.ledger, record.entry.lsn, record.extent.start);
     }
-    Ok(Recovered { journal: Journal::resume(manifest, files, newest, env.random()), index, damaged })
+    let (damaged, newly_damaged) = (damage_end.is_some(), damage_end > Some(manifest.lineage_from));
+    Ok(Recovered {
+        journal: Journal::resume(manifest, files, newest, env.random()),
+        index,
+        damaged,
+        newly_damaged,
+    })
 }
 
 #[derive(Default)]
@@ -72,7 +84,8 @@ struct Contents {
     records: Vec<Record>,
     spoiled: Vec<Record>,
     end_offset: u64,
-    damaged: bool,
+    /// Where the last of the damage ends.
+    damage_end: Option<Position>,
 }
 
 async fn read_file(
@@ -89,36 +102,50 @@ async fn read_file(
             None => {
                 env.count("journal_summary_damaged");
                 let (bytes, _) = read_all(&*file, summary.offset).await;
-                Contents { damaged: true, ..Contents::of(scan(&bytes, listed, geometry), listed, geometry) }
+                let mut contents = Contents::of(scan(&bytes, listed, geometry), listed, geometry);
+                contents.note_damage(geometry.position(listed.turn, summary.offset + 1));
+                contents
             }
         },
         None => {
             file.settle().await?;
-            let (bytes, readable) = read_all(&*file, geometry.file_bytes).await;
+            let (bytes, unreadable_end) = read_all(&*file, geometry.file_bytes).await;
             let mut batches = scan(&bytes, listed, geometry);
             let torn = batches.pop_if(|last| !last.is_intact() && last.start >= marked);
             let mut contents = Contents::of(batches, listed, geometry);
             if let Some(torn) = torn {
                 env.count("journal_batch_torn");
-                contents.damaged |= torn.start != geometry.position(listed.turn, contents.end_offset);
+                if torn.start != geometry.position(listed.turn, contents.end_offset) {
+                    contents.note_damage(torn.start);
+                }
                 (_, contents.end_offset) = geometry.turn_and_offset(torn.start);
             }
-            Contents { damaged: contents.damaged || !readable, ..contents }
+            if let Some(offset) = unreadable_end {
+                contents.note_damage(geometry.position(listed.turn, offset));
+            }
+            contents
         }
     };
     if file.bytes() < geometry.file_bytes {
         folder.allocate(listed.slot, geometry.file_bytes).await?;
-        contents.damaged = true;
+        contents.note_damage(ANYWHERE);
     }
     Ok(Some(contents))
 }
 
 impl Contents {
+    fn note_damage(&mut self, end: Position) {
+        self.damage_end = self.damage_end.max(Some(end));
+    }
+
     fn of(batches: Vec<Found>, listed: Listed, geometry: Geometry) -> Self {
         let mut contents = Self::default();
         for batch in batches {
-            let follows = batch.start == geometry.position(listed.turn, contents.end_offset);
-            contents.damaged |= !follows || !batch.is_intact();
+            if !batch.is_intact() {
+                contents.note_damage(batch.end);
+            } else if batch.start != geometry.position(listed.turn, contents.end_offset) {
+                contents.note_damage(batch.start);
+            }
             (_, contents.end_offset) = geometry.turn_and_offset(batch.end);
             contents.records.extend(batch.records);
             contents.spoiled.extend(batch.spoiled);
@@ -132,18 +159,18 @@ async fn read_summary(file: &dyn DiskFile, summary: Summary) -> Option<Vec<Recor
     (Checksum::of(&bytes) == summary.checksum).then(|| codec::decode(&bytes).ok())?
 }
 
-/// Puts zeros for what cannot be read, and tells whether everything could.
-async fn read_all(file: &dyn DiskFile, bytes: u64) -> (Vec<u8>, bool) {
-    let (mut all, mut readable) = (Vec::with_capacity(bytes as usize), true);
+/// Puts zeros for what cannot be read, and gives where the last of that ends.
+async fn read_all(file: &dyn DiskFile, bytes: u64) -> (Vec<u8>, Option<u64>) {
+    let (mut all, mut unreadable_end) = (Vec::with_capacity(bytes as usize), None);
     for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
         let end = bytes.min(offset + CHUNK_BYTES);
         match file.read(offset, (end - offset) as usize).await {
             Ok(chunk) => all.extend_from_slice(&chunk),
-            Err(_) => readable = false,
+            Err(_) => unreadable_end = Some(end),
         }
         all.resize(end as usize, 0);
     }
-    (all, readable)
+    (all, unreadable_end)
 }
 
 /// Every batch that has a header, looking at each block in turn where there is none.

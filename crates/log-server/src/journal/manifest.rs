@@ -12,7 +12,7 @@ use anabranch_platform::AlignedBuffer;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
-use super::{Geometry, Slot, Turn};
+use super::{Geometry, Position, Slot, Turn};
 
 /// A boot that dies before it has written its mark is remembered too, so this allows for a loop of crashes.
 const REMEMBERED_BOOTS: usize = 32;
@@ -28,6 +28,8 @@ pub struct Manifest {
     pub server: NodeName,
     pub geometry: Geometry,
     pub lineage: Lineage,
+    /// Where the journal ended when the lineage began. The ledgers that are bound to it have nothing before this.
+    pub lineage_from: Position,
     /// The latest boots that ran on this disk, newest first.
     pub boots: Vec<BootId>,
     /// The newest of them found damage, of which the disk may bear no other trace.
@@ -56,13 +58,14 @@ pub struct Summary {
 
 impl Manifest {
     pub fn empty(cluster: ClusterId, server: NodeName, geometry: Geometry) -> Self {
-        let (lineage, boots, files) = Default::default();
+        let (lineage, lineage_from, boots, files) = Default::default();
         Self {
             edition: 0,
             cluster,
             server,
             geometry,
             lineage,
+            lineage_from,
             boots,
             damaged: false,
             next_turn: Turn(1),

@@ -45,8 +45,8 @@ fn a_damaged_batch_is_not_taken_for_the_end_of_the_journal() {
         with_server(2, async |rig| {
             rig.store(PEN, 0..5).await;
             rig.flip_near(PEN, 2, distance);
-            for _ in 0..2 {
-                assert!(!rig.power_cycle().await);
+            for keeps_lineage in [false, true] {
+                assert_eq!(rig.power_cycle().await, keeps_lineage);
                 assert_eq!(account(rig).await, (true, vec![(0, 2), (3, 5)], 5));
             }
             assert_eq!(rig.read(PEN, 3..5).await, PEN.entries(3..5));
@@ -124,6 +124,7 @@ fn a_file_with_a_damaged_summary_loses_no_entry() {
         rig.disk.flip_bit(&name, summary_offset + 5);
         assert!(!rig.power_cycle().await);
         assert_eq!(rig.world.count("journal_summary_damaged"), 1);
+        assert!(rig.power_cycle().await);
         assert_eq!(rig.read(PEN, 0..30).await, PEN.entries(0..30));
     });
 }
@@ -210,4 +211,25 @@ fn a_server_whose_disk_fails_notes_a_last_mark() {
         file.write_synced(offset.next_multiple_of(rig.disk.block_bytes()) as u64, rest).await.unwrap();
         assert!(!rig.power_cycle().await);
     });
+}
+
+#[test]
+fn old_damage_costs_one_lineage_and_new_damage_another() {
+    for distance in [IN_BATCH_HEADER, IN_BODY, PEN.entry(2).bytes() as isize + 3] {
+        for (old, new) in [(0, 3), (2, 3), (2, 4)] {
+            with_server(11, async |rig| {
+                rig.store(PEN, 0..3).await;
+                rig.idle().await;
+                rig.flip_near(PEN, old, distance);
+                assert!(!rig.power_cycle().await);
+                assert!(rig.power_cycle().await);
+                rig.write_back(PEN, &PEN.entries(3..4)).await;
+                rig.write_back(PEN, &PEN.entries(4..5)).await;
+                assert!(rig.power_cycle().await);
+                rig.flip_near(PEN, new, distance);
+                assert!(!rig.power_cycle().await);
+                assert!(rig.power_cycle().await);
+            });
+        }
+    }
 }

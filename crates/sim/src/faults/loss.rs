@@ -101,8 +101,8 @@ pub async fn old_copy(mut strike: Strike) {
     strike.release_once_made_good(&victim).await;
 }
 
-/// A flip in the last batch looks like a torn write. One in a header stays hidden until the next start, and marks
-/// every later one as damaged, so the disk counts as failed until it has been replaced.
+/// A flip in the last batch looks like a torn write. One in a header stays hidden until the next start, however
+/// late that is, so the disk counts as failed until it has been replaced.
 pub async fn flipped_bits(mut strike: Strike) {
     let Some(victim) = strike.losses.may_go_unnoticed.then(|| strike.claim_victim()).flatten() else {
         return;
