@@ -64,6 +64,12 @@ impl DiskState {
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct DiskCopy(BTreeMap<String, FileState>);
 
+impl DiskCopy {
+    pub fn contains(&self, bytes: &[u8]) -> bool {
+        self.0.values().any(|file| file.durable.windows(bytes.len()).any(|window| window == bytes))
+    }
+}
+
 /// A handle on a node's one disk, which outlives the node's processes.
 #[derive(Clone)]
 pub struct SimulatedDisk(pub(crate) Node);

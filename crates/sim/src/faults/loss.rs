@@ -170,12 +170,13 @@ pub async fn empty_folders(mut strike: Strike) {
     let servers = &cluster.log_servers;
     let mut stopped = if strike.rng.bool() { cluster.processes() } else { servers.clone() };
     stopped.iter().for_each(|process| process.lose_power());
-    let disks = Vec::from_iter(servers.iter().map(|server| server.node.disk().copy()));
+    *cluster.unmounted.lock() = Vec::from_iter(servers.iter().map(|server| server.node.disk().copy()));
     servers.iter().for_each(|server| server.node.disk().wipe());
     strike.count("started_on_empty_folders");
     strike.rng.shuffle(&mut stopped);
     stopped.iter().for_each(|process| process.start());
     strike.last().await;
+    let disks = std::mem::take(&mut *cluster.unmounted.lock());
     for (server, disk) in servers.iter().zip(&disks) {
         server.lose_power();
         server.node.disk().restore(disk);

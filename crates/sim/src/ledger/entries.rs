@@ -33,8 +33,7 @@ fn check_last_entry_is_on_a_quorum(owner: &Owner, log: &Log) {
         let last = log.acknowledged().0 - 1;
         let item = history.lock().item(owner.epoch, last).expect("it was proposed").to_be_bytes();
         let quorum = cluster.shape.copies / 2 + 1;
-        let holders = cluster.log_servers.iter().filter(|server| server.node.disk().find(&item).is_some());
-        let copies = holders.take(quorum).count();
+        let copies = cluster.disks_with(&item, quorum);
         assert!(
             copies == quorum,
             "owner {} of {id} inherited entry {last} on only {copies} disks",
