@@ -3,14 +3,19 @@
 //! It takes no owner's word, so it holds even for a log whose owner is stuck or gone.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use anabranch_model::{LogId, NodeName, Result};
+use anabranch_model::{LogId, Lsn, NodeName, Result};
 use anabranch_registry::records::{Ledger, LogRecord, Member};
 use anabranch_wire::calls::log_server::Survey;
 use futures::future::join_all;
 
 use crate::LogClient;
 use crate::ranges::missing_from;
+use crate::settings::quorum;
+use crate::survey::Answers;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 impl LogClient {
     /// What the logs lack, if neither `leaving` nor any draining server is counted. A ledger needs all its copies,
@@ -44,6 +49,9 @@ impl LogClient {
         if open.members.len() < wanted(open) || !open.members.iter().all(is_sound) {
             return Some(format!("log {log} to roll to {} sound servers", wanted(open)));
         }
+        if let Some(server) = self.lagging_member(log, &record, answers.clone()).await {
+            return Some(format!("log server {server} to catch up with log {log}"));
+        }
         let short = record.closed_ledgers().filter(|(ledger, entries)| {
             let held =
                 ledger.servers().filter(|server| stays(server)).filter_map(|server| answers.get(server));
@@ -52,5 +60,32 @@ impl LogClient {
         });
         let entries: u64 = short.map(|(_, entries)| entries.end - entries.start).sum();
         (entries > 0).then(|| format!("log {log} to be copied or truncated (entries left: {entries})"))
+    }
+
+    /// A member of the open ledger that lacks any of what a quorum had at the time of `answers`. In a busy log some
+    /// member is always a moment behind, so they get a while to catch up.
+    async fn lagging_member(&self, log: LogId, record: &LogRecord, mut answers: Answers) -> Option<NodeName> {
+        let open = record.ledgers.last()?;
+        let end_of = |server| {
+            let runs = answers.get(server)?.held.iter().filter(|(of, _)| *of == open.number);
+            runs.map(|(_, run)| run.end).max()
+        };
+        let mut lagging = Vec::from_iter(open.members.iter().map(|member| member.server.clone()));
+        let mut ends: Vec<Lsn> = lagging.iter().filter_map(end_of).collect();
+        ends.sort_unstable();
+        let entries = open.first.max(record.start)..*ends.iter().nth_back(quorum(open.copies) - 1)?;
+        let deadline = self.env.now() + self.settings.patience;
+        loop {
+            lagging.retain(|server| {
+                answers
+                    .get(server)
+                    .is_none_or(|held| !missing_from(held, open.number, entries.clone()).is_empty())
+            });
+            if lagging.is_empty() || self.env.now() >= deadline {
+                return lagging.pop();
+            }
+            self.env.sleep(ASK_AGAIN_AFTER).await;
+            answers = self.survey(Survey::of(log), lagging.clone(), usize::MAX).await;
+        }
     }
 }
