@@ -1,4 +1,4 @@
-.PHONY: build build-kafka demo test test-python audit soak mutants fuzz lint tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
+.PHONY: build build-kafka demo test test-python audit soak mutants fuzz lint lint-python tools bench-commit bench-log bench-partial bench-python bench-restart bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 
@@ -15,19 +15,22 @@ build-kafka:
 demo: build
 	target/release/anabranch-demo
 
-test: tools lint
-	cargo test --workspace --locked
-	$(MAKE) test-python
-	target/debug/anabranch-audit run --python $(VENV)/python --seed 2 --faults 6
+# Everything is built first, since a build would replace programs that other tests are running.
+test: tools lint lint-python
+	cargo test --workspace --locked --doc
+	scripts/run-tests 'cd python && $(VENV)/pytest' \
+		'target/debug/anabranch-audit run --python $(VENV)/python --seed 2 --faults 6'
 
 # The Python package, installed as a user would, against a real cluster. PYTEST takes pytest's arguments.
-test-python:
+test-python: lint-python
 	cargo build --locked
+	cd python && $(VENV)/pytest $(PYTEST)
+
+lint-python:
 	@python/tools/install dev
 	cd python && $(VENV)/ruff format --check && $(VENV)/ruff check && $(VENV)/mypy
 	$(VENV)/ruff check --no-cache --line-length 110 crates/audit
 	cd target && $(VENV)/stubtest anabranch._native
-	cd python && $(VENV)/pytest $(PYTEST)
 
 # Breaks real clusters under load, and judges what their clients saw. AUDIT may give flags, such as --seed 7.
 audit: build tools
