@@ -4,6 +4,7 @@
 
 mod cluster;
 mod etcd;
+mod known_bug;
 mod node;
 mod port;
 mod process;
@@ -12,6 +13,7 @@ mod wait;
 
 pub use cluster::{Cluster, Plan};
 pub use etcd::Etcd;
+pub use known_bug::known_bug;
 pub use node::{Flags, Launcher, Node, Role};
 pub use port::Port;
 pub use process::Process;

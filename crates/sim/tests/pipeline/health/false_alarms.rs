@@ -63,6 +63,26 @@ fn nothing_moves_when_all_hosts_stutter_out_of_step() {
     });
 }
 
+/// Every node runs for a moment, and then waits its turn for a time that is a matter of chance.
+#[test]
+#[should_panic(expected = "takeover")] // Known bug 63
+fn nothing_moves_when_the_whole_cluster_is_short_of_cpu() {
+    nothing_moves(3, async |trial| {
+        let (world, end) = (&trial.world, trial.world.env().now() + 2 * LASTS);
+        let starve = async |node: Node| {
+            while world.env().now() < end {
+                let longest_ms = if world.rng().u32(..20) == 0 { 400 } else { 40 };
+                node.pause();
+                world.sleep(ms(world.rng().u64(..longest_ms))).await;
+                node.resume();
+                world.sleep(ms(3)).await;
+            }
+        };
+        join_all(["host", "log", "controller"].into_iter().flat_map(|role| trial.all(role)).map(starve))
+            .await;
+    });
+}
+
 /// The logs are small enough to fill, so that writers are throttled too.
 #[test]
 fn nothing_moves_when_long_term_storage_is_slow_or_down_for_all() {
