@@ -32,10 +32,12 @@ lint-python:
 	$(VENV)/ruff check --no-cache --line-length 110 crates/audit
 	cd target && $(VENV)/stubtest anabranch._native
 
-# Breaks real clusters under load, and judges what their clients saw. AUDIT may give flags, such as --seed 7.
+# Breaks real clusters under load, and judges what their clients saw: first at random, and then by script, whatever came of
+# that. AUDIT may give flags for the first, such as --seed 7, and SCENARIOS may name some of the second.
 audit: build tools
 	@python/tools/install dev
-	target/release/anabranch-audit run --python $(VENV)/python --clusters 3 $(AUDIT)
+	target/release/anabranch-audit run --python $(VENV)/python --clusters 3 $(AUDIT); storms=$$?; \
+		target/release/anabranch-audit scenarios --python $(VENV)/python --clusters 3 $(SCENARIOS) && exit $$storms
 
 # Many more simulated clusters and real faults than `make test` runs. SIM_THREADS limits the simulator's cores.
 # Without FIRST_SEED, the simulator starts at 0 and the audit draws its own. Under 100,000 SEEDS need not reach the rarest paths.

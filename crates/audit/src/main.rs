@@ -13,6 +13,7 @@ mod load;
 mod record;
 mod rights;
 mod run;
+mod scenario;
 mod schedule;
 mod storm;
 mod stutter;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
-use crate::load::{Access, Load};
+use crate::load::{Access, Load, Mix};
 use crate::record::Fact;
 
 /// Judges a cluster from outside, by what its clients send and get back while it fails.
@@ -32,6 +33,8 @@ use crate::record::Fact;
 enum Command {
     /// Starts a cluster, loads it, breaks it on a schedule, and judges the record
     Run(run::Run),
+    /// Runs scripted faults that chance would not combine, each on a cluster of its own, and judges each record
+    Scenarios(scenario::Scenarios),
     /// Loads a cluster that someone else runs and breaks. Then it waits for progress, and reads everything back
     Load {
         #[command(flatten)]
@@ -53,6 +56,7 @@ enum Command {
 fn main() -> Result<ExitCode> {
     let passed = match Command::parse() {
         Command::Run(run) => run.passes()?,
+        Command::Scenarios(scenarios) => scenarios.passes()?,
         Command::Load { access, record, seconds } => load(access, &record, Duration::from_secs(seconds))?,
         Command::Check { record, access } => check(access, &record)?,
     };
@@ -66,7 +70,7 @@ fn load(access: Access, record: &Path, span: Duration) -> Result<bool> {
         "{} holds a record already",
         record.display()
     );
-    let load = Load::start(access, record, fastrand::u64(..))?;
+    let load = Load::start(access, record, fastrand::u64(..), Mix::Full)?;
     println!("The load is running.");
     std::thread::sleep(span);
     let progressed = load.require_progress(|_| Ok(()))?;

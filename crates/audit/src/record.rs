@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, Write as _};
+use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Instant, SystemTime};
 
 use anabranch_client::{CommitNumber, Error, ErrorKind, KeyRange, Offset, Retention, SegmentId, TxnId};
@@ -113,6 +115,20 @@ pub enum Fact {
         at: Time,
         answer: Answer,
     },
+    /// A reader at the tail had got an event of this commit by this time.
+    Met {
+        commit: CommitNumber,
+        at: Time,
+    },
+    /// What an interface said of some events, and how many of them a later read of their stream found.
+    Claimed {
+        claim: Claim,
+        found: u64,
+    },
+    /// `anabranch node wait` returned, although this was so.
+    CalledWhole {
+        despite: String,
+    },
     /// A reader was given bytes that nobody wrote, or was refused for good.
     Unreadable {
         why: String,
@@ -145,6 +161,34 @@ pub enum Fact {
         at: Time,
         text: String,
     },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub by: Claimant,
+    /// The least and the most of the events that may be in the stream, if what was said is true.
+    pub stored: RangeInclusive<u64>,
+    /// What was asked, and what was said.
+    pub words: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Claimant {
+    /// `Worker::leave`.
+    Leave,
+    /// The end of a Python stage's loop, after `stop()`.
+    Stop,
+    /// The same, in a stage that catches the errors of its writes.
+    StopAfterErrors,
+    ExitCode,
+    /// `anabranch write --txn`, where it failed.
+    FailedParticipant,
+    /// `anabranch txn status`.
+    Status,
+    /// The counts of one of two processes that write under one name.
+    SharedName,
+    /// The acknowledgement of new events under numbers that are used.
+    UsedNumbers,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -258,6 +302,7 @@ impl From<Sighting> for SightingFields {
 pub struct Recorder {
     file: Mutex<BufWriter<File>>,
     origin: (Time, Instant),
+    has_unreadable: AtomicBool,
 }
 
 impl Recorder {
@@ -265,14 +310,26 @@ impl Recorder {
         let start = Time(SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
         fs::create_dir_all(folder)?;
         let file = File::create_new(folder.join(format!("{}.jsonl", start.0)))?;
-        Ok(Self { file: Mutex::new(BufWriter::new(file)), origin: (start, Instant::now()) })
+        Ok(Self {
+            file: Mutex::new(BufWriter::new(file)),
+            origin: (start, Instant::now()),
+            has_unreadable: AtomicBool::new(false),
+        })
     }
 
     pub fn now(&self) -> Time {
         Time(self.origin.0.0 + self.origin.1.elapsed().as_micros() as u64)
     }
 
+    /// Whether some reader has been refused or misled, after which it is no use to wait for readers.
+    pub fn has_unreadable(&self) -> bool {
+        self.has_unreadable.load(Ordering::Relaxed)
+    }
+
     pub fn add(&self, fact: Fact) {
+        if matches!(fact, Fact::Unreadable { .. }) {
+            self.has_unreadable.store(true, Ordering::Relaxed);
+        }
         let mut line = serde_json::to_vec(&fact).expect("a fact is plain data");
         line.push(b'\n');
         if let Err(error) = self.file.lock().write_all(&line) {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use strum::VariantArray;
 
 use crate::cluster::{self, Clock, Cluster, Tap, Weather};
-use crate::load::Load;
+use crate::load::{Load, Mix};
 use crate::record::Fact;
 use crate::schedule::{Kind, Schedule};
 use crate::storm::Storm;
@@ -139,10 +139,10 @@ impl Run {
         let data = tempfile::tempdir_in(&evidence)?;
         let mut cluster = Cluster::start(&binary, schedule.shape, data.path(), &evidence, is_isolated)?;
         let tap = start_tap(&cluster, seed);
-        let load = Load::start(cluster.access(self.python.clone())?, &evidence, seed)?;
+        let load = Load::start(cluster.access(self.python.clone())?, &evidence, seed, Mix::Full)?;
         let is_secure = schedule.shape.is_secure;
         let mut storm = Storm {
-            seed,
+            label: format!("seed {seed}"),
             cluster: &mut cluster,
             load: &load,
             chore: None,

@@ -19,7 +19,8 @@ const WATCH_EVERY: Duration = Duration::from_millis(200);
 const COPY_EVERY_ROUNDS: usize = 3;
 
 pub struct Storm<'a> {
-    pub seed: u64,
+    /// Begins each line that it prints.
+    pub label: String,
     pub cluster: &'a mut Cluster,
     pub load: &'a Load,
     pub chore: Option<Chore>,
@@ -75,7 +76,7 @@ impl Storm<'_> {
     }
 
     /// With the other faults healed, no step may hang.
-    fn finishes_chore(&mut self) -> Result<bool> {
+    pub fn finishes_chore(&mut self) -> Result<bool> {
         let healed = Instant::now();
         while let Some(chore) = &self.chore
             && let Some(step) = chore.step()
@@ -91,7 +92,7 @@ impl Storm<'_> {
         Ok(true)
     }
 
-    fn watch(&mut self) -> Result<()> {
+    pub fn watch(&mut self) -> Result<()> {
         while let Some(chore) = &mut self.chore
             && let Some(step) = chore.advance(self.cluster)?
         {
@@ -100,7 +101,7 @@ impl Storm<'_> {
         self.cluster.watch(self.load.recorder())
     }
 
-    fn progresses(&mut self) -> Result<bool> {
+    pub fn progresses(&mut self) -> Result<bool> {
         let (start, mut last, mut patient) = (Instant::now(), String::new(), Duration::ZERO);
         let progressed = self.load.require_progress(|idle| {
             idle.first().inspect(|&name| last.clone_from(name));
@@ -170,7 +171,7 @@ impl Storm<'_> {
         Ok(())
     }
 
-    fn inflict(&mut self, id: usize, harm: &Harm) -> Result<()> {
+    pub fn inflict(&mut self, id: usize, harm: &Harm) -> Result<()> {
         let all = &mut self.cluster.nodes;
         match *harm {
             Harm::Kill(ref nodes) => {
@@ -236,7 +237,7 @@ impl Storm<'_> {
         }
     }
 
-    fn heal(&mut self, id: usize, harm: &Harm) -> Result<()> {
+    pub fn heal(&mut self, id: usize, harm: &Harm) -> Result<()> {
         let all = &mut self.cluster.nodes;
         match *harm {
             Harm::Kill(ref nodes) | Harm::Freeze(ref nodes) => {
@@ -264,7 +265,7 @@ impl Storm<'_> {
         self.cluster.network.as_ref().context("there are no network namespaces")
     }
 
-    fn describe(&self, harm: &Harm) -> String {
+    pub fn describe(&self, harm: &Harm) -> String {
         let name = |&node: &usize| self.cluster.nodes[node].name.as_str();
         let list = |nodes: &[usize]| nodes.iter().map(name).collect::<Vec<_>>().join(" ");
         let side = |ends: &[End]| {
@@ -301,12 +302,12 @@ impl Storm<'_> {
         format!("{verb} {}", self.cluster.nodes[node].name)
     }
 
-    fn say(&self, text: String) {
+    pub fn say(&self, text: String) {
         let at = self.load.recorder().now();
         let second = at.0 / 1_000_000;
         println!(
-            "seed {} {:02}:{:02}:{:02} {text}",
-            self.seed,
+            "{} {:02}:{:02}:{:02} {text}",
+            self.label,
             second / 3600 % 24,
             second / 60 % 60,
             second % 60
@@ -315,11 +316,11 @@ impl Storm<'_> {
     }
 }
 
-fn disk(node: &Node) -> &Disk {
+pub fn disk(node: &Node) -> &Disk {
     node.disk.as_ref().expect("only log servers' disks are harmed")
 }
 
-fn keep_copy(node: &mut Node) -> Result<()> {
+pub fn keep_copy(node: &mut Node) -> Result<()> {
     node.freeze()?;
     disk(node).keep_copy()?;
     node.revive()

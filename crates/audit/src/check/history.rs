@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_client::{SegmentId, TxnId};
+use anabranch_client::{CommitNumber, SegmentId, TxnId};
 use rustc_hash::FxHashMap;
 
 use crate::event::{EventId, Key, Topic};
@@ -20,6 +20,8 @@ pub struct History {
     /// The final read, in the order in which it read each lane.
     pub lanes: BTreeMap<Lane, Vec<Stored>>,
     pub stored: FxHashMap<EventId, Stored>,
+    /// When a reader at the tail first had an event of each commit.
+    pub met: FxHashMap<CommitNumber, Time>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +55,7 @@ impl History {
                 Fact::Gave(given) => history.gave(given),
                 Fact::Called(call) => history.called(call),
                 Fact::Doomed { txn } => history.transactions.entry(txn).or_default().doomed = true,
+                Fact::Met { commit, at } => drop(history.met.entry(commit).or_insert(at)),
                 Fact::Saw { reader, topic, segment, ref events } if reader == last => {
                     events.iter().for_each(|&event| history.holds(topic, segment, event));
                 }
@@ -115,9 +118,18 @@ impl History {
 
     /// For each place in a lane, and for its end: the event from there on that was acknowledged first, and when.
     pub fn first_acknowledged_from(&self, lane: &[Stored]) -> Vec<Option<(Time, EventId)>> {
+        Self::first_from(lane, |stored| self.acknowledged_at(stored.event.id))
+    }
+
+    /// Likewise, the event whose commit was met first, in whichever stream.
+    pub fn first_met_from(&self, lane: &[Stored]) -> Vec<Option<(Time, EventId)>> {
+        Self::first_from(lane, |stored| self.met.get(&stored.event.commit?).copied())
+    }
+
+    fn first_from(lane: &[Stored], time: impl Fn(&Stored) -> Option<Time>) -> Vec<Option<(Time, EventId)>> {
         let mut firsts = vec![None; lane.len() + 1];
         for (index, stored) in lane.iter().enumerate().rev() {
-            let own = self.acknowledged_at(stored.event.id).map(|time| (time, stored.event.id));
+            let own = time(stored).map(|time| (time, stored.event.id));
             firsts[index] = own.into_iter().chain(firsts[index + 1]).min();
         }
         firsts

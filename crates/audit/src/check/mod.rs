@@ -20,7 +20,7 @@ use strum::VariantArray;
 
 use self::history::History;
 use crate::admin::{Period, Property};
-use crate::record::{Answer, Fact, Request};
+use crate::record::{Answer, Claimant, Fact, Request};
 
 const EXAMPLES: usize = 3;
 /// The calls that change something. A run should deliver each late.
@@ -82,6 +82,9 @@ pub enum Promise {
     NothingWithoutRight,
     RightsWork,
     NoReadableDatagramIfSecure,
+    OneReadShowsAll,
+    SaysWhatHappened(Claimant),
+    WholeMeansWhole,
     Progress,
 }
 
@@ -96,6 +99,10 @@ pub struct Verdict {
 impl Verdict {
     pub fn passed(&self) -> bool {
         self.broken.is_empty()
+    }
+
+    pub fn broken(&self) -> impl Iterator<Item = Promise> {
+        self.broken.keys().copied()
     }
 
     /// What the load aims at, and the record has no case of.
@@ -183,6 +190,14 @@ impl Verdict {
                     self.count("late copies answered", call, 1);
                 }
             }
+            Fact::Claimed { claim, found } => {
+                self.count("claims read back", &format!("{:?}", claim.by), 1);
+                self.require(claim.stored.contains(found), Promise::SaysWhatHappened(claim.by), || {
+                    format!("{}, so {:?} should be stored, but {found} are", claim.words, claim.stored)
+                });
+            }
+            Fact::CalledWhole { despite } => self.fail(Promise::WholeMeansWhole, || despite.clone()),
+            Fact::Met { .. } => self.count("reads", "commits met at the tail", 1),
             Fact::Reached { .. } => self.count("reads", "cuts", 1),
             Fact::Began { .. }
             | Fact::Gave(_)

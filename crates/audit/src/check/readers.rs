@@ -27,6 +27,7 @@ struct Reader {
 pub fn judge(history: &History, facts: &[Fact], verdict: &mut Verdict) {
     let firsts =
         history.lanes.iter().map(|(&lane, events)| (lane, history.first_acknowledged_from(events))).collect();
+    let met = history.lanes.iter().map(|(&lane, events)| (lane, history.first_met_from(events))).collect();
     let mut readers = FxHashMap::default();
     for fact in facts {
         match *fact {
@@ -53,6 +54,7 @@ pub fn judge(history: &History, facts: &[Fact], verdict: &mut Verdict) {
             Fact::Reached { reader, asked, answered, .. } => {
                 let reader = readers.get_mut(&reader).expect("a reader is opened before it reads");
                 reader.judge_currency(history, &firsts, asked, answered, verdict);
+                reader.judge_met(history, &met, asked, verdict);
                 reader.judge_splits(history, verdict);
             }
             _ => {}
@@ -135,6 +137,19 @@ impl Reader {
             verdict.require(written <= answered, Promise::CutsAreCurrent, || {
                 format!("{id:?} saw {event:?}, written at {written:?}, before a cut given at {answered:?}")
             });
+        }
+    }
+
+    /// Once anyone has read one event of a transaction, every later cut has all of it.
+    fn judge_met(&self, history: &History, met: &FirstAcknowledged, asked: Time, verdict: &mut Verdict) {
+        for (lane, firsts) in met.iter().filter(|&(&lane, _)| self.wants(lane)) {
+            let next =
+                self.next.get(lane).copied().unwrap_or_else(|| self.start(history, *lane, firsts.len() - 1));
+            if let Some((met, unread)) = firsts[next] {
+                verdict.require(met >= asked, Promise::OneReadShowsAll, || {
+                    format!("a cut asked for at {asked:?} lacks {unread:?}, whose commit was read at {met:?}")
+                });
+            }
         }
     }
 

@@ -8,7 +8,9 @@ use strum::VariantArray;
 use super::Promise::{self, *};
 use super::judge;
 use crate::event::{Author, EventId, Key, Topic};
-use crate::record::{Answer, Call, Datagrams, Fact, Given, ReaderId, Remains, Request, Sighting, Time};
+use crate::record::{
+    Answer, Call, Claim, Claimant, Datagrams, Fact, Given, ReaderId, Remains, Request, Sighting, Time,
+};
 use crate::rights::{Deed, Guise};
 
 const FINAL: ReaderId = ReaderId(0);
@@ -167,6 +169,23 @@ fn sighting(id: EventId, place: usize) -> Sighting {
     let is_from_a_stage = (6..=8).contains(&id.author.0);
     let commit = (txn_of(id).is_some() || is_from_a_stage).then_some(CommitNumber(id.author.0.into()));
     Sighting { id, key: Key(0), offset: Offset(place as u64), commit }
+}
+
+#[test]
+fn a_cut_lacks_a_transaction_of_which_a_reader_has_had_an_event() {
+    let unanswered = || Story::sound().answer(Request::Commit(T), Answer::Unknown);
+    let met = |at| Fact::Met { commit: CommitNumber(T.0), at: Time(at) };
+    unanswered().add(met(31)).read(None, &[A1, B1, A2, S1, S2]).reach_cut(30).breaks(&[]);
+    unanswered().add(met(29)).read(None, &[A1, B1, A2, S1, S2]).reach_cut(30).breaks(&[OneReadShowsAll]);
+}
+
+#[test]
+fn a_stream_holds_more_or_less_than_an_interface_claimed() {
+    let claim = Claim { by: Claimant::Leave, stored: 2..=3, words: String::new() };
+    let found = |found| Story::sound().add(Fact::Claimed { claim: claim.clone(), found });
+    found(2).breaks(&[]);
+    found(1).breaks(&[SaysWhatHappened(Claimant::Leave)]);
+    found(4).breaks(&[SaysWhatHappened(Claimant::Leave)]);
 }
 
 #[test]

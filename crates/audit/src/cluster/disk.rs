@@ -71,6 +71,22 @@ impl Disk {
         Ok(())
     }
 
+    /// Flips one bit of the last byte that has been written since the copy was kept. Tells whether there was one.
+    pub fn damage_newest(&self) -> Result<bool> {
+        let mut files = files(&self.data());
+        files.sort_by_cached_key(|file| file.metadata().and_then(|it| it.modified()).ok());
+        // The small files are not the journal's.
+        for path in files.iter().rev().filter(|file| file.metadata().is_ok_and(|it| it.len() > 1 << 16)) {
+            let old = fs::read(self.old_copy.join(path.strip_prefix(self.data())?)).unwrap_or_default();
+            let new = fs::read(path)?;
+            if let Some(place) = (0..new.len()).rfind(|&at| new[at] != 0 && old.get(at) != Some(&new[at])) {
+                File::options().write(true).open(path)?.write_all_at(&[new[place] ^ 1], place as u64)?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub fn fill(&self) -> Result<()> {
         ensure!(self.mounted, "only a disk of its own may be filled");
         let mut filler = File::options().create(true).append(true).open(self.root.join("filler"))?;
@@ -107,7 +123,8 @@ fn remove(folder: &Path) -> Result<()> {
     }
 }
 
-fn copy(from: &Path, to: &Path) -> Result<()> {
+/// Replaces whatever is at `to`.
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
     remove(to)?;
     fs::create_dir_all(from)?;
     succeed(Command::new("cp").arg("-r").arg(from).arg(to))

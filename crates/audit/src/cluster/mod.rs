@@ -3,8 +3,11 @@
 mod clock;
 mod datagrams;
 mod disk;
+mod guests;
 mod network;
 mod node;
+mod proxy;
+mod storage;
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
@@ -16,9 +19,11 @@ use anyhow::{Context, Result, ensure};
 
 pub use self::clock::Clock;
 pub use self::datagrams::{Tap, Weather};
-pub use self::disk::Disk;
+pub use self::disk::{Disk, copy};
 pub use self::network::{End, Network, can_isolate, isolated};
 pub use self::node::{Node, Role};
+use self::proxy::Proxy;
+pub use self::storage::{Cover, ShortObjects};
 use crate::load::Access;
 use crate::record::{Fact, Recorder};
 
@@ -39,6 +44,19 @@ pub struct Shape {
     pub is_secure: bool,
     /// Of each host, which has as many threads.
     pub containers: usize,
+    pub setup: Setup,
+}
+
+/// What scenarios change, and a drawn cluster never does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Setup {
+    Usual,
+    /// Hosts use a folder for long-term storage.
+    Folder,
+    /// Nothing is tiered, so no log is truncated, and its record in the registry stays as it is.
+    NoTiering,
+    /// Nodes reach etcd through proxies that can delay its answers.
+    ProxiedRegistry,
 }
 
 impl Shape {
@@ -47,7 +65,15 @@ impl Shape {
         let is_secure = !rng.get_seed().is_multiple_of(3);
         let containers = if rng.get_seed() % 5 < 2 { 2 } else { 1 };
         let (log_servers, copies) = [(3, 3), (3, 3), (4, 3), (5, 5)][rng.usize(..4)];
-        Self { hosts: rng.usize(3..=4), log_servers, copies, marks_for_s, is_secure, containers }
+        Self {
+            hosts: rng.usize(3..=4),
+            log_servers,
+            copies,
+            marks_for_s,
+            is_secure,
+            containers,
+            setup: Setup::Usual,
+        }
     }
 
     fn scheme(self) -> &'static str {
@@ -80,6 +106,8 @@ pub struct Cluster {
     shape: Shape,
     /// Where each node listens. The second is for etcd's peers, or for HTTP.
     addresses: Vec<[String; 2]>,
+    /// One before each etcd member, or none.
+    pub proxies: Vec<Proxy>,
     _ports: Vec<Port>,
 }
 
@@ -94,11 +122,25 @@ impl Cluster {
             None => ports[node * 2 + which].address().to_string(),
         };
         let addresses: Vec<_> = (0..places.len()).map(|node| [address(node, 0), address(node, 1)]).collect();
-        let certs = shape.is_secure.then(|| make_certs(binary, folder, &addresses)).transpose()?;
+        let members = addresses.iter().take(if shape.setup == Setup::ProxiedRegistry { 3 } else { 0 });
+        let proxies = members.map(|[member, _]| Proxy::start(member)).collect::<Result<Vec<_>>>()?;
+        let all = addresses.iter().map(|[address, _]| address).chain(proxies.iter().map(|it| &it.address));
+        let certs = shape.is_secure.then(|| make_certs(binary, folder, all)).transpose()?;
         let (binary, folder, logs) = (binary.into(), folder.into(), logs.into());
-        let mut cluster =
-            Self { nodes: Vec::new(), network, binary, folder, logs, certs, shape, addresses, _ports: ports };
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            network,
+            binary,
+            folder,
+            logs,
+            certs,
+            shape,
+            addresses,
+            proxies,
+            _ports: ports,
+        };
         fs::create_dir_all(&cluster.logs)?;
+        fs::create_dir_all(cluster.storage())?;
         for (role, index) in places {
             cluster.start_node(role, index)?;
         }
@@ -119,7 +161,30 @@ impl Cluster {
                 Ok(output.status.success().then_some(()))
             })?;
         }
-        Ok(Access { hosts: of_hosts(0)?, http: of_hosts(1)?, python, ca, token_file })
+        Ok(Access {
+            hosts: of_hosts(0)?,
+            http: of_hosts(1)?,
+            python,
+            command: Some(self.binary.clone()),
+            ca,
+            token_file,
+        })
+    }
+
+    /// Where long-term storage keeps its objects.
+    pub fn storage(&self) -> PathBuf {
+        self.folder.join("file-store-0")
+    }
+
+    /// Where an etcd member or a log server keeps its data.
+    pub fn data(&self, node: usize) -> PathBuf {
+        let node = &self.nodes[node];
+        node.disk.as_ref().map_or_else(|| self.folder.join(&node.name), Disk::data)
+    }
+
+    /// A place for a copy, which goes with the cluster.
+    pub fn aside(&self, name: &str) -> PathBuf {
+        self.folder.join(format!("aside-{name}"))
     }
 
     /// Starts an `anabranch` command beside the clients.
@@ -128,6 +193,14 @@ impl Cluster {
         let mut command = self.as_operator(words);
         command.stdout(output.try_clone()?).stderr(output);
         Process::start(command)
+    }
+
+    /// Gives the operator's word that a log server's disk is gone for good.
+    pub fn declare_lost(&self, server: usize) -> Result<()> {
+        let members: Vec<_> = self.addresses_of(Role::Etcd).map(|[address, _]| address.as_str()).collect();
+        let mut command = Command::new(&self.binary);
+        command.args(["node", "declare-lost", &self.nodes[server].name]).args(self.certs_flag());
+        succeed(command.arg(format!("--registry=etcd://{}", members.join(","))))
     }
 
     fn as_operator(&self, words: &[&str]) -> Command {
@@ -238,7 +311,10 @@ impl Cluster {
 
         let disk_bytes = self.network.as_ref().map(|_| BUDGET_BYTES * 2);
         let disk = (role == Role::LogServer).then(|| Disk::new(folder.clone(), disk_bytes)).transpose()?;
-        if matches!(role, Role::Etcd | Role::FileStore | Role::LogServer) {
+        if role == Role::FileStore && self.shape.setup == Setup::Folder {
+            // No host uses it, and it must keep out of their folder.
+            command.arg("--data-dir").arg(self.aside(&name));
+        } else if matches!(role, Role::Etcd | Role::FileStore | Role::LogServer) {
             command.arg("--data-dir").arg(disk.as_ref().map_or_else(|| folder.clone(), Disk::data));
         }
         let library = Clock::library().filter(|_| role != Role::Etcd);
@@ -271,7 +347,8 @@ impl Cluster {
     fn flags(&self, node: usize, role: Role, index: usize, name: &str) -> String {
         let [address, peer] = &self.addresses[node];
         let etcd: Vec<_> = self.addresses_of(Role::Etcd).collect();
-        let registry = etcd.iter().map(|[clients, _]| clients.as_str()).collect::<Vec<_>>().join(",");
+        let reached_at = |member: usize| self.proxies.get(member).map_or(&etcd[member][0], |it| &it.address);
+        let registry = [0, 1, 2].map(|member| reached_at(member).as_str()).join(",");
         let member = format!(
             "{} --listen {address} --http {peer} --name {name} --machine machine-{index} \
              --registry etcd://{registry}",
@@ -297,8 +374,13 @@ impl Cluster {
             Role::Controller => format!("{member} --copies {copies}"),
             Role::Host => {
                 let [store, _] = self.addresses_of(Role::FileStore).next().expect("there is a file store");
+                let storage = match self.shape.setup {
+                    Setup::Folder => self.storage().display().to_string(),
+                    _ => format!("file-store://{store}"),
+                };
+                let tier_after = if self.shape.setup == Setup::NoTiering { "1h" } else { "2s" };
                 format!(
-                    "{member} --copies {copies} --long-term file-store://{store} --memory 256MB --tier-after 2s \
+                    "{member} --copies {copies} --long-term {storage} --memory 256MB --tier-after {tier_after} \
                      --marks-for {marks_for_s}s --containers {containers} --threads {containers}"
                 )
             }
@@ -327,9 +409,12 @@ impl Cluster {
     }
 }
 
-fn make_certs(binary: &Path, folder: &Path, addresses: &[[String; 2]]) -> Result<PathBuf> {
-    let names: Vec<_> =
-        addresses.iter().filter_map(|[address, _]| Some(address.rsplit_once(':')?.0)).collect();
+fn make_certs<'a>(
+    binary: &Path,
+    folder: &Path,
+    addresses: impl Iterator<Item = &'a String>,
+) -> Result<PathBuf> {
+    let names: Vec<_> = addresses.filter_map(|address| Some(address.rsplit_once(':')?.0)).collect();
     succeed(Command::new(binary).arg("certs").arg(folder.join("certs")).arg(names.join(",")))?;
     Ok(folder.join("certs").join(names[0]))
 }

@@ -14,6 +14,9 @@ pub struct Access {
     /// A Python that has the package. Without this, no client uses it
     #[arg(long)]
     pub python: Option<PathBuf>,
+    /// The `anabranch` program, for the clients that are scripts
+    #[arg(skip)]
+    pub command: Option<PathBuf>,
     /// A secure cluster's ca.pem. Then --hosts must name every host
     #[arg(long, requires = "token_file")]
     pub ca: Option<PathBuf>,

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -68,6 +68,8 @@ pub struct Shared {
     pub followed: Mutex<[u64; Topic::ALL.len()]>,
     /// Whether each limit has been seen to remove events.
     pub expired: Mutex<[bool; LIMITS.len()]>,
+    /// Long-term objects are hidden or damaged, so a reader may be refused.
+    pub objects_are_away: AtomicBool,
     /// Tokens that every host has turned away.
     pub revoked: Mutex<Vec<Secret>>,
     pub access: Access,
@@ -105,6 +107,7 @@ impl Shared {
             transactions,
             followed,
             expired,
+            objects_are_away: AtomicBool::new(false),
             revoked,
             access,
             tokens,
@@ -195,6 +198,9 @@ impl Shared {
     pub fn undrained(&self, first: Topic, last: Topic, written: u64) -> Vec<String> {
         let followed = self.followed.lock();
         let (input, output) = (followed[first as usize].max(written), followed[last as usize]);
+        if followed[first as usize] < written {
+            return vec![format!("the follower, with {} of {written} {first:?}", followed[first as usize])];
+        }
         Vec::from_iter(
             (output < input).then(|| format!("the stages, with {output} of {input} {first:?} {last:?}")),
         )

@@ -4,6 +4,7 @@ mod access;
 mod actor;
 mod admin;
 mod api;
+mod applications;
 mod http;
 mod intruders;
 mod late;
@@ -18,6 +19,7 @@ mod writers;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -26,6 +28,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 
 pub use self::access::Access;
 use self::actor::{Actor, Shared, Temper};
+use self::applications::{Claims, Interrupted, Job, Language, Namesakes, Script};
 use self::writers::Pace;
 use crate::event::Topic;
 use crate::record::{Fact, Recorder};
@@ -33,6 +36,8 @@ use crate::rights::Guise;
 
 /// Long enough that only a hang reaches it, however slow the machine.
 pub const STALLED_AFTER: Duration = Duration::from_secs(120);
+/// For the final read of a run that has failed already, which only adds evidence.
+const LAST_LOOK: Duration = Duration::from_secs(15);
 /// Of each temper, for each stream.
 const TERMINALS: u8 = 3;
 const SEGMENTS_AT_FIRST: u32 = 4;
@@ -40,7 +45,23 @@ const SEGMENTS_AT_FIRST: u32 = 4;
 const AMPLE: Retention = Retention { age: Some(Duration::from_secs(7 * 86_400)), bytes: Some(1 << 40) };
 const RESTLESS: Autoscale = Autoscale { min_segments: 1, max_segments: 12, events_per_s: 200.0, react_s: 3 };
 
+/// Which actors there are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mix {
+    /// A few patient writers, workers and readers, with no scales, so that the logs grow slowly.
+    Quiet,
+    /// Those that use the Rust client for events. None needs any particular host.
+    Core,
+    /// The core, and a crowd that keeps asking the controller for transactions.
+    Crowded,
+    /// The core, and applications that cancel calls, go on after errors, or act on what they are told.
+    Applications,
+    /// The core, with HTTP, Python, retention, other clients and administrators.
+    Full,
+}
+
 pub struct Load {
+    mix: Mix,
     shared: Arc<Shared>,
     producers: Crew,
     consumers: Crew,
@@ -48,7 +69,7 @@ pub struct Load {
 
 impl Load {
     /// Makes streams of its own, and starts every actor.
-    pub fn start(access: Access, record: &Path, seed: u64) -> Result<Self> {
+    pub fn start(access: Access, record: &Path, seed: u64, mix: Mix) -> Result<Self> {
         let recorder = Recorder::create(record)?;
         let prefix = format!("audit-{}", recorder.now().0);
         recorder.add(Fact::Began { prefix: prefix.clone() });
@@ -62,29 +83,49 @@ impl Load {
         finish_in_time("create the streams", create_streams(&shared))?;
 
         let (mut producers, mut consumers) = (Crew::new(&shared), Crew::new(&shared));
-        for temper in Temper::ALL {
+        let is_quiet = mix == Mix::Quiet;
+        for temper in Temper::ALL.into_iter().filter(|&temper| !is_quiet || temper == Temper::Patient) {
             for topic in Topic::WRITTEN {
                 producers.add(temper, writers::Anonymous { topic, pace: Pace::Easy });
                 producers.add(temper, writers::Named::new(topic, shared.new_author()));
             }
-            producers.add(temper, transactions::Transactor);
+            if !is_quiet {
+                producers.add(temper, transactions::Transactor);
+            }
             for (input, output) in Topic::STAGES {
                 consumers.add(temper, stages::Stage { input, output });
             }
         }
+        if is_quiet {
+            consumers.add(Temper::Patient, readers::Follower::default());
+            consumers.add(Temper::Patient, readers::CutReader);
+            return Ok(Self { mix, shared, producers, consumers });
+        }
         producers.add(Temper::Patient, writers::Anonymous { topic: Topic::Payments, pace: Pace::Busy });
         producers.add(Temper::Patient, writers::Anonymous { topic: Topic::Transfers, pace: Pace::Bursts });
         consumers.add(Temper::Patient, scales::Scaler);
-        consumers.add(Temper::Patient, onlooker::Onlooker);
+        if mix == Mix::Full {
+            consumers.add(Temper::Patient, onlooker::Onlooker);
+        }
         consumers.add(Temper::Hasty, transactions::Inquirer);
         consumers.add(Temper::Patient, readers::Follower::default());
         consumers.add(Temper::Mortal, readers::Follower::default());
         consumers.add(Temper::Patient, readers::CutReader);
         consumers.add(Temper::Patient, readers::Visitor);
-        for limit in 0..retention::LIMITS.len() {
-            consumers.add(Temper::Patient, retention::Keeper::new(limit));
+        let mut load = Self { mix, shared, producers, consumers };
+        if mix == Mix::Crowded {
+            load.producers.add(Temper::Hasty, transactions::Crowd);
         }
-        let mut load = Self { shared, producers, consumers };
+        if mix == Mix::Applications {
+            load.add_applications();
+        }
+        if mix != Mix::Full {
+            load.add_terminals();
+            return Ok(load);
+        }
+        for limit in 0..retention::LIMITS.len() {
+            load.consumers.add(Temper::Patient, retention::Keeper::new(limit));
+        }
         if !load.shared.access.http.is_empty() {
             load.add_http();
         }
@@ -107,6 +148,21 @@ impl Load {
                 }
                 self.producers.add(temper, writers::Named::terminal(topic, self.shared.new_author()));
             }
+        }
+    }
+
+    fn add_applications(&mut self) {
+        let (shared, crew) = (&self.shared, &mut self.producers);
+        let claims = || Claims::new(format!("{}-claims-{}", shared.prefix, shared.new_author().0));
+        for temper in [Temper::Patient, Temper::Hasty] {
+            self.consumers.add(temper, Interrupted { input: Topic::Payments, output: Topic::Scored });
+            crew.add(temper, Job { language: Language::Rust, claims: claims() });
+            crew.add(temper, Script(claims()));
+        }
+        crew.add(Temper::Patient, Namesakes(claims()));
+        if shared.access.python.is_some() {
+            crew.add(Temper::Patient, Job { language: Language::Python, claims: claims() });
+            crew.add(Temper::Hasty, Job { language: Language::ForgivingPython, claims: claims() });
         }
     }
 
@@ -170,6 +226,23 @@ impl Load {
         &self.shared.recorder
     }
 
+    pub fn name_of(&self, topic: Topic) -> String {
+        topic.name(&self.shared.prefix)
+    }
+
+    /// While long-term objects are hidden or damaged, a reader may be refused. It may never be misled.
+    pub fn excuse_refused_reads(&self, excuses: bool) {
+        self.shared.objects_are_away.store(excuses, Ordering::Relaxed);
+    }
+
+    /// Stops everything without waiting for the stages, and reads all that the store holds.
+    pub fn abandon(mut self) -> Result<()> {
+        self.shared.redelivery.stop();
+        self.producers.stop()?;
+        self.consumers.stop()?;
+        read_whole(&self.shared, LAST_LOOK)
+    }
+
     /// From now on, the load drains a host now and then. It never does unless it is told that it may.
     pub fn allow_drains(&self) {
         self.shared.drains.allow(true);
@@ -200,10 +273,11 @@ impl Load {
                 self.require(|| Ok(self.shared.undrained(first, last, written)))?;
             }
         }
-        let have_expired = || self.shared.expired.lock().iter().all(|&expired| expired);
+        let have_expired =
+            || self.mix != Mix::Full || self.shared.expired.lock().iter().all(|&expired| expired);
         self.require(|| Ok(Vec::from_iter((!have_expired()).then(|| "retention".into()))))?;
         self.consumers.stop()?;
-        read_whole(&self.shared)
+        read_whole(&self.shared, STALLED_AFTER)
     }
 
     fn require(&self, mut lacking: impl FnMut() -> Result<Vec<String>>) -> Result<bool> {
@@ -212,6 +286,9 @@ impl Load {
             let lacking = lacking()?;
             if lacking.is_empty() {
                 return Ok(true);
+            }
+            if self.mix != Mix::Full && self.recorder().has_unreadable() {
+                return Ok(false);
             }
             if start.elapsed() > STALLED_AFTER {
                 let what = format!("no progress in {STALLED_AFTER:?} by: {}", lacking.join("; "));
@@ -225,11 +302,11 @@ impl Load {
 
 /// Adds a new final read to a record, against which all of it is then judged.
 pub fn read_again(access: Access, record: &Path, prefix: String) -> Result<()> {
-    read_whole(&Shared::new(access, prefix, Recorder::create(record)?, 0)?)
+    read_whole(&Shared::new(access, prefix, Recorder::create(record)?, 0)?, STALLED_AFTER)
 }
 
-fn read_whole(shared: &Shared) -> Result<()> {
-    if let Err(error) = finish_in_time("read every stream", readers::read_whole(shared)) {
+fn read_whole(shared: &Shared, limit: Duration) -> Result<()> {
+    if let Err(error) = finish_within(limit, "read every stream", readers::read_whole(shared)) {
         shared.recorder.add(Fact::Stalled { what: format!("{error:#}") });
     }
     shared.recorder.flush()
@@ -255,9 +332,13 @@ async fn create_streams(shared: &Shared) -> Result<(), Error> {
 }
 
 fn finish_in_time<T>(what: &str, work: impl Future<Output = Result<T, Error>>) -> Result<T> {
-    let result = actor::runtime().block_on(async { tokio::time::timeout(STALLED_AFTER, work).await });
+    finish_within(STALLED_AFTER, what, work)
+}
+
+fn finish_within<T>(limit: Duration, what: &str, work: impl Future<Output = Result<T, Error>>) -> Result<T> {
+    let result = actor::runtime().block_on(async { tokio::time::timeout(limit, work).await });
     result
-        .map_err(|_| anyhow!("no end in {STALLED_AFTER:?}"))
+        .map_err(|_| anyhow!("no end in {limit:?}"))
         .and_then(|result| Ok(result?))
         .with_context(|| format!("cannot {what}"))
 }

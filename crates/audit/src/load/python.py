@@ -70,6 +70,22 @@ def work(client, source, output):
             pass
 
 
+def job(client, source, output):
+    stage = client.stage(source, source=source, name="job", commit_every=2, transaction_timeout=5)
+    for batch in stage:
+        events = list(batch)
+        order = ask(len(events))
+        for event in events:
+            try:
+                batch.write(output, key=event.key, data=order["tag"])
+            except Exception:
+                if not order["forgives"]:
+                    raise
+        time.sleep(order["dawdle_s"])
+        stage.stop()
+    tell(None)
+
+
 async def read(hosts, stream, start):
     reader = await (await aio.connect(hosts, call_deadline=None)).reader(stream, start=start)
     while True:

@@ -17,7 +17,7 @@ use crate::record::{Answer, Fact, ReaderId, Request};
 /// Keys and data, in hexadecimal.
 type Shown = Vec<(String, String)>;
 
-struct Python {
+pub struct Python {
     child: Child,
     reports: Lines<BufReader<ChildStdout>>,
 }
@@ -35,12 +35,16 @@ enum Raised {
 
 impl Python {
     fn start(life: &Life, role: &str, topic: Topic, argument: Option<&str>) -> Self {
+        Self::start_on(life, role, &topic.name(&life.shared.prefix), argument)
+    }
+
+    pub fn start_on(life: &Life, role: &str, stream: &str, argument: Option<&str>) -> Self {
         let access = &life.shared.access;
         let hosts: Vec<_> = access.hosts.iter().map(ToString::to_string).collect();
         let deadline = json!(life.shared.deadline(life.temper).map(|span| span.as_secs_f64())).to_string();
         let mut command = Command::new(access.python.as_ref().expect("the actor is there only with one"));
         command.args(["-c", include_str!("python.py"), role, &hosts.join(","), &deadline]);
-        command.arg(topic.name(&life.shared.prefix)).args(argument).env_remove("ANABRANCH_TOKEN_FILE");
+        command.arg(stream).args(argument).env_remove("ANABRANCH_TOKEN_FILE");
         if let (Some(ca), Some(token)) = (&access.ca, life.shared.token()) {
             command.env("ANABRANCH_CA", ca).env("ANABRANCH_TOKEN", token.reveal());
         }
@@ -50,7 +54,7 @@ impl Python {
         Self { child, reports }
     }
 
-    async fn hear<T: DeserializeOwned>(&mut self, life: &Life) -> Result<T> {
+    pub async fn hear<T: DeserializeOwned>(&mut self, life: &Life) -> Result<T> {
         let line = self.reports.next_line().await.ok().flatten().unwrap_or_default();
         serde_json::from_str(&line).map_err(|_| match serde_json::from_str(&line) {
             Ok(Raised::NotApplied { why }) => Error::Unavailable(why),
@@ -68,6 +72,10 @@ impl Python {
         let show =
             |(id, key): &(EventId, Key)| (id.number, hex::encode(key.bytes()), hex::encode(id.payload()));
         let order = json!({"events": events.iter().map(show).collect::<Vec<_>>(), "mishap": mishap});
+        self.send(&order).await;
+    }
+
+    pub async fn send(&mut self, order: &serde_json::Value) {
         // If it has ended, its last report says why.
         self.child.stdin.as_mut().expect("it is piped").write_all(format!("{order}\n").as_bytes()).await.ok();
     }

@@ -1,5 +1,8 @@
 //! Readers at the tail, from cut to cut, and from the head.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
 use anabranch_client::{
     Client, Cut, Error, KeyRange, Position, ReadOptions, Reader, Result, Start, StoredEvent, Stream,
 };
@@ -32,7 +35,9 @@ impl Actor for Follower {
             while let Some(events) = read_batch(shared, id, topic, &mut reader).await? {
                 *position = Some(reader.position());
                 if life.temper == Temper::Patient {
-                    shared.followed.lock()[topic as usize] += events as u64;
+                    shared.followed.lock()[topic as usize] += events.len() as u64;
+                    let commits: BTreeSet<_> = events.iter().filter_map(|event| event.commit).collect();
+                    commits.into_iter().for_each(|commit| life.record(Fact::Met { commit, at: life.now() }));
                 }
                 let mut heard = heard.lock();
                 heard[topic as usize] = life.now();
@@ -158,16 +163,16 @@ pub fn open(
     reader
 }
 
-/// Records the next batch, and tells its size.
+/// Records the next batch.
 async fn read_batch(
     shared: &Shared,
     id: ReaderId,
     topic: Topic,
     reader: &mut Reader,
-) -> Result<Option<usize>> {
+) -> Result<Option<Vec<StoredEvent>>> {
     let unreadable = |why: String| shared.recorder.add(Fact::Unreadable { why: format!("{topic:?}: {why}") });
     let refused = |error: &Error| {
-        if error.is_refusal() {
+        if error.is_refusal() && !shared.objects_are_away.load(Ordering::Relaxed) {
             unreadable(error.to_string());
         }
     };
@@ -181,5 +186,5 @@ async fn read_batch(
     };
     let events = batch.iter().filter_map(sight).collect();
     shared.recorder.add(Fact::Saw { reader: id, topic, segment: batch[0].segment, events });
-    Ok(Some(batch.len()))
+    Ok(Some(batch))
 }

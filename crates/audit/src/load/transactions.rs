@@ -39,7 +39,11 @@ impl Actor for Transactor {
             let ending = endings[life.rng.usize(..endings.len())];
             match transact(life, &partner, ending).await {
                 // The same clients go on, to show that a failure leaves them sound.
-                Ok(()) | Err(anabranch_client::Error::Aborted { .. }) => {}
+                Ok(()) => {}
+                // Whichever call says so, it must be the one outcome.
+                Err(error @ anabranch_client::Error::Aborted { txn, .. }) => {
+                    life.ask(Request::Outcome(txn)).answer::<()>(Err(error), |()| Answer::Done).ok();
+                }
                 Err(_) if life.temper == Temper::Hasty && !life.one_in(4) => life.pause(50..100).await,
                 Err(error) => return Err(error),
             }
@@ -178,6 +182,26 @@ impl Actor for Recommitter {
         commit(life, txn, own.commit()).await.ok();
         life.pause(100..500).await;
         Ok(())
+    }
+}
+
+/// Asks for 5,000 transactions a minute, as many workers would, whether or not it is answered. It needs deadlines.
+pub struct Crowd;
+
+impl Actor for Crowd {
+    fn name(&self) -> String {
+        "crowd".into()
+    }
+
+    async fn live(&mut self, life: &mut Life) -> Result<()> {
+        let mut ticks = tokio::time::interval(Duration::from_millis(12));
+        loop {
+            ticks.tick().await;
+            let (began, life) = (life.now(), life.clone());
+            tokio::spawn(async move {
+                life.client.begin(Duration::from_secs(1)).await.map(|_| life.progressed(began))
+            });
+        }
     }
 }
 

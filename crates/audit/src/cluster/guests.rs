@@ -1,0 +1,110 @@
+//! Other clusters on this one's network: a stranger at a host's address, and a copy that is restored from a backup.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anabranch_processes::{Process, wait_for};
+use anyhow::Result;
+
+use super::{BUDGET_BYTES, Cluster, Network, Role, copy};
+
+/// Its processes are killed when this is dropped. They are welcome to stop by themselves.
+pub struct Guest {
+    /// It runs in this node's network namespace.
+    node: usize,
+    folder: PathBuf,
+    host: String,
+    processes: Vec<Process>,
+}
+
+impl Cluster {
+    /// Starts a new cluster whose one host listens where `host` does, which must be dead. It has streams of its own.
+    pub fn start_stranger(&self, host: usize, streams: usize) -> Result<Guest> {
+        let (folder, [address, _]) = (self.aside("stranger"), &self.addresses[host]);
+        let mut guest = Guest { node: host, folder, host: address.clone(), processes: Vec::new() };
+        // At first its host is elsewhere, so that no client meets it before it has streams.
+        let address = std::mem::replace(&mut guest.host, format!("{}:7600", Network::ip(host)));
+        self.start_guest(&mut guest, "host-0")?;
+        for stream in 0..streams {
+            let words = format!("stream create unrelated-{stream}");
+            wait_for("a stranger's stream", || Ok(self.tell_guest(&guest, &words)?.then_some(())))?;
+        }
+        guest.processes.clear();
+        guest.host = address;
+        self.start_guest(&mut guest, "host-0")?;
+        Ok(guest)
+    }
+
+    /// Copies the registry, the log servers' folders and the storage. Every node must be dead.
+    pub fn back_up(&self) -> Result<PathBuf> {
+        let backup = self.aside("backup");
+        std::fs::create_dir_all(&backup)?;
+        copy(&self.storage(), &backup.join("storage"))?;
+        for (number, node) in self.nodes.iter().enumerate() {
+            if matches!(node.role, Role::Etcd | Role::LogServer) {
+                copy(&self.data(number), &backup.join(&node.name))?;
+            }
+        }
+        Ok(backup)
+    }
+
+    /// Starts a backup beside the original, with a host and a controller of other names.
+    pub fn start_copy(&self, backup: PathBuf) -> Result<Guest> {
+        let node = self.nodes.iter().position(|node| node.role == Role::FileStore).expect("there is one");
+        let host = format!("{}:7600", Network::ip(node));
+        let mut guest = Guest { node, folder: backup, host, processes: Vec::new() };
+        self.start_guest(&mut guest, "host-of-the-copy")?;
+        Ok(guest)
+    }
+
+    /// Runs a command that names only the guest's host, and tells whether it succeeded.
+    pub fn tell_guest(&self, guest: &Guest, words: &str) -> Result<bool> {
+        let mut command = self.guest_command(guest, &self.binary)?;
+        command
+            .args(words.split(' '))
+            .args(["--wait", "10s", "--connect", &guest.host])
+            .args(self.certs_flag());
+        Ok(Process::start(command)?.wait()?.success())
+    }
+
+    fn start_guest(&self, guest: &mut Guest, host_name: &str) -> Result<()> {
+        let (ip, folder, scheme) = (Network::ip(guest.node), guest.folder.display(), self.shape.scheme());
+        let (clients, peers) = (format!("{scheme}://{ip}:7500"), format!("{scheme}://{ip}:7501"));
+        let is_restored = guest.folder.join("etcd-1").exists();
+        let etcd = format!(
+            "--name etcd-0 --data-dir {folder}/etcd-0 --force-new-cluster={is_restored} \
+             --initial-cluster etcd-0={peers} --listen-client-urls {clients} --advertise-client-urls {clients} \
+             --listen-peer-urls {peers} --initial-advertise-peer-urls {peers}"
+        );
+        let member = |role: Role, name: &str, address: &str, rest: String| {
+            let registry = format!("--registry etcd://{ip}:7500");
+            (role, format!("{} --name {name} --listen {address} {registry} {rest}", role.word()))
+        };
+        let mut lines = vec![(Role::Etcd, etcd)];
+        for index in 0..3 {
+            let name = format!("log-server-{index}");
+            let rest =
+                format!("--machine machine-{index} --budget {BUDGET_BYTES} --data-dir {folder}/{name}");
+            lines.push(member(Role::LogServer, &name, &format!("{ip}:751{index}"), rest));
+        }
+        let storage = format!("--long-term {folder}/storage --memory 256MB");
+        lines.push(member(Role::Host, host_name, &guest.host, storage));
+        lines.push(member(Role::Controller, "guest", &format!("{ip}:7520"), "--copies 3".into()));
+        std::fs::create_dir_all(guest.folder.join("storage"))?;
+        for (role, line) in lines {
+            let program = if role == Role::Etcd { Path::new("etcd") } else { &self.binary };
+            let mut command = self.guest_command(guest, program)?;
+            command.args(line.split(' ')).args(self.security_flags(role));
+            guest.processes.push(Process::start(command)?);
+        }
+        Ok(())
+    }
+
+    fn guest_command(&self, guest: &Guest, program: &Path) -> Result<Command> {
+        let output = File::options().create(true).append(true).open(self.logs.join("guest.log"))?;
+        let mut command = self.command(guest.node, program);
+        command.stdout(output.try_clone()?).stderr(output);
+        Ok(command)
+    }
+}

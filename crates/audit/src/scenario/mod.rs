@@ -1,0 +1,233 @@
+//! Scripted faults that a storm would not combine, or would heal too soon. Each runs on a cluster of its own, so
+//! that one broken promise hides no other. The load, the record and the checker are those of a storm.
+
+mod disks;
+mod identity;
+mod lasting;
+mod rig;
+mod storage;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::env;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anabranch_processes::Process;
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+
+use self::rig::{Rig, Stalled};
+use crate::cluster::{self, Cluster, Setup, Shape};
+use crate::load::{Load, Mix};
+use crate::storm::Storm;
+use crate::{check, record};
+
+/// The crate's README says what each does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Scenario {
+    OldDiskAndPause,
+    EmptyDiskAndPause,
+    DamagedDiskAndPause,
+    EmptyFolders,
+    UnmountedStorage,
+    EmptyFileStore,
+    OldStorage,
+    ShortReads,
+    StaleRegistry,
+    Stranger,
+    RestoredCopy,
+    Applications,
+    FrozenStandbys,
+    LongOutage,
+    LostHost,
+    LostLogServer,
+    LastHostsApart,
+    SlowRegistry,
+    HostWithoutRegistry,
+    LeaderWithoutRegistry,
+}
+
+use Scenario::*;
+
+impl Scenario {
+    fn name(self) -> String {
+        self.to_possible_value().expect("none is hidden").get_name().into()
+    }
+
+    /// How many it runs at once.
+    fn clusters(self) -> usize {
+        if matches!(self, Stranger | RestoredCopy) { 2 } else { 1 }
+    }
+
+    fn shape(self, is_secure: bool) -> Shape {
+        let (hosts, log_servers, setup) = match self {
+            UnmountedStorage | OldStorage | ShortReads | RestoredCopy => (3, 3, Setup::Folder),
+            // Two logs leave at least three servers idle.
+            StaleRegistry => (1, 9, Setup::NoTiering),
+            // With one host each, two clusters place their segments alike.
+            Stranger => (1, 3, Setup::Usual),
+            SlowRegistry => (3, 3, Setup::ProxiedRegistry),
+            _ => (3, 3, Setup::Usual),
+        };
+        Shape { hosts, log_servers, copies: 3, marks_for_s: 3600, is_secure, containers: 1, setup }
+    }
+
+    fn mix(self) -> Mix {
+        match self {
+            OldDiskAndPause | EmptyDiskAndPause | DamagedDiskAndPause | EmptyFolders => Mix::Quiet,
+            StaleRegistry | Stranger | RestoredCopy | FrozenStandbys => Mix::Quiet,
+            LongOutage => Mix::Crowded,
+            Applications => Mix::Applications,
+            _ => Mix::Core,
+        }
+    }
+
+    fn play(self, rig: &mut Rig) -> Result<()> {
+        match self {
+            OldDiskAndPause => disks::bad_disk_and_pause(rig, disks::Loss::Old),
+            EmptyDiskAndPause => disks::bad_disk_and_pause(rig, disks::Loss::Empty),
+            DamagedDiskAndPause => disks::bad_disk_and_pause(rig, disks::Loss::Damaged),
+            EmptyFolders => disks::empty_folders(rig),
+            UnmountedStorage => storage::unmounted(rig),
+            EmptyFileStore => storage::empty_file_store(rig),
+            OldStorage => storage::old_copy(rig),
+            ShortReads => storage::short_reads(rig),
+            LongOutage => storage::long_outage(rig),
+            StaleRegistry => identity::stale_registry(rig),
+            Stranger => identity::stranger(rig),
+            RestoredCopy => identity::restored_copy(rig),
+            Applications => lasting::interruptions(rig),
+            FrozenStandbys => lasting::frozen_standbys(rig),
+            LostHost => lasting::lost_host(rig),
+            LostLogServer => lasting::lost_log_server(rig),
+            LastHostsApart => lasting::last_hosts_apart(rig),
+            SlowRegistry => lasting::slow_registry(rig),
+            HostWithoutRegistry => lasting::host_without_registry(rig),
+            LeaderWithoutRegistry => lasting::leader_without_registry(rig),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Security {
+    Off,
+    On,
+}
+
+#[derive(clap::Args)]
+pub struct Scenarios {
+    /// Which to run. By default, all
+    only: Vec<Scenario>,
+    /// Whether the clusters have TLS and tokens. By default, each scenario runs both ways
+    #[arg(long, value_delimiter = ',', default_value = "off,on")]
+    security: Vec<Security>,
+    /// Decides the load, and which nodes are struck. By default, a new one
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How many clusters to run side by side
+    #[arg(long, default_value_t = 2)]
+    clusters: usize,
+    /// The `anabranch` program. By default, the one beside this one
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// A Python that has the package. Without this, no client uses it
+    #[arg(long)]
+    python: Option<PathBuf>,
+    /// Set on the process that runs one scenario, in namespaces of its own.
+    #[arg(long, hide = true)]
+    isolated: bool,
+}
+
+impl Scenarios {
+    pub fn passes(self) -> Result<bool> {
+        let seed = self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
+        let binary = self.binary.clone().unwrap_or(env::current_exe()?.with_file_name("anabranch"));
+        let binary = binary.canonicalize().with_context(|| format!("build {} first", binary.display()))?;
+        if self.isolated {
+            return self.run_one(self.only[0], self.security[0], seed, &binary);
+        }
+        if !cluster::can_isolate() {
+            println!("NOT TESTED: the scenarios. They need root, iproute2 and nftables.");
+            return Ok(true);
+        }
+        self.run_all(seed, &binary)
+    }
+
+    fn run_all(&self, seed: u64, binary: &Path) -> Result<bool> {
+        let chosen = if self.only.is_empty() { Scenario::value_variants() } else { &self.only };
+        let mut waiting: VecDeque<_> =
+            self.security.iter().flat_map(|&security| chosen.iter().map(move |&it| (it, security))).collect();
+        let (total, program) = (waiting.len(), env::current_exe()?);
+        let (mut running, mut failed) = (Vec::<(Scenario, String, Process)>::new(), Vec::new());
+        while !waiting.is_empty() || !running.is_empty() {
+            let busy: usize = running.iter().map(|(scenario, ..)| scenario.clusters()).sum();
+            let fits = waiting.iter().position(|(it, _)| busy == 0 || busy + it.clusters() <= self.clusters);
+            if let Some((scenario, security)) = fits.and_then(|place| waiting.remove(place)) {
+                let words = format!("scenarios {} --seed {seed}", title(scenario, security));
+                let mut command = cluster::isolated(&program);
+                command.args(words.split(' ')).arg("--isolated").arg("--binary").arg(binary);
+                command.args(self.python.iter().map(|python| format!("--python={}", python.display())));
+                running.push((scenario, words, Process::start(command)?));
+            }
+            thread::sleep(Duration::from_millis(100));
+            running.retain_mut(|(_, words, process)| match process.ended() {
+                Ok(None) => true,
+                ended => {
+                    let passed = matches!(ended, Ok(Some(status)) if status.success());
+                    failed.extend((!passed).then(|| words.clone()));
+                    false
+                }
+            });
+        }
+        failed.iter().for_each(|words| println!("FAILED. To repeat it: {} {words}", program.display()));
+        println!("{} of {total} scenarios passed.", total - failed.len());
+        Ok(failed.is_empty())
+    }
+
+    fn run_one(&self, scenario: Scenario, security: Security, seed: u64, binary: &Path) -> Result<bool> {
+        let (title, start) = (title(scenario, security), Instant::now());
+        let prefix = format!("anabranch-audit-{}-", scenario.name());
+        let evidence = tempfile::Builder::new().prefix(&prefix).tempdir()?.keep();
+        println!("{title}: the record and the logs stay in {} unless it passes.", evidence.display());
+
+        let (data, shape) = (tempfile::tempdir_in(&evidence)?, scenario.shape(security == Security::On));
+        let mut cluster = Cluster::start(binary, shape, data.path(), &evidence, true)?;
+        let load = Load::start(cluster.access(self.python.clone())?, &evidence, seed, scenario.mix())?;
+        let label = title.clone();
+        let storm = Storm {
+            label,
+            cluster: &mut cluster,
+            load: &load,
+            chore: None,
+            stutters: BTreeMap::new(),
+            tap: None,
+        };
+        let mut rig = Rig::new(storm, seed);
+        let played = rig.progress().and_then(|()| scenario.play(&mut rig));
+        let faults = rig.faults;
+        match played {
+            Ok(()) => load.finish()?,
+            Err(error) if error.is::<Stalled>() => load.abandon()?,
+            Err(error) => return Err(error),
+        }
+        drop((cluster, data));
+
+        let facts = record::read(&evidence)?;
+        let verdict = check::judge(&facts);
+        let events = facts.iter().filter(|fact| matches!(fact, record::Fact::Gave(_))).count();
+        println!(
+            "{title}\n{verdict}\nRESULT {title}: {faults} faults, {events} events written, {:.0?}, broken: {:?}",
+            start.elapsed(),
+            verdict.broken().collect::<Vec<_>>()
+        );
+        if verdict.passed() {
+            std::fs::remove_dir_all(evidence)?;
+        }
+        Ok(verdict.passed())
+    }
+}
+
+fn title(scenario: Scenario, security: Security) -> String {
+    format!("{} --security {security:?}", scenario.name()).to_lowercase()
+}
