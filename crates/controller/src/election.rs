@@ -105,6 +105,7 @@ pub async fn run(
     let (for_clients, for_standbys, tasks) = (term.subscribe(), term.subscribe(), env.clone());
     let (for_probes, logs) = (env.clone(), around.logs.clone());
     let server = Server::new(env, Some(cluster))
+        .with_boot(around.logs.boot())
         .serve(move |call| match call {
             HealthCall::Probe(probe) => answer_probe(&for_probes, probe),
             HealthCall::Observe(_) => call.fail(&Error::Invalid("only hosts report their links".into())),
@@ -274,12 +275,11 @@ impl Candidate {
     /// Returns when the owner has missed a chance to answer, or has long lacked log servers that answer here.
     async fn listen_to(&mut self, owner: &Owner, standing: &watch::Sender<Standing>) {
         let Surroundings { env, peers, settings, .. } = &self.around;
-        let mut chance = peers.get(&owner.address).timeout();
+        let leader = peers.node(&owner.node, &owner.address).expect_boot(owner.boot).clone();
+        let mut chance = leader.timeout();
         loop {
-            let mut standings = peers.get(&owner.address).subscribe(
-                &Follow { epoch: owner.epoch, standby: self.node.address.clone() },
-                FOLLOW_WINDOW_BYTES,
-            );
+            let follow = Follow { epoch: owner.epoch, standby: self.node.address.clone() };
+            let mut standings = leader.subscribe(&follow, FOLLOW_WINDOW_BYTES);
             // It may be only the link between the two controllers that has failed.
             let is_serving = env.spawn(witnesses::reach_leader(self.around.clone()));
             let Some(Some(Ok((first, _)))) = env.timeout(chance, standings.next()).await else {
@@ -313,7 +313,10 @@ impl Candidate {
 fn allow_for_snapshots(around: &Surroundings, log: &LogRecord) {
     around.snapshot_bytes.store(log.snapshot_bytes, Relaxed);
     let timeouts = 1 + log.snapshot_bytes / around.settings.snapshot_bytes_per_timeout;
-    around.peers.get(&log.owner.address).stretch_patience(timeouts.min(MAX_TIMEOUT_FACTOR) as u32);
+    around
+        .peers
+        .node(&log.owner.node, &log.owner.address)
+        .stretch_patience(timeouts.min(MAX_TIMEOUT_FACTOR) as u32);
 }
 
 /// Waits until the registry shows an owner later than `epoch`.

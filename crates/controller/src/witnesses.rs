@@ -43,8 +43,9 @@ pub async fn find_fault(
     let have_probed = |controller: &Address, witnesses: &[(NodeName, Address)]| {
         Vec::from_iter(witnesses.iter().cloned().map(|(host, address)| {
             let sender = sender.clone();
+            let peer = around.peers.node(&host, &address);
             let deliver = move |links| drop(sender.send((host.clone(), links)));
-            env.spawn(follow_links(around.clone(), address, Some(controller.clone()), deliver))
+            env.spawn(follow_links(around.clone(), peer, Some(controller.clone()), deliver))
         }))
     };
     let (mut witnesses, mut _leader_probes, mut own_probes) = (Vec::new(), Vec::new(), None);
@@ -99,8 +100,8 @@ pub async fn find_fault(
 /// Waits until a question through some witness is answered. Only a leader that can write its log answers one.
 pub async fn reach_leader(around: Surroundings) {
     let hosts = pin!(host_records(around.clone())).next().await.unwrap_or_default();
-    let ask = async |(_, host): (_, Address)| loop {
-        match around.peers.get(&host).call(&GetOutcome { txn: TxnId::default() }).await {
+    let ask = async |(host, address): (NodeName, Address)| loop {
+        match around.peers.node(&host, &address).call(&GetOutcome { txn: TxnId::default() }).await {
             Ok(_) | Err(Error::NotFound(_) | Error::Forgotten(_)) => return,
             Err(_) => around.env.sleep(around.settings.tick).await,
         }

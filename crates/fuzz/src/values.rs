@@ -47,7 +47,8 @@ fn records(dice: &mut Dice) -> Result<()> {
     let (boot, identity) = (BootId(1), Identity { boot: BootId(1), lineage: Lineage(2) });
     let members = vec![Member { server: name.clone(), identity }; 3];
     let ledger = Ledger { number: LedgerNumber(1), first: Lsn(5), copies: 3, members, stand_ins: Vec::new() };
-    let owner = Owner { epoch: OwnerEpoch(1), claim: boot, node: name.clone(), address: address.clone() };
+    let owner =
+        Owner { epoch: OwnerEpoch(1), claim: boot, node: name.clone(), address: address.clone(), boot };
     record(
         dice,
         &LogRecord { owner, start: Lsn(5), checkpoint: Lsn(6), snapshot_bytes: 7, ledgers: vec![ledger; 2] },

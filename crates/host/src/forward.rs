@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anabranch_model::{Address, Epoch, Error, LogId, OwnerEpoch, Result, StreamId, StreamMap};
+use anabranch_model::{Address, BootId, Epoch, Error, LogId, OwnerEpoch, Result, StreamId, StreamMap};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
@@ -17,7 +17,7 @@ use crate::tuning::MAX_CONTROL_CALL_BYTES;
 
 #[derive(Default)]
 pub(crate) struct Forwarder {
-    leader: Mutex<Option<Peer>>,
+    leader: Mutex<Option<(Peer, BootId)>>,
     leader_epoch: Mutex<OwnerEpoch>,
     /// The latest map of each stream that has just been asked about. After a scale every client asks for it at once,
     /// and one call serves them all.
@@ -39,8 +39,8 @@ impl Forwarder {
             let follow = async {
                 let found = registry.get::<LogRecord>(&LogId::Controller).await?;
                 let found = found.ok_or(Error::NotLeader)?;
-                let Owner { epoch, address, .. } = found.value.owner;
-                self.set_leader(env, epoch, (address != *own_address).then_some(address), settings);
+                let Owner { epoch, address, boot, .. } = found.value.owner;
+                self.set_leader(env, epoch, (address != *own_address).then_some((address, boot)), settings);
                 registry.watch_one::<LogRecord>(&LogId::Controller, found.revision).await
             };
             match follow.await {
@@ -51,23 +51,40 @@ impl Forwarder {
     }
 
     /// A leader also names itself to each host, which may be unable to reach the registry.
-    pub fn learn_of_leader(&self, env: &Env, epoch: OwnerEpoch, address: Address, settings: PeerSettings) {
+    pub fn learn_of_leader(
+        &self,
+        env: &Env,
+        epoch: OwnerEpoch,
+        leader: (Address, BootId),
+        settings: PeerSettings,
+    ) {
         if epoch > *self.leader_epoch.lock() {
-            self.set_leader(env, epoch, Some(address), settings);
+            self.set_leader(env, epoch, Some(leader), settings);
         }
     }
 
-    fn set_leader(&self, env: &Env, epoch: OwnerEpoch, address: Option<Address>, settings: PeerSettings) {
+    fn set_leader(
+        &self,
+        env: &Env,
+        epoch: OwnerEpoch,
+        new: Option<(Address, BootId)>,
+        settings: PeerSettings,
+    ) {
         *self.leader_epoch.lock() = epoch;
         let leader = &mut *self.leader.lock();
-        if leader.as_ref().map(Peer::address) != address.as_ref() {
-            let former = std::mem::replace(leader, address.map(|address| Peer::new(env, address, settings)));
-            former.iter().for_each(Peer::disconnect);
+        if leader.as_ref().map(|(peer, boot)| (peer.address().clone(), *boot)) != new {
+            let connect =
+                |(address, boot)| (Peer::new(env, address, settings).expect_boot(boot).clone(), boot);
+            std::mem::replace(leader, new.map(connect)).iter().for_each(|(former, _)| former.disconnect());
         }
     }
 
     pub fn leader(&self) -> Result<Peer> {
-        self.leader.lock().clone().ok_or_else(|| Error::Unavailable("no controller leads yet".into()))
+        self.leader
+            .lock()
+            .clone()
+            .map(|(peer, _)| peer)
+            .ok_or_else(|| Error::Unavailable("no controller leads yet".into()))
     }
 
     pub async fn forward(self: &Arc<Self>, env: &Env, call: Unparsed) {

@@ -112,8 +112,9 @@ pub async fn run(
         .examine_with(move || examined.upgrade().map(|host| checkup(&host.host_report(), host.is_drained())));
     let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
     let for_health = host.clone();
-    let server =
-        Server::new(env, Some(cluster)).with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
+    let server = Server::new(env, Some(cluster))
+        .with_boot(boot)
+        .with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
     let connections = server.connection_counter();
     let server = server
         .serve(move |call| for_events.take_events_call(call))
@@ -200,8 +201,8 @@ impl Host {
             OrdersCall::Report(report) => {
                 // A host that is replaced for being busy only makes the others busier.
                 report.responder.hasten();
-                let (epoch, address) = report.request.leader.clone();
-                self.forwarder.learn_of_leader(&self.env, epoch, address, self.peers);
+                let (epoch, address, boot) = report.request.leader.clone();
+                self.forwarder.learn_of_leader(&self.env, epoch, (address, boot), self.peers);
                 self.env.spawn(self.clone().report(report)).detach();
             }
             OrdersCall::Obey(obey) => self.obey(obey),

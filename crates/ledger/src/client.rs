@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Address, ClusterId, Error, Machine, NodeName, Result};
+use anabranch_model::{Address, BootId, ClusterId, Error, Machine, NodeName, Result};
 use anabranch_platform::{Backoff, Env, Task};
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogServerRecord;
@@ -32,6 +32,7 @@ pub struct LogClient {
     pub(crate) env: Env,
     pub(crate) registry: Registry,
     pub(crate) node: Node,
+    boot: BootId,
     pub(crate) settings: LogSettings,
     pub(crate) roster: watch::Receiver<Roster>,
     pub(crate) avoided: watch::Sender<BTreeSet<NodeName>>,
@@ -62,6 +63,7 @@ impl LogClient {
             env: env.clone(),
             registry: registry.clone(),
             node,
+            boot: BootId(env.secret()),
             settings,
             roster,
             avoided: watch::Sender::default(),
@@ -76,6 +78,11 @@ impl LogClient {
     /// This process's own.
     pub fn address(&self) -> &Address {
         &self.node.address
+    }
+
+    /// Goes in the record of each log that this process claims.
+    pub fn boot(&self) -> BootId {
+        self.boot
     }
 
     /// Where calls to log servers are timed.
@@ -105,11 +112,11 @@ impl LogClient {
     }
 
     pub(crate) fn prompt_peer(&self, server: &NodeName) -> Result<Peer> {
-        Ok(self.prompt.get(&self.address_of(server)?))
+        self.peer(&self.prompt, server)
     }
 
     pub(crate) fn bulk_peer(&self, server: &NodeName) -> Result<Peer> {
-        Ok(self.bulk.get(&self.address_of(server)?))
+        self.peer(&self.bulk, server)
     }
 
     /// An address may pass from one server to another, which must then not be counted under both names.
@@ -122,9 +129,13 @@ impl LogClient {
         self.roster.borrow().get(server).is_some_and(|record| !record.draining)
     }
 
-    fn address_of(&self, server: &NodeName) -> Result<Address> {
-        let address = self.roster.borrow().get(server).map(|record| record.address.clone());
-        address.ok_or_else(|| Error::Unavailable(format!("log server {server} is not in the registry")))
+    /// Only the boot in the registry takes its calls. Another might belong to a cluster of which this one is a copy, and
+    /// a fence or a truncation would do it harm.
+    fn peer(&self, peers: &Peers, server: &NodeName) -> Result<Peer> {
+        let roster = self.roster.borrow();
+        let unknown = || Error::Unavailable(format!("log server {server} is not in the registry"));
+        let record = roster.get(server).ok_or_else(unknown)?;
+        Ok(peers.node(server, &record.address).expect_boot(record.identity.boot).clone())
     }
 }
 

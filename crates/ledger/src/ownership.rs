@@ -33,7 +33,13 @@ impl Ownership {
     pub async fn claim(client: &LogClient, log: LogId, epoch: OwnerEpoch) -> Result<Self, Stopped> {
         let (registry, node) = (client.registry.clone(), &client.node);
         let claim = BootId(client.env.random());
-        let owner = Owner { epoch, claim, node: node.name.clone(), address: node.address.clone() };
+        let owner = Owner {
+            epoch,
+            claim,
+            node: node.name.clone(),
+            address: node.address.clone(),
+            boot: client.boot(),
+        };
         let mut found = registry.get_patiently::<LogRecord>(&log).await?;
         loop {
             let (expected, owner) = (found.as_ref().map(|found| found.revision), owner.clone());

@@ -98,7 +98,9 @@ impl LogServer {
         let Self { shared, registry, cluster, name, manifests, noted, mark_file } = self;
         let env = shared.env.clone();
         let (serving, writing) = (shared.clone(), shared.clone());
-        let server = Server::new(&env, Some(cluster)).serve(move |call| serving.handle(call));
+        let server = Server::new(&env, Some(cluster))
+            .with_boot(noted.mark.identity.boot)
+            .serve(move |call| serving.handle(call));
         // In a task of its own, so that each batch does not also poll all that follows.
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
         let stopping = Notify::new();

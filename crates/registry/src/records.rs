@@ -200,6 +200,8 @@ pub struct Owner {
     pub claim: BootId,
     pub node: NodeName,
     pub address: Address,
+    /// Of the process that made the claim. Hosts and standbys take no other controller at that address for it.
+    pub boot: BootId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

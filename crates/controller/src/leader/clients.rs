@@ -21,7 +21,7 @@ impl Leader {
         let mut all = ClusterUsage { clients: clients.collect(), unanswered: Vec::new() };
         let asks = join_all(state.placement.seats.iter().map(|(&container, seat)| {
             let host = state.placement.hosts.get(&seat.host);
-            let ask = host.map(|address| peers.get(address).call(&GetClientUsage { container }));
+            let ask = host.map(|address| peers.node(&seat.host, address).call(&GetClientUsage { container }));
             async move { (container, async { ask?.await.ok() }.await) }
         }));
         let answer = asks.map(move |answers| {

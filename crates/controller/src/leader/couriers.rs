@@ -105,7 +105,7 @@ impl Couriers {
         for host in &assign.hosts {
             for &(container, epoch) in &host.containers {
                 self.couriers.entry(container).or_default();
-                routes.insert(container, (self.around.peers.get(&host.address), epoch));
+                routes.insert(container, (self.around.peers.node(&host.host, &host.address), epoch));
             }
         }
         self.assign.send_replace(Arc::new(assign));

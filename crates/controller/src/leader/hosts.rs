@@ -9,7 +9,7 @@ use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::orders::{Assign, HostReport, Phase};
 use futures::future::select_ok;
 
-use super::monitor::{Monitor, find_hosts};
+use super::monitor::{Heard, Monitor, find_hosts};
 use super::{Event, Events, Leader, Surroundings};
 use crate::policy::{Flights, Health, Meter, Quarantine, Roster, Spread};
 use crate::state::{PlacementChange, Record, State};
@@ -25,6 +25,7 @@ pub struct Hosts {
     pub meter: Meter,
     pub spread: Spread,
     monitors: BTreeMap<NodeName, Task>,
+    heard: Heard,
     /// The containers that each host last said it serves.
     serving: BTreeMap<NodeName, Vec<ContainerId>>,
     _finder: Task,
@@ -45,6 +46,7 @@ impl Hosts {
             spread: Spread::measure(&state.streams, &meter),
             meter,
             monitors: BTreeMap::new(),
+            heard: Heard::default(),
             serving: BTreeMap::new(),
             _finder: around.env.spawn(find_hosts(around.clone(), events.clone())),
         }
@@ -62,11 +64,13 @@ impl Leader {
             self.propose(Record::Placement(PlacementChange::HostRemoved(host)));
         }
         for record in records {
-            let (host, peer) = (record.name.clone(), self.around.peers.get(&record.address));
+            let (host, peer) = (record.name.clone(), self.around.peers.node(&record.name, &record.address));
             if self.hosts.roster.enrol(record) {
                 let (around, events, assign) =
                     (self.around.clone(), self.events.clone(), self.couriers.assignments());
-                let monitor = Monitor { around, events, epoch: self.epoch, host: host.clone(), peer, assign };
+                let heard = self.hosts.heard.clone();
+                let monitor =
+                    Monitor { around, events, epoch: self.epoch, host: host.clone(), peer, assign, heard };
                 self.hosts.monitors.insert(host, self.around.env.spawn(monitor.run()));
             }
         }
@@ -117,8 +121,9 @@ impl Leader {
             return;
         }
         // A host answers an assignment that is older than its own, and otherwise ignores it.
-        let calls =
-            select_ok(witnesses.iter().map(|it| self.around.peers.get(&it.address).call(&Assign::default())));
+        let calls = select_ok(
+            witnesses.iter().map(|it| self.around.peers.node(&it.name, &it.address).call(&Assign::default())),
+        );
         let events = self.events.clone();
         let report = async move { calls.await.map(|_| events.send(Event::Witnessed(host)).is_ok()) };
         self.around.env.spawn(report).detach();

@@ -1,5 +1,6 @@
 //! The tasks that find hosts, listen to them and keep them told of their containers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_model::{Address, NodeName, OwnerEpoch};
@@ -15,7 +16,10 @@ use super::{Event, Events, Surroundings};
 
 const REPORT_WINDOW_BYTES: u32 = 1 << 20;
 
-/// All the hosts in the registry, now and after each change.
+/// The hosts that have reported to this leader, each with the address at which it did.
+pub type Heard = watch::Sender<BTreeSet<(NodeName, Address)>>;
+
+/// All the hosts in the registry, now and after each change. Only the boots that it names take this controller's calls.
 pub fn host_records(around: Surroundings) -> impl Stream<Item = Vec<HostRecord>> {
     stream::unfold((around, None), async |(around, seen)| {
         let mut backoff = Backoff::new(around.settings.tick / 4, around.settings.patience);
@@ -26,7 +30,10 @@ pub fn host_records(around: Surroundings) -> impl Stream<Item = Vec<HostRecord>>
         }
         loop {
             if let Ok(listing) = around.registry.list::<HostRecord>().await {
-                let records = listing.entries.into_iter().map(|(_, it)| it.value).collect();
+                let records = Vec::from_iter(listing.entries.into_iter().map(|(_, it)| it.value));
+                for HostRecord { name, address, boot, .. } in &records {
+                    around.peers.node(name, address).expect_boot(*boot);
+                }
                 return Some((records, (around, Some(listing.revision))));
             }
             backoff.wait(&around.env).await;
@@ -41,14 +48,14 @@ pub async fn find_hosts(around: Surroundings, events: Events) {
 /// Hands on a host's reports on its links, through any failures.
 pub async fn follow_links(
     around: Surroundings,
-    host: Address,
+    host: Peer,
     controller: Option<Address>,
     deliver: impl Fn(Vec<LinkReport>),
 ) {
-    let Surroundings { env, peers, settings, .. } = &around;
+    let Surroundings { env, settings, .. } = &around;
     let request = Observe { interval: settings.tick, controller };
     loop {
-        let mut reports = peers.get(&host).subscribe(&request, REPORT_WINDOW_BYTES);
+        let mut reports = host.subscribe(&request, REPORT_WINDOW_BYTES);
         while let Some(Ok((links, _))) = reports.next().await {
             deliver(links);
         }
@@ -63,6 +70,7 @@ pub struct Monitor {
     pub host: NodeName,
     pub peer: Peer,
     pub assign: watch::Receiver<Arc<Assign>>,
+    pub heard: Heard,
 }
 
 impl Monitor {
@@ -70,12 +78,8 @@ impl Monitor {
     pub async fn run(mut self) {
         let (host, events) = (self.host.clone(), self.events.clone());
         let deliver = move |links| drop(events.send(Event::Observed(host.clone(), links)));
-        let _links = self.around.env.spawn(follow_links(
-            self.around.clone(),
-            self.peer.address().clone(),
-            None,
-            deliver,
-        ));
+        let _links =
+            self.around.env.spawn(follow_links(self.around.clone(), self.peer.clone(), None, deliver));
         let mut backoff = Backoff::new(self.around.settings.tick / 10, self.around.settings.patience / 4);
         loop {
             let asked = self.around.env.now();
@@ -94,7 +98,7 @@ impl Monitor {
         let Surroundings { env, settings, .. } = &self.around;
         let request = Report {
             interval_ms: settings.report_interval.as_millis() as u32,
-            leader: (self.epoch, self.around.logs.address().clone()),
+            leader: (self.epoch, self.around.logs.address().clone(), self.around.logs.boot()),
         };
         let mut reports = self.peer.subscribe(&request, REPORT_WINDOW_BYTES);
         let mut next = loop {
@@ -109,6 +113,9 @@ impl Monitor {
         while let Some(Ok((report, _))) = next.filter(|it| it.as_ref().is_ok_and(|it| it.0.host == self.host))
         {
             heard = true;
+            self.heard
+                .send_if_modified(|hosts| hosts.insert((self.host.clone(), self.peer.address().clone())));
+            let (mut others, is_first) = (self.heard.subscribe(), report.assigned == 0);
             if report.assigned < self.assign.borrow().version {
                 self.assign.mark_changed();
             }
@@ -116,11 +123,22 @@ impl Monitor {
             next = loop {
                 tokio::select! {
                     biased;
-                    Ok(()) = self.assign.changed() => drop(self.peer.call(&**self.assign.borrow())),
+                    Ok(()) = self.assign.changed() => if !is_first || self.names_only_known_hosts() {
+                        drop(self.peer.call(&**self.assign.borrow()));
+                    },
+                    Ok(()) = others.changed(), if is_first => self.assign.mark_changed(),
                     next = reports.next() => break next,
                 }
             };
         }
         heard
+    }
+
+    /// A cluster that is restored from a backup begins with a placement that names the original's hosts, to which its
+    /// own would relay and send clients. So a host's first assignment waits until each host in it has been heard, or
+    /// declared down.
+    fn names_only_known_hosts(&self) -> bool {
+        let heard = self.heard.borrow();
+        self.assign.borrow().hosts.iter().all(|it| heard.contains(&(it.host.clone(), it.address.clone())))
     }
 }

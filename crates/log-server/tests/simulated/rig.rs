@@ -243,7 +243,7 @@ impl Rig {
         let Settings { name: node, address, .. } = self.settings.clone();
         let (members, stand_ins) = Default::default();
         let record = LogRecord {
-            owner: Owner { epoch: pen.owner, claim: BootId(1), node, address },
+            owner: Owner { epoch: pen.owner, claim: BootId(1), node, address, boot: BootId(1) },
             start: Lsn(start),
             checkpoint: Lsn(start),
             snapshot_bytes: 0,

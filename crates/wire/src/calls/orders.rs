@@ -63,7 +63,7 @@ impl Assignment {
 pub struct Report {
     pub interval_ms: u32,
     /// The controller that asks, to which clients' calls should go unless a later one is known.
-    pub leader: (OwnerEpoch, Address),
+    pub leader: (OwnerEpoch, Address, BootId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

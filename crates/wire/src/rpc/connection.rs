@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_model::{Address, Error, Result, codec};
+use anabranch_model::{Address, BootId, Error, Result, codec};
 use anabranch_platform::{Env, Task};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -67,9 +67,11 @@ impl Connection {
         env: &Env,
         address: Address,
         settings: PeerSettings,
+        boot: Option<BootId>,
         stretch: Arc<AtomicU32>,
     ) -> (Arc<Self>, Task) {
-        let hello = Hello { heartbeat: settings.patience / TICKS_PER_PATIENCE, cluster: settings.cluster };
+        let hello =
+            Hello { heartbeat: settings.patience / TICKS_PER_PATIENCE, cluster: settings.cluster, boot };
         let connection = Arc::new(Self {
             outbox: Outbox::starting_with(&hello.encode(), None),
             calls: Mutex::default(),
@@ -150,8 +152,10 @@ impl Connection {
         let read = async {
             Hello::accept(&inbox.take(Hello::BYTES).await?, address, settings.cluster)?;
             self.read_replies(address, &mut inbox).await.map_err(|broken| match broken {
-                Broken::Protocol(error) => Broken::Io(std::io::Error::other(error)),
-                io @ Broken::Io(_) => io,
+                Broken::Protocol(error) if error != Hello::other_boot() => {
+                    Broken::Io(std::io::Error::other(error))
+                }
+                other => other,
             })
         };
         tokio::select! {

@@ -4,6 +4,9 @@
 //! "anabrnch" | version u32 | heartbeat interval in ms u32 | cluster u64, or 0 for any
 //! ```
 //!
+//! A cluster that is restored from a backup has the original's id, and its registry has the original's addresses. So a
+//! node that calls another names the boot that it means in place of the cluster, and sets the interval's top bit.
+//!
 //! The layout up to the version must never change, so that any two builds can tell each other that they differ.
 //!
 //! A server that will not talk to the caller sends a [`Denial`] instead, having read none of its calls.
@@ -11,11 +14,12 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use anabranch_model::{ClusterId, Error, Result, formats};
+use anabranch_model::{BootId, ClusterId, Error, Result, formats};
 use bytes::{Buf, BufMut};
 
 pub const PROTOCOL_VERSION: u32 = formats::PROTOCOL.version as u32;
 const MAGIC: &[u8; 8] = b"anabrnch";
+const NAMES_BOOT: u32 = 1 << 31;
 
 #[derive(Clone, Copy)]
 pub(super) enum Denial {
@@ -55,6 +59,8 @@ pub(super) struct Hello {
     /// How often the caller wants to hear from a server that owes it an answer.
     pub heartbeat: Duration,
     pub cluster: Option<ClusterId>,
+    /// The only process that the caller wants. It goes in place of the cluster, which it implies.
+    pub boot: Option<BootId>,
 }
 
 impl Hello {
@@ -63,15 +69,22 @@ impl Hello {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = MAGIC.to_vec();
         bytes.put_u32_le(PROTOCOL_VERSION);
-        bytes.put_u32_le(self.heartbeat.as_millis().try_into().unwrap_or(u32::MAX));
-        bytes.put_u64_le(self.cluster.map_or(0, |cluster| cluster.0));
+        let heartbeat_ms = self.heartbeat.as_millis().min(u128::from(!NAMES_BOOT)) as u32;
+        bytes.put_u32_le(heartbeat_ms | self.boot.map_or(0, |_| NAMES_BOOT));
+        bytes.put_u64_le(self.boot.map(|boot| boot.0).or(self.cluster.map(|cluster| cluster.0)).unwrap_or(0));
         bytes
+    }
+
+    /// What a server says, having read none of its calls, to a caller that wants another boot.
+    pub fn other_boot() -> Error {
+        Error::Unavailable("it is not the process that the registry names".into())
     }
 
     /// Whether [`Hello::accept`] failed because the other side is not the node that was wanted.
     pub fn is_from_a_stranger(error: &Error) -> bool {
         matches!(error, Error::Malformed(_) | Error::WrongCluster { .. })
             || *error == Denial::NodesOnly.error()
+            || *error == Self::other_boot()
     }
 
     /// Decodes the other side's hello, and checks that a node of `our_cluster` may talk to it.
@@ -87,13 +100,15 @@ impl Hello {
             let what = format!("the protocol of {sender}");
             return Err(Error::WrongVersion { what, found: version, supported: PROTOCOL_VERSION });
         }
-        let heartbeat = Duration::from_millis(bytes.get_u32_le().into());
-        let cluster = Some(ClusterId(bytes.get_u64_le())).filter(|cluster| cluster.0 != 0);
+        let (interval, id) = (bytes.get_u32_le(), bytes.get_u64_le());
+        let heartbeat = Duration::from_millis((interval & !NAMES_BOOT).into());
+        let boot = (interval & NAMES_BOOT != 0).then_some(BootId(id));
+        let cluster = (boot.is_none() && id != 0).then_some(ClusterId(id));
         match (cluster, our_cluster) {
             (Some(found), Some(expected)) if found != expected => {
                 Err(Error::WrongCluster { what: sender.to_string(), found, expected })
             }
-            _ => Ok(Self { heartbeat, cluster }),
+            _ => Ok(Self { heartbeat, cluster, boot }),
         }
     }
 }

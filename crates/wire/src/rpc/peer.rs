@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_model::{Address, ClusterId, Error, Result};
+use anabranch_model::{Address, BootId, ClusterId, Error, NodeName, Result};
 use anabranch_platform::{Env, Task};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -20,6 +20,9 @@ use super::frame::{CallId, Header, Kind};
 use super::outbox::Head;
 use super::replies::{Replies, Reply, ReplyFrame};
 use super::{Call, Method};
+
+/// Boots are drawn at random, so none is this.
+const NO_BOOT: BootId = BootId(0);
 
 #[derive(Clone, Copy, Debug)]
 pub struct PeerSettings {
@@ -37,6 +40,7 @@ struct PeerState {
     env: Env,
     address: Address,
     settings: PeerSettings,
+    boot: Mutex<Option<BootId>>,
     stretch: Arc<AtomicU32>,
     connection: Mutex<Option<(Arc<Connection>, Task)>>,
 }
@@ -44,7 +48,20 @@ struct PeerState {
 impl Peer {
     pub fn new(env: &Env, address: Address, settings: PeerSettings) -> Self {
         let (stretch, connection) = (Arc::new(AtomicU32::new(1)), Mutex::default());
-        Self(Arc::new(PeerState { env: env.clone(), address, settings, stretch, connection }))
+        Self(Arc::new(PeerState {
+            env: env.clone(),
+            address,
+            settings,
+            boot: Mutex::default(),
+            stretch,
+            connection,
+        }))
+    }
+
+    /// From its next connection on, only this boot of a node takes its calls.
+    pub fn expect_boot(&self, boot: BootId) -> &Self {
+        *self.0.boot.lock() = Some(boot);
+        self
     }
 
     /// From now on, for calls in flight too, the server may be silent for this many patiences.
@@ -132,11 +149,12 @@ impl Peer {
         body: &[Bytes],
         waiter: Waiter,
     ) -> (Arc<Connection>, CallId) {
-        let PeerState { env, address, settings, stretch, connection } = &*self.0;
+        let PeerState { env, address, settings, boot, stretch, connection } = &*self.0;
         let mut slot = connection.lock();
         slot.take_if(|(connection, _)| connection.is_closed());
-        let (connection, _) =
-            slot.get_or_insert_with(|| Connection::open(env, address.clone(), *settings, stretch.clone()));
+        let (connection, _) = slot.get_or_insert_with(|| {
+            Connection::open(env, address.clone(), *settings, *boot.lock(), stretch.clone())
+        });
         (connection.clone(), connection.start(request, head, body, waiter))
     }
 }
@@ -146,11 +164,11 @@ fn request_for(method: Method) -> Header {
     Header { method, ..Header::new(Kind::Request, 0) }
 }
 
-/// One [`Peer`] for each address.
+/// One [`Peer`] for each address, and one for each node that is called by its name.
 pub struct Peers {
     env: Env,
     settings: PeerSettings,
-    by_address: Mutex<FxHashMap<Address, Peer>>,
+    by_address: Mutex<FxHashMap<(Address, Option<NodeName>), Peer>>,
 }
 
 impl Peers {
@@ -160,7 +178,13 @@ impl Peers {
 
     pub fn get(&self, address: &Address) -> Peer {
         let connect = || Peer::new(&self.env, address.clone(), self.settings);
-        self.by_address.lock().entry(address.clone()).or_insert_with(connect).clone()
+        self.by_address.lock().entry((address.clone(), None)).or_insert_with(connect).clone()
+    }
+
+    /// No node takes its calls until it has been told which boot to expect.
+    pub fn node(&self, name: &NodeName, address: &Address) -> Peer {
+        let connect = || Peer::new(&self.env, address.clone(), self.settings).expect_boot(NO_BOOT).clone();
+        self.by_address.lock().entry((address.clone(), Some(name.clone()))).or_insert_with(connect).clone()
     }
 
     /// See [`Peer::disconnect`].

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{CallerId, ClientId, ClusterId, Error, Principal, Secret};
+use anabranch_model::{BootId, CallerId, ClientId, ClusterId, Error, Principal, Secret};
 use anabranch_platform::{Backoff, Caller, Env, Listener, Socket};
 use futures::future::OptionFuture;
 use tokio::io::AsyncWriteExt;
@@ -30,6 +30,7 @@ const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 pub struct Server {
     env: Env,
     cluster: Option<ClusterId>,
+    boot: Option<BootId>,
     handlers: BTreeMap<u8, Box<dyn Fn(Unparsed) + Send + Sync>>,
     gate: Option<Arc<dyn Gate>>,
     crowd: Arc<Crowd>,
@@ -52,7 +53,20 @@ struct Guest {
 
 impl Server {
     pub fn new(env: &Env, cluster: Option<ClusterId>) -> Self {
-        Self { env: env.clone(), cluster, handlers: BTreeMap::new(), gate: None, crowd: Arc::default() }
+        Self {
+            env: env.clone(),
+            cluster,
+            boot: None,
+            handlers: BTreeMap::new(),
+            gate: None,
+            crowd: Arc::default(),
+        }
+    }
+
+    /// Turns away callers that want another boot than this. See [`Peer::expect_boot`](super::Peer::expect_boot).
+    #[must_use]
+    pub fn with_boot(self, boot: BootId) -> Self {
+        Self { boot: Some(boot), ..self }
     }
 
     #[must_use]
@@ -123,7 +137,7 @@ impl Server {
             return;
         };
         let Admitted { seat, guest } = admitted;
-        let hello = Hello { heartbeat: Duration::ZERO, cluster: self.cluster };
+        let hello = Hello { heartbeat: Duration::ZERO, cluster: self.cluster, boot: None };
         let session = Arc::new(Session::new(&hello.encode(), seat, socket.damper.clone()));
         let (server, attended) = (self.clone(), session.clone());
         let mut attend =
@@ -192,8 +206,13 @@ impl Server {
         let mut inbox = Inbox::new(socket.reader, seat.clone());
         let read = async {
             if let Err(Broken::Protocol(error)) = self.converse(session, guest, &mut inbox).await {
-                tracing::warn!(%error, "closing a connection");
-                self.env.count("connection_rejected");
+                // Every restart brings a few of these, until the callers have heard of it.
+                if error == Hello::other_boot() {
+                    self.env.count("connection_for_another_boot");
+                } else {
+                    tracing::warn!(%error, "closing a connection");
+                    self.env.count("connection_rejected");
+                }
                 session.outbox.push_error(Header::new(Kind::Goodbye, 0), &error);
                 // Closing with bytes unread would reset the connection, and might destroy the goodbye.
                 self.env.timeout(GOODBYE_WITHIN, async { while inbox.take(1 << 10).await.is_ok() {} }).await;
@@ -232,6 +251,9 @@ impl Server {
             &"the caller",
             self.cluster,
         )?;
+        if hello.boot.zip(self.boot).is_some_and(|(wanted, own)| wanted != own) {
+            return Err(Hello::other_boot().into());
+        }
         let heartbeat = hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL);
         session.note_heard();
         tokio::select! {

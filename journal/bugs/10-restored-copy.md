@@ -1,0 +1,44 @@
+# Bug 10: a restored copy of a cluster took over the original's hosts
+
+## How it showed
+
+A backup of a stopped cluster was restored beside the original, with its own registry, log servers and storage, and other names for its hosts.
+The copy's controller enrolled the original's hosts, and they obeyed it. Deleting a stream in the copy deleted it in the original.
+
+## Cause
+
+A connection checked only the cluster's id, which a copy shares. The copy's registry has the original's addresses, and they were trusted.
+
+## Fix
+
+The registry already names each host's and log server's boot, and now also that of each log's owner. A node that calls another names that
+boot in its hello, and any other boot turns it away before it reads a call. The original has restarted since the backup, so none of its
+nodes answers the copy. One rule covers all the ways in which the copy could reach it:
+
+- A controller's reports, assignments and orders to hosts.
+- A host's forwarding of clients' calls to the leader, and a standby's following it.
+- Fences, surveys, reads and writes to log servers. A fence stopped the original's owner, and a survey could truncate its log.
+
+Hosts relay to each other, and send clients on, by the addresses in their assignment. So a host gets its first assignment only once the leader
+has heard from every host in it, or has declared it down.
+
+This does not cover a copy that is made from snapshots of a running cluster whose nodes have not restarted since. The runbook says to stop them.
+
+## Tests
+
+- `cargo test -p anabranch-cli --test operators restored_copy::`, which now also has the original's leader at the address that the backup names.
+- `cargo test -p anabranch-sim --test log_hazards restored_copy::`
+
+## Cost
+
+The hello, `Report` and the registry's `Owner` changed. A node that cannot read the registry cannot reach a host or log server that has
+restarted, until it can again. After a restart of everything in which a host stays away, the others begin only once that one has been
+declared down, which takes about a second.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.
