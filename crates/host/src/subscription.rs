@@ -61,6 +61,17 @@ impl Host {
         responder: &Responder<Subscribe>,
     ) -> Result<()> {
         let Subscribe { segment, range: keys, from: mut next, until, .. } = *request;
+        let is_salvage = until == Some(Subscribe::ALL_THAT_IS_LEFT);
+        if is_salvage && !container.is_read_only {
+            return Err(Error::Invalid("the cluster is not read-only; use `anabranch read`".into()));
+        }
+        let end_salvage = || {
+            let end = Delivery { stretches: Vec::new(), next: Subscribe::ALL_THAT_IS_LEFT, successors: None };
+            responder.push(&end, &[])
+        };
+        if is_salvage && container.has_nothing_more(segment, next)? {
+            return end_salvage();
+        }
         let by_key =
             !container.inspect(|state| state.segment(segment).map(|segment| keys.covers(segment.range)))?;
         let mut burst = request.ticks.map(|ticks| Burst::new(ticks, self.env.now()));
@@ -68,6 +79,9 @@ impl Host {
         while responder.ready().await {
             if until.is_some_and(|until| until <= next) {
                 return responder.push(&Delivery { stretches: Vec::new(), next, successors: None }, &[]);
+            }
+            if is_salvage && container.has_nothing_more(segment, next)? {
+                return end_salvage();
             }
             let (length, successors) = container.readable_past(segment, next).await?;
             if next > length {

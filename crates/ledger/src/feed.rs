@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anabranch_model::{LedgerNumber, Lsn, Result};
 use anabranch_platform::{Backoff, Task};
-use anabranch_registry::records::{Ledger, Member};
+use anabranch_registry::records::{Ledger, Member, stale_registry};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Append, Stored};
 use anabranch_wire::links::Sample;
@@ -41,6 +41,12 @@ impl Feed {
         while let Some(from) = self.with_follower(|follower| follower.durable) {
             match self.stream(from, probing).await {
                 Ok(Stored::Fenced) => return self.log.stop(Stopped::Superseded(self.log.epoch.next())),
+                Ok(Stored::Conflict) => {
+                    let (server, ledger, log) = (&self.member.server, self.ledger, self.log.id);
+                    let evidence =
+                        format!("{server} has another owner's entries in ledger {ledger} of log {log}");
+                    return self.log.stop(stale_registry(evidence).into());
+                }
                 Ok(Stored::Restarted | Stored::Gap) => {
                     env.count("ledger_member_restarted");
                     self.with_follower(|follower| follower.set_health(Health::Broken));

@@ -23,6 +23,7 @@ mod repair;
 mod replay;
 mod replicated;
 mod roll;
+mod salvage;
 mod selection;
 mod settings;
 mod survey;

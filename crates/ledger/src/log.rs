@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anabranch_model::{LogId, Lsn, NodeName, OwnerEpoch};
 use anabranch_platform::Task;
-use anabranch_registry::records::{Ledger, LogRecord};
+use anabranch_registry::records::{Ledger, LogRecord, Salvage};
 use anabranch_wire::calls::log_server::{LogStart, Room, Survey, Urgency};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::ownership::Ownership;
 use crate::window::Window;
-use crate::{LogClient, LogReader, Stopped, feed, repair, roll, takeover, upkeep};
+use crate::{LogClient, LogReader, Stopped, feed, repair, roll, salvage, takeover, upkeep};
 
 /// Appends never fail. They wait through any trouble, until they are acknowledged or the owner is stopped.
 ///
@@ -41,6 +41,7 @@ pub(crate) struct Shared {
     pub client: LogClient,
     pub id: LogId,
     pub epoch: OwnerEpoch,
+    pub salvage: Option<Salvage>,
     pub window: Mutex<Window>,
     /// Held across a write to the registry, so that there is one at a time.
     pub ownership: tokio::sync::Mutex<Ownership>,
@@ -69,7 +70,7 @@ impl Log {
         waiting: &(dyn Fn(String) + Sync),
     ) -> Result<Self, Stopped> {
         let mut ownership = Ownership::claim(client, id, epoch).await?;
-        let answers = takeover::open_next_ledger(client, id, &mut ownership, waiting).await?;
+        let (answers, salvage) = takeover::open_next_ledger(client, id, &mut ownership, waiting).await?;
         let record = Arc::new(ownership.record().clone());
         let ledger: &Ledger = record.ledgers.last().expect("a ledger was just opened");
         let rooms = ledger.members.iter().map(|member| answers[&member.server].room).collect();
@@ -85,6 +86,7 @@ impl Log {
             client: client.clone(),
             id,
             epoch,
+            salvage,
             window: Mutex::new(window),
             ownership: ownership.into(),
             wanted_truncation: watch::Sender::new((record.start, record.checkpoint)),
@@ -171,6 +173,11 @@ impl Log {
         self.shared.epoch
     }
 
+    /// If there is one, the owner must take nothing from clients. It is the same for as long as this owner lasts.
+    pub fn salvage(&self) -> Option<&Salvage> {
+        self.shared.salvage.as_ref()
+    }
+
     /// The oldest entry that has not been truncated.
     pub fn start(&self) -> Lsn {
         self.shared.record.borrow().start
@@ -218,6 +225,7 @@ impl Shared {
         let stopped = tokio::select! {
             biased;
             () = self.halted.notified() => return,
+            stopped = salvage::stop_when_declared(&self) => stopped,
             Err(stopped) = roll::keep_best_servers(&self, feeds) => stopped,
             Err(stopped) = upkeep::write_truncations(&self) => stopped,
             Err(stopped) = upkeep::survey_servers(&self) => stopped,

@@ -9,6 +9,9 @@ use anabranch_registry::{Registry, Revision, Swap, Versioned};
 
 use crate::LogClient;
 
+/// No owner of a sound cluster opens so many.
+const LEDGERS_BEFORE_SALVAGE: u32 = 1 << 31;
+
 /// Why an owner can do no more.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stopped {
@@ -67,6 +70,11 @@ impl Ownership {
 
     pub fn record(&self) -> &LogRecord {
         &self.record
+    }
+
+    /// A stale registry lets an epoch be claimed again, whose first owner's ledgers are still on the servers.
+    pub fn avoid_lost_ledgers(&mut self) {
+        self.ledgers_opened = LEDGERS_BEFORE_SALVAGE;
     }
 
     /// A number that no other owner can use. One that lost a roll to a takeover has left entries under its own.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
-use anabranch_registry::records::{Ledger, LogRecord, LostDisk, Member};
+use anabranch_registry::records::{Ledger, LogRecord, LostDisk, Member, Salvage};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Survey, Tail, Urgency};
 use futures::stream::FuturesUnordered;
@@ -34,13 +34,13 @@ const ANSWERS_KEPT: Duration = Duration::from_millis(250);
 /// A server that takes this long over its copies is tried again, with whatever others have come up since.
 const WRITE_BACK_PATIENCES: u32 = 10;
 
-/// Gives the survey by which the new ledger's members were chosen.
+/// Gives the survey by which the new ledger's members were chosen, and why the cluster is read-only if it is.
 pub(crate) async fn open_next_ledger(
     client: &LogClient,
     log: LogId,
     ownership: &mut Ownership,
     waiting: &(dyn Fn(String) + Sync),
-) -> Result<Answers, Stopped> {
+) -> Result<(Answers, Option<Salvage>), Stopped> {
     let record = ownership.record().clone();
     let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
     let (copies, began) = (client.settings.copies, client.env.now());
@@ -50,7 +50,11 @@ pub(crate) async fn open_next_ledger(
     let (members, answers) = takeover.choose_members(recent).await;
     // A stale registry would have the log end where an older ledger did. One that goes back after this loses the claim,
     // and so refuses the next write.
-    client.witnesses.require_current(&client.registry).await?;
+    let ((), salvage) =
+        futures::try_join!(client.witnesses.require_current(&client.registry), client.find_salvage())?;
+    if salvage.is_some() {
+        ownership.avoid_lost_ledgers();
+    }
     let next =
         Ledger { number: ownership.next_ledger_number(), first, copies, members, stand_ins: Vec::new() };
     let close_and_open = |record: &mut LogRecord| {
@@ -60,7 +64,7 @@ pub(crate) async fn open_next_ledger(
         record.ledgers.push(next);
     };
     ownership.update(close_and_open).await?;
-    Ok(answers)
+    Ok((answers, salvage))
 }
 
 /// What a takeover waits for, if only a server's return or an operator can end the wait.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
 use anabranch_platform::{Disk, Env};
-use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, stale_registry};
+use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, Salvage, stale_registry};
 use anabranch_registry::{Marks, Registry, Swap, Versioned};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Identity, MarkNumber};
 
@@ -63,7 +63,7 @@ pub async fn boot(
     let confirmed = MarkFile::read(&*disk).await;
     let found_mark = mark.as_ref().map(|mark| mark.value);
     let marks = Marks::read(registry).await?;
-    marks.require(&settings.name, confirmed).or_else(|stale| excuse(stale, settings))?;
+    accept_if_told(marks.require(&settings.name, confirmed), registry, settings).await?;
     if found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot)) {
         await_clearance(env, registry, cluster, &settings.name, waiting).await?;
     }
@@ -73,7 +73,7 @@ pub async fn boot(
     let mut logs = Vec::new();
     for (log, Versioned { value: record, .. }) in registry.list_patiently::<LogRecord>().await?.entries {
         let (log, start) = (log.parse::<LogId>()?, record.log_start());
-        require_known_ledgers(&mut recovered.index, log, &record).or_else(|stale| excuse(stale, settings))?;
+        accept_if_told(require_known_ledgers(&mut recovered.index, log, &record), registry, settings).await?;
         recovered.index.log(log).truncate(start);
         recovered.journal.files.truncate(log, start);
         logs.push((log, record.snapshot_bytes));
@@ -103,11 +103,16 @@ fn require_known_ledgers(index: &mut Index, log: LogId, record: &LogRecord) -> R
     }
 }
 
-fn excuse(stale: Error, settings: &Settings) -> Result<()> {
-    if !settings.accepts_stale_registry {
+/// A server goes on from a stale registry only if that says that the cluster is read-only. It says so first, if told to.
+async fn accept_if_told(is_current: Result<()>, registry: &Registry, settings: &Settings) -> Result<()> {
+    let Err(stale) = is_current else { return Ok(()) };
+    if settings.accepts_stale_registry {
+        let evidence = format!("log server {} was told to accept a stale registry", settings.name);
+        Salvage { evidence, may_deliver_orders: true }.declare(registry).await?;
+    } else if registry.get_patiently::<Salvage>(Salvage::KEY).await?.is_none() {
         return Err(stale);
     }
-    tracing::warn!("starting all the same, as told: {stale}");
+    tracing::warn!("starting all the same, in a cluster that can only be read: {stale}");
     Ok(())
 }
 

@@ -31,6 +31,8 @@ pub struct Ledger {
     accepted: RangeSet<Lsn>,
     held: RangeSet<Lsn>,
     entries: BTreeMap<Lsn, Located>,
+    /// Those that are accepted, and not yet held.
+    arriving: BTreeMap<Lsn, EntryInfo>,
     /// A later ledger begins here. Entries from here on may still be on their way to the disk, but are never held.
     superseded_from: Option<Lsn>,
     pub end: Lsn,
@@ -52,6 +54,7 @@ impl Ledger {
         if !entries.is_empty() {
             self.accepted.remove(entries.clone());
             self.held.remove(entries.clone());
+            self.arriving.extract_if(entries.clone(), |_, _| true).for_each(drop);
             self.entries.extract_if(entries, |_, _| true).for_each(drop);
         }
     }
@@ -89,8 +92,18 @@ impl Log {
         ledger >= self.start.ledger && self.lacks_any(ledger, lsn..lsn.next())
     }
 
-    pub fn accept(&mut self, ledger: LedgerNumber, lsn: Lsn, end: Position) {
-        self.ledgers.entry(ledger).or_default().accepted.insert(lsn..lsn.next());
+    /// Whether it has accepted a different entry under the same number.
+    pub fn conflicts_with(&self, ledger: LedgerNumber, info: &EntryInfo) -> bool {
+        self.ledgers.get(&ledger).is_some_and(|Ledger { entries, arriving, .. }| {
+            let own = entries.get(&info.lsn).map(|entry| &entry.info).or(arriving.get(&info.lsn));
+            own.is_some_and(|own| own != info)
+        })
+    }
+
+    pub fn accept(&mut self, ledger: LedgerNumber, info: EntryInfo, end: Position) {
+        let ledger = self.ledgers.entry(ledger).or_default();
+        ledger.accepted.insert(info.lsn..info.lsn.next());
+        ledger.arriving.insert(info.lsn, info);
         self.last_write = end;
     }
 
@@ -127,6 +140,7 @@ impl Log {
             return;
         }
         let (ledger, lsn) = (self.ledgers.entry(record.ledger).or_default(), record.entry.lsn);
+        ledger.arriving.remove(&lsn);
         ledger.end = ledger.end.max(lsn.next());
         ledger.acknowledged = ledger.acknowledged.max(record.acknowledged);
         if lsn >= self.start.lsn && ledger.superseded_from.is_none_or(|end| lsn < end) {

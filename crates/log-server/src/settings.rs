@@ -15,7 +15,7 @@ pub struct Settings {
     pub budget_bytes: u64,
     /// The size of a new journal's files, or `None` to suit the budget. It does not limit an entry's size.
     pub file_bytes: Option<u64>,
-    /// Starts even if the registry has lost writes. Acknowledged events may then be lost.
+    /// Starts even if the registry has lost writes. That makes the whole cluster read-only, for good.
     pub accepts_stale_registry: bool,
 }
 

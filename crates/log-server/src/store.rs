@@ -103,6 +103,9 @@ impl Store {
         {
             return Admission::Refused(Stored::Gap);
         }
+        if write.entries.iter().any(|(info, _)| log.conflicts_with(ledger, info)) {
+            return Admission::Refused(Stored::Conflict);
+        }
         let wanted: Vec<_> = write.entries.iter().filter(|(info, _)| log.wants(ledger, info.lsn)).collect();
         if wanted.is_empty() {
             return Admission::Accepted(log.last_write);
@@ -117,7 +120,7 @@ impl Store {
             Fit::Now if self.journal.is_backed_up() => Admission::Later,
             Fit::Now => {
                 for (info, payload) in wanted {
-                    log.accept(ledger, info.lsn, self.journal.add(write.label, *info, payload));
+                    log.accept(ledger, *info, self.journal.add(write.label, *info, payload));
                 }
                 Admission::Accepted(log.last_write)
             }

@@ -9,7 +9,7 @@ use anabranch_model::{
 use anabranch_wire::calls::log_server::{Identity, LogStart, MarkNumber};
 use serde::{Deserialize, Serialize};
 
-use crate::Record;
+use crate::{Record, Registry};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cluster {
@@ -112,6 +112,39 @@ pub fn stale_registry(evidence: impl std::fmt::Display) -> Error {
         "the registry is older than the cluster, as after a restore from a backup: {evidence}. Going on could lose \
          acknowledged events; see \"A stale registry\" in the runbook"
     ))
+}
+
+/// Makes the cluster read-only for good, because its logs may have gone back by different amounts. The controller might
+/// then hand out ids that containers still use, or take a container's answer about old orders for one about new ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salvage {
+    /// For an operator.
+    pub evidence: String,
+    /// The controller's log has only gone back, and not gone on since. So the orders in it are the ones that containers
+    /// have had under the same numbers.
+    pub may_deliver_orders: bool,
+}
+
+impl Salvage {
+    pub const KEY: &str = "declared";
+
+    /// Waits for the registry for as long as it takes. An earlier declaration stands.
+    pub async fn declare(&self, registry: &Registry) -> Result<(), Error> {
+        registry.swap(Self::KEY, None, self).await.map(drop)
+    }
+
+    pub fn refusal() -> Error {
+        Error::Invalid(
+            "the cluster is read-only, since its logs may have gone back in time; copy its events to a new cluster \
+             with `anabranch salvage`, as \"Salvaging a cluster\" in the runbook says"
+                .into(),
+        )
+    }
+}
+
+impl Record for Salvage {
+    const FOLDER: &str = "salvage/";
+    type Key = str;
 }
 
 /// Written by a host each time that it starts. It is how the controller finds it.

@@ -36,7 +36,7 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     journal_file_size: Option<u64>,
 
-    /// Start although the registry has lost writes. Acknowledged events may be lost: read the runbook, and give it once
+    /// If the registry has lost writes, start all the same, and make the cluster read-only for good. Read the runbook first
     #[arg(long)]
     accept_stale_registry: bool,
 

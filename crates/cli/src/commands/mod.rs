@@ -11,6 +11,7 @@ mod log_server;
 mod node;
 mod read;
 mod registry;
+mod salvage;
 mod status;
 mod stream;
 mod token;
@@ -45,6 +46,8 @@ pub enum Command {
     Status(ClientArgs),
     /// Drains and removes hosts and log servers, and waits until the cluster is whole
     Node(node::Settings),
+    /// Prints what is left of a stream, in a cluster that a stale registry has made read-only
+    Salvage(salvage::Settings),
     /// Creates, lists and revokes the tokens of a secure cluster's clients
     Token(token::Settings),
     /// Shows what a secure cluster's clients hold, sets their quotas, and frees what one has left
@@ -79,6 +82,7 @@ impl Command {
             Self::Group(settings) => group::run(&settings),
             Self::Status(client) => status::run(&client),
             Self::Node(settings) => node::run(&settings),
+            Self::Salvage(settings) => salvage::run(&settings),
             Self::Token(settings) => token::run(&settings),
             Self::Client(settings) => client::run(&settings),
             Self::Certs(settings) => certs::run(&settings),

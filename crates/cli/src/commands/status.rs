@@ -21,7 +21,10 @@ pub fn run(client: &ClientArgs) -> Result<()> {
             .verdict_on_predecessor
             .map(|it| format!(" (the last leader was sick: {it})"))
             .unwrap_or_default();
-        let summary = format!("{leader} leads{why}. Open transactions: {open}\n{}", merges(&status));
+        let warning = status.read_only.as_ref().map_or_else(String::new, |evidence| {
+            format!("READ-ONLY: {evidence}. See \"Salvaging a cluster\" in the runbook.\n")
+        });
+        let summary = format!("{warning}{leader} leads{why}. Open transactions: {open}\n{}", merges(&status));
         output.show(
             &status,
             [summary, hosts(&status), containers(&status), log_servers(&status), logs(&status)].join("\n\n"),

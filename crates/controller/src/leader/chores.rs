@@ -48,6 +48,9 @@ impl Leader {
         self.rotate_master_keys();
         self.judge_health();
         self.place_containers();
+        if self.salvage.is_some() {
+            return;
+        }
         self.start_time_slice();
         while let Some(abort) = self.state().transactions.next_timeout(self.uptime) {
             self.around.env.count("transaction_timed_out");

@@ -2,12 +2,17 @@
 //!
 //! A container has few batches out at a time (`Sorties`), so batches grow with load and a dead host holds
 //! up only its own. Only what is durable in the controller's log is sent.
+//!
+//! A container answers with the number of its last order. That means something only if its orders are this log's, which
+//! they are not if either log has gone back. So an answer is believed only if it claims no order that was never sent, and
+//! a leader sends no order of its own until it has had one such answer. It asks each new owner at once.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Lsn, OrderNumber};
+use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::orders::{Assign, Obey, Obeyed};
 use tokio::sync::watch;
 
@@ -31,6 +36,8 @@ pub struct Couriers {
     /// The entry and the placement's version of the newest horizon.
     noted: Option<(Lsn, u64)>,
     assign: watch::Sender<Arc<Assign>>,
+    /// In a read-only cluster: whether orders go to the containers that are in step.
+    salvage_delivers: Option<bool>,
 }
 
 /// What may be sent once every entry before `lsn` is durable.
@@ -46,6 +53,12 @@ struct Courier {
     route: watch::Sender<Route>,
     /// The last order that may be sent.
     durable: OrderNumber,
+    /// No later order has been sent, by this leader or an earlier one.
+    ever_sent: OrderNumber,
+    /// As of the last answer, if there has been one.
+    is_in_step: Option<bool>,
+    /// No call has left since this leader learned of the container's present owner.
+    is_unasked: bool,
     /// The orders whose results were in the latest answer, and those whose results the container need not keep. Each is
     /// named, because an earlier order may wait for a pull for any length of time.
     reported: BTreeSet<OrderNumber>,
@@ -60,16 +73,24 @@ struct Courier {
 }
 
 impl Couriers {
-    pub fn new(around: &Surroundings, events: &Events) -> Self {
+    pub fn new(around: &Surroundings, state: &State, events: &Events) -> Self {
+        let inherit = |(container, queue): (_, &Queue)| {
+            (container, Courier { ever_sent: queue.last(), ..Courier::default() })
+        };
         Self {
             around: around.clone(),
             events: events.clone(),
             pace: Pace::new(around.settings.host_calls_per_s, around.env.now()),
-            couriers: BTreeMap::new(),
+            couriers: state.queues.iter().map(inherit).collect(),
             horizons: VecDeque::new(),
             noted: None,
             assign: watch::Sender::default(),
+            salvage_delivers: None,
         }
+    }
+
+    pub fn note_salvage(&mut self, salvage: &Salvage) {
+        self.salvage_delivers = Some(salvage.may_deliver_orders);
     }
 
     pub fn assignments(&self) -> watch::Receiver<Arc<Assign>> {
@@ -109,10 +130,11 @@ impl Couriers {
             }
         }
         self.assign.send_replace(Arc::new(assign));
-        for (container, courier) in &self.couriers {
+        for (container, courier) in &mut self.couriers {
             let new = routes.remove(container);
             let seat = |route: &Route| route.as_ref().map(|(peer, epoch)| (peer.address().clone(), *epoch));
             if seat(&courier.route.borrow()) != seat(&new) {
+                courier.is_unasked = true;
                 courier.route.send_replace(new);
             }
         }
@@ -121,6 +143,28 @@ impl Couriers {
     /// Cuts short the pause of calls that found the container still being taken over.
     pub fn note_serving(&self, container: ContainerId) {
         self.couriers.get(&container).into_iter().for_each(|courier| courier.route.send_modify(|_| ()));
+    }
+
+    /// Ends the call, and gives the evidence, if the container has lost an order that it had `accepted`, or has one that
+    /// was never sent. Nothing in such an answer may be believed.
+    pub fn require_in_step(
+        &mut self,
+        container: ContainerId,
+        sortie: Sortie,
+        accepted: OrderNumber,
+        &Obeyed { through, .. }: &Obeyed,
+    ) -> Result<(), String> {
+        let courier = self.couriers.entry(container).or_default();
+        let sent = courier.ever_sent;
+        if *courier.is_in_step.insert((accepted..=sent).contains(&through)) {
+            return Ok(());
+        }
+        courier.was_in_vain = true;
+        courier.obeying.end(sortie);
+        Err(format!(
+            "container {container} has accepted {through} orders, but by the controller's log it had accepted \
+             {accepted} and been sent no more than {sent}"
+        ))
     }
 
     /// Also gives the time at which the call left.
@@ -144,11 +188,19 @@ impl Couriers {
         let mut later = None;
         for (container, queue) in state.queues.iter() {
             let Some(courier) = self.couriers.get_mut(&container) else { continue };
+            if self.salvage_delivers.is_some_and(|delivers| !delivers || courier.is_in_step == Some(false)) {
+                continue;
+            }
             match courier.orders_due(queue, now) {
                 Some(due) if due > now => later = later.into_iter().chain([due]).min(),
                 Some(_) if wait.is_some() => return wait,
                 Some(_) => {
-                    let (first, orders) = (queue.accepted().next(), queue.batch(courier.durable, weight));
+                    let through = match courier.is_in_step {
+                        Some(true) => courier.durable,
+                        Some(false) => queue.accepted(),
+                        None => courier.durable.min(courier.ever_sent),
+                    };
+                    let (first, orders) = (queue.accepted().next(), queue.batch(through, weight));
                     let epoch = state.placement.seats[&container].epoch;
                     let request = Obey { container, epoch, first, orders, logged: courier.logged.clone() };
                     courier.obey(&self.around, &self.events, request, now);
@@ -165,7 +217,9 @@ impl Courier {
     /// Each call repeats the orders that are not known to be accepted, so calls may arrive in any order.
     fn orders_due(&self, queue: &Queue, now: Instant) -> Option<Instant> {
         match self.obeying.is_empty() {
-            true if queue.accepted() < self.durable => Some(now),
+            true if queue.accepted() < self.durable || self.is_unasked || self.is_in_step == Some(false) => {
+                Some(now)
+            }
             true if queue.obeyed() < queue.accepted() => {
                 Some(self.called.map_or(now, |at| at + POLL_INTERVAL))
             }
@@ -180,13 +234,17 @@ impl Courier {
         let (env, events, route) = (around.env.clone(), events.clone(), self.route.subscribe());
         let pause = (self.was_in_vain && self.obeying.is_empty()).then_some(around.settings.tick);
         self.sent = OrderNumber(request.first.0 + request.orders.len() as u64 - 1);
+        (self.ever_sent, self.is_unasked) = (self.ever_sent.max(self.sent), false);
+        let accepted = OrderNumber(request.first.0 - 1);
         (self.was_full, self.called) = (self.sent < self.durable, Some(now));
         self.obeying.begin(&around.env, now, |sortie| async move {
             if let Some(pause) = pause {
                 env.count("orders_sent_in_vain");
                 env.sleep(pause).await;
             }
-            events.send(Event::Obeyed(request.container, sortie, insist(&env, route, &request).await)).ok();
+            events
+                .send(Event::Obeyed(request.container, sortie, accepted, insist(&env, route, &request).await))
+                .ok();
         });
     }
 }

@@ -91,7 +91,9 @@ impl Leader {
         let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
         let serving: Vec<_> = serving.map(|report| report.container).collect();
         for &stream in containers.iter().flat_map(|report| &report.to_open) {
-            if let Some(open) = self.state().admit_open(stream) {
+            if let Some(open) = self.state().admit_open(stream)
+                && self.salvage.is_none()
+            {
                 self.around.env.count("stream_opened");
                 self.propose(open);
             }

@@ -17,6 +17,7 @@ mod hosts;
 mod journal;
 mod monitor;
 mod nodes;
+mod read_only;
 mod requests;
 mod route;
 mod scales;
@@ -33,9 +34,9 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
-use anabranch_model::{ContainerId, Error, Machine, NodeName, OwnerEpoch, Result};
+use anabranch_model::{ContainerId, Error, Machine, NodeName, OrderNumber, OwnerEpoch, Result};
 use anabranch_platform::{Env, Timing};
-use anabranch_registry::records::HostRecord;
+use anabranch_registry::records::{HostRecord, Salvage};
 use anabranch_registry::{QuotaStore, Registry};
 use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
 use anabranch_wire::calls::health::{Component, LinkReport, Verdict};
@@ -88,7 +89,10 @@ enum Event {
     /// Another host answered after that.
     Witnessed(NodeName),
     TokensChecked(Box<Inbound<FreeClient>>, Result<()>),
-    Obeyed(ContainerId, Sortie, Obeyed),
+    /// With the last order that the container was known to have accepted when the call left.
+    Obeyed(ContainerId, Sortie, OrderNumber, Obeyed),
+    /// A container's orders were not this log's, at a time when this controller led.
+    OutOfStep(String),
     NodeChangeChecked(nodes::Checked),
 }
 
@@ -97,6 +101,8 @@ type Events = mpsc::UnboundedSender<Event>;
 struct Leader {
     around: Surroundings,
     epoch: OwnerEpoch,
+    /// If there is one, the cluster is read-only.
+    salvage: Option<Salvage>,
     journal: Journal,
     events: Events,
     /// When this turn began.
@@ -178,6 +184,7 @@ impl Leader {
         let mut leader = Self {
             around: around.clone(),
             epoch: replicated.log().epoch(),
+            salvage: replicated.log().salvage().cloned(),
             now,
             dispatched: now,
             slice_ends: now + around.settings.time_slice,
@@ -190,7 +197,7 @@ impl Leader {
             backlog: backlog::Backlog::new(),
             caller: None,
             hosts: hosts::Hosts::new(around, state, &events),
-            couriers: couriers::Couriers::new(around, &events),
+            couriers: couriers::Couriers::new(around, state, &events),
             waits: streams::Waits::default(),
             commits: commits::Commits::default(),
             autoscaling: autoscaling::Autoscaling::default(),
@@ -209,6 +216,10 @@ impl Leader {
             leader.rotate_master_keys();
         }
         around.logs.avoid(leader.state().placement.sick_log_servers());
+        if let Some(salvage) = &leader.salvage {
+            leader.couriers.note_salvage(salvage);
+            return leader;
+        }
         leader.resume_groups();
         leader.resume_commits();
         leader.resume_scales();
@@ -300,7 +311,15 @@ impl Leader {
             Event::Missed(host, asked) => self.call_witnesses(host, asked),
             Event::Witnessed(host) => self.condemn(host),
             Event::TokensChecked(call, has_no_token) => self.admit_free_client(*call, has_no_token),
-            Event::Obeyed(container, sortie, answer) => {
+            Event::OutOfStep(evidence) => self.declare_out_of_step(evidence),
+            Event::Obeyed(container, sortie, accepted, answer) => {
+                if let Err(evidence) = self.couriers.require_in_step(container, sortie, accepted, &answer) {
+                    // A leader that has been deposed unawares hears of its successor's orders, and is never confirmed.
+                    let events = self.events.clone();
+                    return self
+                        .journal
+                        .when_confirmed(move || drop(events.send(Event::OutOfStep(evidence))));
+                }
                 let (progress, sent) =
                     self.couriers.note_obeyed(self.journal.state(), container, sortie, &answer);
                 self.note_answer_time(container, self.now - sent);
@@ -323,7 +342,7 @@ impl Leader {
     }
 
     fn handle_call(&mut self, call: ControlCall, caller: Option<OnBehalfOf>) {
-        if let Err(error) = self.authorize(&call, &caller) {
+        if let Err(error) = self.authorize(&call, &caller).and_then(|()| self.require_allowed(&call)) {
             return call.fail(&error);
         }
         self.caller = caller;

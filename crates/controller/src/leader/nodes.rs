@@ -123,6 +123,12 @@ impl Leader {
     pub(super) fn get_pending(&mut self, Inbound { request, responder, .. }: Inbound<GetPending>) {
         let (around, placement) = (self.around.clone(), &self.state().placement);
         let mut pending = self.hosts.roster.pending(placement);
+        if let Some(salvage) = &self.salvage {
+            pending.insert(
+                0,
+                format!("a new cluster, since this one is read-only for good ({})", salvage.evidence),
+            );
+        }
         if self.has_segments_to_spread() {
             pending.push("segments to be spread over the hosts".into());
         }

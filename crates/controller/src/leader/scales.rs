@@ -37,7 +37,9 @@ impl Leader {
     }
 
     pub(super) fn advance_scale(&mut self, id: StreamId) {
-        if let Some(seals) = self.state().streams.get(id).ok().and_then(Stream::admit_seals) {
+        if let Some(seals) = self.state().streams.get(id).ok().and_then(Stream::admit_seals)
+            && self.salvage.is_none()
+        {
             self.around.env.count("scale_sealing");
             self.propose(seals);
         }

@@ -22,6 +22,7 @@ impl Leader {
         let merge_delay =
             self.state().merge_delays(self.uptime).map(|(_, delay)| delay).max().unwrap_or_default();
         let sick = self.state().placement.sick.clone();
+        let read_only = self.salvage.as_ref().map(|salvage| salvage.evidence.clone());
         let status = async move {
             let mut log_servers: Vec<_> = survey_log_servers(&around).await?.collect().await;
             log_servers.sort_unstable_by(|a, b| a.name.cmp(&b.name));
@@ -38,6 +39,7 @@ impl Leader {
                 hosts,
                 leader: around.name,
                 verdict_on_predecessor: around.verdict_on_predecessor,
+                read_only,
                 log_servers,
                 open_transactions,
             })

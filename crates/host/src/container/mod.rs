@@ -41,7 +41,9 @@ use std::time::Duration;
 use anabranch_ledger::{Progress, Replicated, Stopped, Urgency};
 use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
 use anabranch_platform::Env;
+use anabranch_registry::records::Salvage;
 use anabranch_storage::LongTerm;
+use anabranch_wire::calls::events::Source;
 use anabranch_wire::calls::orders::{ContainerReport, Obeyed, Phase};
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
@@ -81,6 +83,8 @@ pub(crate) struct Surroundings {
 pub(crate) struct Container {
     pub id: ContainerId,
     pub epoch: OwnerEpoch,
+    /// It then takes nothing from clients, and leaves long-term storage as it is.
+    pub is_read_only: bool,
     env: Env,
     settings: Arc<Settings>,
     storage: Arc<dyn LongTerm>,
@@ -125,13 +129,14 @@ impl Container {
         Self {
             id,
             epoch: machine.log().epoch(),
+            is_read_only: machine.log().salvage().is_some(),
+            obeyed: Mutex::new(Some(machine.state().results())),
             progress: machine.log().watch(),
             fetches: Fetches::new(machine.log().reader()),
             core: Mutex::new(Core::new(id, machine, &env, &settings, voucher_key.subscribe(), quotas)),
             work: Notify::new(),
             held: Notify::new(),
             merges_accepted: Notify::new(),
-            obeyed: Mutex::default(),
             report_due,
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             inventory: Mutex::default(),
@@ -151,13 +156,15 @@ impl Container {
     /// Works until the log has another owner, or a broken invariant has halted it.
     pub async fn run(self: &Arc<Self>) -> Stopped {
         let this = || self.clone();
-        let _chores: [_; 5] = [
-            self.env.spawn(fetch::fetch_entries(this())),
-            self.env.spawn(tiering::tier(this())),
-            self.env.spawn(collect::collect(this())),
-            self.env.spawn(unread::drop_read_blocks(this())),
-            self.env.spawn(expiry::expire_marks(this())),
-        ];
+        let _reading =
+            [self.env.spawn(fetch::fetch_entries(this())), self.env.spawn(unread::drop_read_blocks(this()))];
+        let _changing = (!self.is_read_only).then(|| {
+            [
+                self.env.spawn(tiering::tier(this())),
+                self.env.spawn(collect::collect(this())),
+                self.env.spawn(expiry::expire_marks(this())),
+            ]
+        });
         let Err(stopped) = self.drive().await;
         stopped
     }
@@ -200,6 +207,10 @@ impl Container {
     }
 
     pub fn submit(&self, pending: Pending, leisure: Duration) {
+        // What is pulled belongs to a commit that was decided before.
+        if self.is_read_only && !matches!(pending.append.source, Source::Pulled { .. }) {
+            return pending.slot.fail(Salvage::refusal());
+        }
         match self.core.lock().submit(pending, leisure) {
             Some(News::Work) => self.work.notify_one(),
             Some(News::Held) => self.held.notify_one(),

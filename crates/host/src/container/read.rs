@@ -33,6 +33,12 @@ pub(crate) struct Chunk {
 }
 
 impl Container {
+    /// Whether a segment has neither bytes past `offset` nor successors, or is not here at all.
+    pub fn has_nothing_more(&self, id: SegmentId, offset: Offset) -> Result<bool> {
+        let core = self.serving()?;
+        Ok(!core.state().segment(id).is_ok_and(|segment| segment.length > offset || segment.is_sealed()))
+    }
+
     /// Waits until a segment has durable bytes past `offset`, or is sealed. Gives its length, and any successors.
     pub async fn readable_past(
         &self,

@@ -2,6 +2,7 @@
 
 use anabranch_ledger::Urgency;
 use anabranch_model::{Error, Resource, Result};
+use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::events::{ChangeWriter, GetMarks, Mark, Registration};
 
 use super::Container;
@@ -47,6 +48,9 @@ impl Container {
     /// A client can make any number of these calls, so they keep out of the log's reserve, as its appends do.
     /// A refusal waits for the log too, since an owner that has been replaced may not know that room has been made.
     async fn for_client<T>(&self, act: impl FnOnce(&mut Core) -> Result<T>) -> Result<T> {
+        if self.is_read_only {
+            return Err(Salvage::refusal());
+        }
         self.durably(Urgency::Data, |core| core.require_room_for_data().map(|()| act(core))).await?
     }
 }

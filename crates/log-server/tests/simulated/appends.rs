@@ -143,3 +143,26 @@ fn an_operator_can_cap_writes_stop_them_and_lift_the_cap() {
         assert!(matches!(held_back.await, Stored::Durable(_)));
     });
 }
+
+/// A stale registry lets an epoch, and so a ledger's number, be used twice.
+#[test]
+fn a_different_entry_under_the_same_number_is_never_called_durable() {
+    with_server(3, async |rig| {
+        let other = |lsn| [Entry::new(Lsn(lsn), Bytes::new(), "another owner's".into())];
+        let is_durable = |stored| matches!(stored, Stored::Durable(_));
+        rig.store(PEN, 0..1).await;
+        rig.disk.stall(true);
+        let first = rig.append(PEN, 1);
+        let resume = async {
+            rig.idle().await;
+            rig.disk.stall(false);
+        };
+        let arriving = other(1);
+        let (while_arriving, ()) = futures::join!(rig.write_back(PEN, &arriving), resume);
+        assert!(is_durable(first.await) && !is_durable(while_arriving));
+        assert!(!is_durable(rig.write_back(PEN, &other(0)).await));
+        rig.power_cycle().await;
+        assert!(!is_durable(rig.write_back(PEN, &other(1)).await));
+        assert_eq!(rig.read(PEN, 0..9).await, PEN.entries(0..2));
+    });
+}

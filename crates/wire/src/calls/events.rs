@@ -256,6 +256,11 @@ pub struct Subscribe {
     pub ticks: Option<Ticks>,
 }
 
+impl Subscribe {
+    /// As `until`, only in a read-only cluster: as far as the container has the segment, if it has it at all.
+    pub const ALL_THAT_IS_LEFT: Offset = Offset(u64::MAX);
+}
+
 /// When a reader commits what it has made of its events. It gains nothing by having them long before.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ticks {

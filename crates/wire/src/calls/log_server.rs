@@ -127,7 +127,7 @@ pub struct ConfirmedMarks {
 /// Adds the next entry to an open ledger. The call's body is the entry's head, then its body.
 ///
 /// A server takes it only if it has every earlier entry of the ledger, so storing one vouches for them all.
-/// A repeat is answered like the first. Like [`Fence`], it fences all lower epochs of the log.
+/// A repeat is answered like the first, if it has the same sizes and checksums. Like [`Fence`], it fences all lower epochs of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub log: LogId,
@@ -172,6 +172,8 @@ pub enum Stored {
     Gap,
     /// There is no room at this urgency.
     Full(Room),
+    /// It has a different entry under the same ledger and number, so the registry has let an epoch be used twice.
+    Conflict,
 }
 
 /// Refuses all writes to `log` by epochs below `owner`, to any ledger, for the rest of the server's boot.

@@ -17,6 +17,8 @@ pub struct Status {
     pub leader: NodeName,
     /// Why it took over, if that was because hosts found the last leader sick.
     pub verdict_on_predecessor: Option<Verdict>,
+    /// Why the cluster can only be read, if that is so.
+    pub read_only: Option<String>,
     pub hosts: Vec<HostStatus>,
     pub log_servers: Vec<LogServerStatus>,
     pub logs: Vec<LogStatus>,

@@ -1,0 +1,170 @@
+//! Only a stale backup of the registry is left, and the operator follows the runbook's last resort.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::{Seek, Write};
+use std::process::{Command, Output};
+use std::time::Duration;
+
+use anabranch_drills::Site;
+use anabranch_processes::Role;
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::BINARY;
+use crate::rig::{copy_folder, pass, start_all, stop_all, wait_until_tiered};
+
+const KEYS: u64 = 20;
+const ROUND_EVENTS: u64 = 100;
+
+fn start() -> Result<Site> {
+    Site::start(BINARY, |plan| {
+        plan.flag(Role::Host, "--tier-after=200ms").flag(Role::LogServer, "--budget=256MB")
+    })
+}
+
+fn run(site: &Site, input: &str, words: &str) -> Result<Output> {
+    let mut stdin = tempfile::tempfile()?;
+    stdin.write_all(input.as_bytes())?;
+    stdin.rewind()?;
+    let mut command = Command::new(BINARY);
+    Ok(command.args(words.split(' ')).env("ANABRANCH_CONNECT", site.cluster.hosts()).stdin(stdin).output()?)
+}
+
+fn text(site: &Site, input: &str, words: &str) -> Result<String> {
+    let output = run(site, input, words)?;
+    ensure!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+/// Events whose data counts upwards, from round to round.
+fn round(number: u64) -> String {
+    let event = |count: u64| json!({ "key": format!("key-{}", count % KEYS), "data": count.to_string() });
+    (number * ROUND_EVENTS..(number + 1) * ROUND_EVENTS).map(|count| format!("{}\n", event(count))).collect()
+}
+
+/// Each of the two streams gets a round, and is scaled.
+fn write_round(site: &Site, number: u64) -> Result<()> {
+    text(site, &round(number), "write plain --json")?;
+    let txn = text(site, "", "txn begin")?;
+    text(site, &round(number), &format!("write committed --json --txn {}", txn.trim()))?;
+    text(site, "", &format!("txn commit {}", txn.trim()))?;
+    for stream in ["plain", "committed"] {
+        text(site, "", &format!("stream scale {stream} {}", 4 + number))?;
+    }
+    Ok(())
+}
+
+/// The counts in printed events, which must rise within each key.
+fn counts(printed: &str) -> Result<BTreeSet<u64>> {
+    let (mut all, mut last) = (BTreeSet::new(), BTreeMap::new());
+    for line in printed.lines() {
+        let event: Value = serde_json::from_str(line)?;
+        let count: u64 = event["data"].as_str().unwrap_or_default().parse()?;
+        ensure!(last.insert(event["key"].to_string(), count) < Some(count), "{line} is out of order");
+        all.insert(count);
+    }
+    Ok(all)
+}
+
+fn require_read_only(site: &Site) -> Result<()> {
+    site.wait_for_containers("the takeovers", |_| true)?;
+    for words in
+        ["write plain --json", "txn begin", "stream create fresh", "stream delete plain", "read plain"]
+    {
+        let output = run(site, &round(9), words)?;
+        ensure!(!output.status.success(), "`{words}` succeeded after a stale registry was accepted");
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(complaint.contains("read-only"), "{words}: {complaint}");
+    }
+    ensure!(text(site, "", "status")?.contains("READ-ONLY"));
+    let whole = site.run(async {
+        let waiting = site.client.wait_until_whole(1, |_| {});
+        anyhow::Ok(site.env.timeout(Duration::from_secs(2), waiting).await)
+    })?;
+    ensure!(whole.is_none(), "waiting for a whole cluster gave {whole:?}");
+    Ok(())
+}
+
+/// The logs of the nodes that restart after the backup go back to that restart. The others are whole.
+fn salvage(restarted: impl Fn(Role, usize) -> bool) -> Result<()> {
+    let mut site = start()?;
+    text(&site, "", "stream create plain --segments 3")?;
+    text(&site, "", "stream create committed --segments 3")?;
+    (0..2).try_for_each(|number| write_round(&site, number))?;
+    wait_until_tiered(&site)?;
+    let (backup, registry) = (TempDir::new()?, site.cluster.node(Role::Registry, 0));
+    let folder = registry.folder.clone();
+    registry.process.kill()?;
+    copy_folder(&folder, backup.path())?;
+    registry.restart()?;
+
+    for node in site.cluster.nodes.iter_mut().filter(|node| restarted(node.role, node.index)) {
+        node.restart()?;
+    }
+    site.wait_until_whole()?;
+    (2..4).try_for_each(|number| write_round(&site, number))?;
+    text(&site, "", "stream create later")?;
+    text(&site, &round(7), "write later --json")?;
+    wait_until_tiered(&site)?;
+    pass(&site, 3)?;
+
+    stop_all(&mut site)?;
+    let objects = site.objects()?;
+    fs::remove_dir_all(&folder)?;
+    copy_folder(backup.path(), &folder)?;
+    let mut launcher = site.cluster.launcher.clone();
+    launcher.flags.entry(Role::LogServer).or_default().push("--accept-stale-registry".into());
+    let mut flagged = Vec::new();
+    for node in &mut site.cluster.nodes {
+        if node.role == Role::LogServer {
+            flagged.push(launcher.start(node.role, node.index, node.address.clone())?);
+            flagged.last_mut().expect("it has just been added").wait_until_serving()?;
+        } else {
+            node.restart()?;
+        }
+    }
+    require_read_only(&site)?;
+    let first = counts(&text(&site, "", "salvage plain --json")?)?;
+
+    drop(flagged);
+    stop_all(&mut site)?;
+    let refusals = start_all(&mut site);
+    ensure!(refusals.is_empty(), "these did not start without the flag: {refusals:#?}");
+    require_read_only(&site)?;
+
+    let new = start()?;
+    for stream in ["plain", "committed"] {
+        let saved = text(&site, "", &format!("salvage {stream} --json"))?;
+        text(&new, "", &format!("stream create {stream}"))?;
+        text(&new, &saved, &format!("write {stream} --json"))?;
+        let copied = counts(&text(&new, "", &format!("read {stream} --json"))?)?;
+        ensure!(copied == counts(&saved)?, "the copy of {stream} differs");
+        ensure!(
+            (0..2 * ROUND_EVENTS).all(|it| copied.contains(&it)),
+            "{stream} lacks events from before the backup"
+        );
+        ensure!(copied.last() < Some(&(4 * ROUND_EVENTS)), "{stream} has events that it was never given");
+        ensure!(stream != "plain" || copied == first, "a restart has changed what is left");
+    }
+    ensure!(site.objects()? == objects, "long-term storage has changed");
+    ensure!(!run(&new, "", "salvage plain")?.status.success(), "a sound cluster was salvaged");
+    Ok(())
+}
+
+#[test]
+fn a_cluster_whose_controller_has_gone_back_takes_nothing_more_and_is_copied_to_a_new_one() -> Result<()> {
+    salvage(|role, _| role == Role::Controller)
+}
+
+#[test]
+fn a_cluster_in_which_one_container_has_gone_back_takes_nothing_more_and_is_copied_to_a_new_one() -> Result<()>
+{
+    salvage(|role, index| (role, index) == (Role::Host, 0))
+}
+
+#[test]
+fn a_cluster_whose_logs_have_all_gone_back_takes_nothing_more_and_is_copied_to_a_new_one() -> Result<()> {
+    salvage(|role, _| matches!(role, Role::Host | Role::Controller))
+}

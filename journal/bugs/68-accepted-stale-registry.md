@@ -1,0 +1,49 @@
+# Bug 68: after `--accept-stale-registry`, the cluster was called whole and went on losing new events
+
+## How it showed
+
+After the runbook's last resort for a stale registry, `node wait` said that the cluster was whole. New events were acknowledged and read, and
+vanished at the next takeover. New commits succeeded and never appeared, and a new stream held another stream's events.
+
+## Cause
+
+The flag only excused the checks. Each log went back to its last takeover before the backup, so they went back by different amounts.
+
+- Epochs were claimed again, and so ledgers' numbers were used again. A log server took a new entry for a repeat of the old one under its number.
+- The controller handed out the ids of streams, segments and orders again. A container passed over an order whose number it had had, and the
+  leader took its answer for the completion of that order.
+
+## Fix
+
+- A log server that is given the flag, and finds the registry stale, first writes a `Salvage` record there. From then on the cluster can only be
+  read, with or without the flag. Hosts take no appends, and neither write nor delete objects. The leader places containers and answers
+  questions, and refuses everything else. `status` says `READ-ONLY`, and `node wait` never says "whole". New ledgers get numbers that no earlier owner can have used.
+- `anabranch salvage` prints what is left of a stream. It needs no cut, and reads each segment as far as its container has it. The runbook
+  has the steps for copying to a new cluster.
+- A log server answers `Conflict` to an entry that differs from the one that it has under the same number, and the owner stops.
+- A leader believes a container's answer only if it claims no order that was never sent, and lacks none that it had accepted. It asks each new owner
+  at once, and sends no order of its own before the first answer. If an answer fails the test, and the leader then finds that it still leads, it makes the cluster read-only.
+
+The last two matter only when a log has gone back unnoticed. A commit waits for no host, so one that is decided before the container's first
+answer is still acknowledged. A leader also takes the orders that it found in its log as sent.
+
+A log that has been truncated since the backup still cannot be replayed. If it is the controller's, nothing can be salvaged.
+
+## Tests
+
+- `cargo test -p anabranch-cli --test operators salvage::` follows the runbook on real processes, with the controller's log, one container's, or all of them set back.
+- `cargo test -p anabranch-sim --test log_hazards out_of_step::`
+- `cargo test -p anabranch-log-server --test simulated a_different_entry`
+
+## Cost
+
+A cluster that accepts a stale registry can no longer be used, but only copied. A new leader's first order to each container waits for one round
+trip. Each log's owner keeps one more watch on the registry. The registry has a new record, and `Stored` and `Status` changed.
+
+## What failed on the way
+
+At first only a new leader asked the containers. A container whose log went back under the same leader was then noticed only at its next order.
+
+## Attempt to break it
+
+Not yet made.
