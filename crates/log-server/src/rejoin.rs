@@ -81,7 +81,8 @@ async fn survey(
     let survey = &Survey { start: record.log_start(), ..Survey::of(log) };
     let holders = BTreeSet::from_iter(record.servers());
     let calls = servers.iter().filter(|server| holders.contains(&server.name)).map(|server| async move {
-        let holdings = peers.get(&server.address).call(survey).await.ok()?;
+        let peer = peers.node(&server.name, &server.address);
+        let holdings = peer.expect_boot(server.identity.boot).call(survey).await.ok()?;
         (holdings.identity == server.identity).then(|| (server.name.clone(), holdings))
     });
     join_all(calls).await.into_iter().flatten().collect()

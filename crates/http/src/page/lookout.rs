@@ -74,7 +74,8 @@ impl Lookout {
         let ask = async move {
             let log = self.registry.get::<LogRecord>(&LogId::Controller).await?;
             let leader = log.ok_or_else(|| Error::Unavailable("no controller leads yet".into()))?.value.owner;
-            let reply = self.peers.get_or_try_init(connect).await?.get(&leader.address).call(&request);
+            let peer = self.peers.get_or_try_init(connect).await?.get(&leader.address);
+            let reply = peer.expect_boot(leader.boot).call(&request);
             reply.await
         };
         let silence = || Err(Error::Unavailable("the leader, or the registry, does not answer".into()));
