@@ -114,7 +114,7 @@ impl<'a> Scene<'a> {
             }
             _ => Source::Writer(Sequenced {
                 writer,
-                opening: None,
+                opening: Some(Opening { id: OpeningId(self.calls % 11), first: Sequence(1) }),
                 previous: Sequence(0),
                 first: Sequence(self.calls),
                 last: Sequence(self.calls),
@@ -161,6 +161,11 @@ impl<'a> Scene<'a> {
                     register,
                     register,
                     WriterChange::Forget { before: WriterGeneration(1) },
+                    WriterChange::Flushed {
+                        generation: WriterGeneration(0),
+                        from: Sequence(self.calls),
+                        through: Sequence(self.calls),
+                    },
                 ]);
                 let client = ClientId::default();
                 caller

@@ -7,4 +7,5 @@ pub mod encryption;
 pub mod links;
 pub mod routes;
 pub mod rpc;
+pub mod used_numbers;
 pub mod voucher;

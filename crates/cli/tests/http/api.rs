@@ -98,6 +98,24 @@ fn a_repeat_is_not_counted_as_stored_because_its_own_answer_was_lost() {
 }
 
 #[test]
+fn a_number_at_or_below_one_that_is_saved_is_skipped_whatever_its_key_and_its_host() {
+    let site = site();
+    let hosts = [0, 1, 2].map(|host| Api::at(&site, host));
+    hosts[0].succeeds("POST", r#"{"name": "s", "segments": 16}"#);
+    let (till, mut keys) = (hosts[0].open_writer("till"), 0..);
+    let mut stored = |host: usize, number: usize| {
+        let key = keys.next().unwrap();
+        hosts[host % 3].succeeds(&format!("POST /s/events?key={key}&{till}&sequence={number}"), "")["stored"]
+            == 1
+    };
+    assert_eq!([5, 5, 5, 4, 1].map(|number| stored(0, number)), [true, false, false, false, false]);
+    // Each host has the writer open from before the number was used.
+    for number in 6..20 {
+        assert_eq!([number + 1, number + 2].map(|host| stored(host, number)), [true, false]);
+    }
+}
+
+#[test]
 fn pages_from_any_host_join_up_exactly_across_a_scale() {
     let site = site();
     let hosts = [0, 1, 2].map(|host| Api::at(&site, host));
@@ -242,13 +260,23 @@ fn without_a_quorum_an_append_is_not_acknowledged_and_its_repeat_is_stored_once(
 
 #[test]
 fn an_append_in_doubt_is_answered_as_unknown_and_its_prompt_repeat_is_stored_once() {
+    append_without_a_quorum_and_repeat(1, 504, "unknown");
+}
+
+/// With several segments, the host asks which numbers are used before it sends anything.
+#[test]
+fn an_append_that_was_never_sent_is_answered_as_not_applied_and_its_prompt_repeat_is_stored_once() {
+    append_without_a_quorum_and_repeat(4, 503, "not_applied");
+}
+
+fn append_without_a_quorum_and_repeat(segments: u32, status: u16, kind: &str) {
     let mut site = site();
     let api = Api::at(&site, 0);
-    api.succeeds("POST", r#"{"name": "s"}"#);
+    api.succeeds("POST", format!(r#"{{"name": "s", "segments": {segments}}}"#));
     let writer = api.open_writer("w");
     api.succeeds(&format!("POST /s/events?{writer}&sequence=1"), "1");
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.freeze().unwrap());
-    api.fails(&format!("POST /s/events?{writer}&sequence=2"), "2", 504, "unknown");
+    api.fails(&format!("POST /s/events?{writer}&sequence=2"), "2", status, kind);
     (0..2).for_each(|index| site.cluster.node(Role::LogServer, index).process.resume().unwrap());
     crate::wait_until("a 200", || {
         api.call(&format!("POST /s/events?{writer}&sequence=2"), "2").status == 200

@@ -28,6 +28,9 @@ pub struct Layout {
 pub struct Stored {
     /// Highest first: final ones in the segments of earlier epochs, and those so far in this one's.
     marks: Vec<(KeyRange, Sequence)>,
+    /// Ranges of numbers that are used whatever the key, with both their ends. They are in order, and do not overlap.
+    used: Vec<(Sequence, Sequence)>,
+    pub highest_flushed: Sequence,
     pub next_counters: BTreeMap<ContainerId, u64>,
 }
 
@@ -36,12 +39,25 @@ impl Stored {
         marks.sort_by_key(|&(_, mark)| std::cmp::Reverse(mark));
         let next_counters =
             registrations.iter().map(|(container, it)| (*container, it.next_counter)).collect();
-        Self { marks, next_counters }
+        // A mark is always the number of an event that is stored.
+        let points = marks.iter().map(|&(_, mark)| (mark, mark));
+        let mut used =
+            Vec::from_iter(registrations.iter().flat_map(|(_, it)| it.used.ranges()).chain(points));
+        used.sort_unstable();
+        used.dedup_by(|next, range| {
+            let overlaps = next.0 <= range.1;
+            range.1 = if overlaps { range.1.max(next.1) } else { range.1 };
+            overlaps
+        });
+        let highest_flushed = registrations.iter().map(|(_, it)| it.used.highest()).max().unwrap_or_default();
+        Self { marks, used, highest_flushed, next_counters }
     }
 
-    /// Whether some opening of the writer had stored this event when the containers were asked.
+    /// Whether some opening of the writer had stored this event, or used its number, when the containers were asked.
     pub fn contains(&self, sequence: Sequence, hash: KeyHash) -> bool {
-        self.marks.iter().take_while(|(_, mark)| sequence <= *mark).any(|(range, _)| range.contains(hash))
+        let used = self.used.get(self.used.partition_point(|(_, through)| *through < sequence));
+        let mut marks = self.marks.iter().take_while(|(_, mark)| sequence <= *mark);
+        used.is_some_and(|(from, _)| *from <= sequence) || marks.any(|(range, _)| range.contains(hash))
     }
 
     pub fn highest_mark(&self) -> Option<Sequence> {

@@ -3,6 +3,7 @@
 //! A writer's life, from its first opening until it is forgotten, has a *generation*. One container, the name's
 //! *primary*, issues that and says whether it is still current. It is told first when the writer is forgotten, so
 //! forgetting takes effect at one moment, and what it leaves in other containers belongs to a generation that is over.
+//! It also hears of each flush, so that one place knows which numbers are used whatever their keys.
 //!
 //! Any other container hears of the writer before its first append there, in three steps: get the container's
 //! revision, check with the primary, and register unless the name has been forgotten since that revision. If the check
@@ -158,6 +159,30 @@ impl Named {
         };
         let registered = self.registered.lock().entry(container).or_default().clone();
         registered.get_or_try_init(register).await.copied().map_err(Error::without_effect)
+    }
+
+    /// Tells the primary that all of one opening's events are stored, and gives their first and last numbers.
+    pub async fn record_flush(&self, from: Sequence, through: Sequence) -> Result<()> {
+        let (name, change) =
+            (&self.name, WriterChange::Flushed { generation: self.generation, from, through });
+        let Hosts { env, settings, waits, .. } = &**name.hosts();
+        let record = retry_query(env, settings.write_deadline, || name.change(name.primary, change));
+        match waits.watch(Awaited::Writes, |_| true, record).await {
+            // A deleted stream has no numbers left to guard, and neither has a generation that is over.
+            Ok(_) | Err(Error::NotFound(_)) => Ok(()),
+            Err(error) => Err(Error::Interrupted(format!(
+                "the events are saved, but their numbers may not be recorded as used; flush again ({})",
+                error.reason()
+            ))),
+        }
+    }
+
+    /// The highest number that any opening has flushed.
+    pub async fn highest_flushed(&self) -> Result<Sequence> {
+        let found = self.name.query(|| self.name.registration(self.name.primary)).await?;
+        (found.generation == Some(self.generation))
+            .then(|| found.used.highest())
+            .ok_or(Error::WriterForgotten)
     }
 
     /// Its marks in these segments, but for those that are 0. They are final unless the segment is `current`.

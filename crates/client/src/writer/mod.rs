@@ -1,6 +1,7 @@
 //! Writers: events outside transactions, each stored once, and in order for its key.
 
 mod lane;
+mod named;
 mod queue;
 mod tally;
 #[cfg(test)]
@@ -12,16 +13,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
-use anabranch_model::{
-    Error, ErrorKind, Event, OpeningId, Result, Sequence, StreamMap, WriterGeneration, WriterId,
-};
+use anabranch_model::{Error, ErrorKind, Event, OpeningId, Result, Sequence, WriterId};
 use bytes::BytesMut;
 use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::append::{Atlas, Layout, Named, Pump};
 use lane::Pending;
-use queue::{Failure, Fates};
+pub use named::{NamedWriter, WriteCounts};
+use queue::Failure;
 use writers::Writers;
 
 use crate::tuning::EVENT_OVERHEAD_BYTES;
@@ -142,90 +142,6 @@ impl Writer {
 
 fn stopped_in_doubt(cause: &Error) -> Error {
     Error::Interrupted(format!("the writer has stopped with some events unacknowledged ({})", cause.reason()))
-}
-
-/// A [`Writer`] whose events are numbered by the caller, from 1 upwards, perhaps with gaps.
-///
-/// After a restart or a failure, open it again and write, in order, at least every event not known to be saved.
-/// Those that are stored already are *skipped*: acknowledged, and not stored again. A number must always mean the same
-/// event, since a new event under a used number is skipped too. [`NamedWriter::counts`] shows when that has happened.
-pub struct NamedWriter(Writer, Option<Sequence>);
-
-/// How many of a named writer's events are known to have been stored by it, and how many to have been skipped.
-///
-/// The store does the counting, so lost answers and other processes under the same name make no difference. An event
-/// is in neither count for as long as it is not known which it belongs in: see [`NamedWriter::uncounted`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct WriteCounts {
-    /// By this writer.
-    pub stored: u64,
-    /// Because an event with the same number had been stored under this name already.
-    pub skipped: u64,
-}
-
-impl NamedWriter {
-    pub(crate) async fn open(beside: &Outlet, map: Arc<StreamMap>, named: Named) -> Result<Self> {
-        let (atlas, id) = (&beside.pump.atlas, named.id());
-        let layout = atlas.layout_of(map, &named, atlas.hosts.settings.call_deadline).await?;
-        let highest = layout.named.highest_mark();
-        let outlet = Outlet::new(atlas, &beside.buffer, Some(Arc::new(named)), layout);
-        Ok(Self(
-            Writer { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() },
-            highest,
-        ))
-    }
-
-    /// The highest number that was stored under this name when the writer was opened. After a crash, lower numbers with
-    /// other keys may be missing, so this does not say where to go on from.
-    pub fn highest_stored(&self) -> Option<Sequence> {
-        self.1
-    }
-
-    /// Since the writer was opened. After a flush they include every event, but for any that are
-    /// [uncounted](Self::uncounted).
-    pub fn counts(&self) -> WriteCounts {
-        let Fates { stored, skipped, .. } = &*self.0.failure;
-        WriteCounts { stored: stored.load(Relaxed), skipped: skipped.load(Relaxed) }
-    }
-
-    /// How many of the events that it has accepted are in neither of the [counts](Self::counts), such as those that
-    /// are on their way or have failed.
-    ///
-    /// After a flush it is 0, unless an answer went astray while eight other openings of the name stored events. Such
-    /// events are saved, but it cannot be known whether this writer stored them.
-    pub fn uncounted(&self) -> u64 {
-        let WriteCounts { stored, skipped } = self.counts();
-        self.0.accepted.saturating_sub(stored + skipped)
-    }
-
-    /// Which life of the name this is. It changes only when the name is forgotten and then opened again.
-    pub fn generation(&self) -> WriterGeneration {
-        let WriterId::Named(_, generation) = self.0.id else { unreachable!("it was opened with a name") };
-        generation
-    }
-
-    /// See [`Writer::write`].
-    pub async fn write(
-        &mut self,
-        sequence: Sequence,
-        key: impl AsRef<[u8]>,
-        payload: impl AsRef<[u8]>,
-    ) -> Result<Ack> {
-        self.write_event(sequence, self.0.encode(key.as_ref(), payload.as_ref())?).await
-    }
-
-    pub async fn write_event(&mut self, sequence: Sequence, event: Event) -> Result<Ack> {
-        if sequence <= self.0.last {
-            let last = self.0.last;
-            return Err(Error::Invalid(format!("sequence number {sequence} must be higher than {last}")));
-        }
-        self.0.accept(sequence, event).await
-    }
-
-    /// See [`Writer::flush`].
-    pub async fn flush(&mut self) -> Result<()> {
-        self.0.flush().await
-    }
 }
 
 /// Resolves when an event is saved, or has failed for good.

@@ -47,6 +47,8 @@ pub struct Terrain {
     pub passes: Pass,
     /// A named writer shares nothing with others, and has this too.
     pub tally: Option<Tally>,
+    /// For one that skips every event up to the highest number flushed: that number.
+    pub skip_through: Option<Sequence>,
 }
 
 pub struct Queue {
@@ -79,7 +81,9 @@ impl Queue {
     /// Takes the writer's next event. Gives the segment of its lane, if that had nothing else to send.
     pub fn place(&mut self, pending: Pending, terrain: &mut Terrain) -> Option<Segment> {
         let hash = pending.event.key_hash();
-        if terrain.layout.named.contains(pending.sequence, hash) {
+        if Some(pending.sequence) <= terrain.skip_through
+            || terrain.layout.named.contains(pending.sequence, hash)
+        {
             terrain.tally.iter_mut().for_each(Tally::note_found_stored);
             self.note_saved(1, terrain.tally.as_ref());
             pending.acknowledge();

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anabranch_model::{ContainerId, OpeningId};
+use anabranch_model::{ContainerId, OpeningId, Sequence};
 use anabranch_wire::calls::events::{COUNTERS_PER_NAME, Counter, Mark, Opening, Sequenced};
 
 use super::lane::Pending;
@@ -31,7 +31,7 @@ pub struct Tally {
 
 impl Tally {
     pub fn new(id: OpeningId, first_counters: BTreeMap<ContainerId, u64>) -> Self {
-        let opening = Opening { id };
+        let opening = Opening { id, first: Sequence(0) };
         Self { opening, first_counters, counters: BTreeMap::new(), stored: 0, unsent: 0, unaccounted: 0 }
     }
 

@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Epoch, Error, ErrorKind, OpeningId, Segment, SegmentId, WriterId};
+use anabranch_model::{
+    ContainerId, Epoch, Error, ErrorKind, OpeningId, Segment, SegmentId, Sequence, WriterId,
+};
 use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Outcome, Sequenced, Source};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -46,7 +48,8 @@ impl Writers {
     /// With an `opening`, it serves only that one named writer.
     pub fn new(layout: Layout, opening: Option<OpeningId>, clock: StoreClock, linger: Duration) -> Self {
         let tally = opening.map(|id| Tally::new(id, layout.named.next_counters.clone()));
-        let terrain = Terrain { layout, sealed: BTreeSet::new(), passes: Pass::default(), tally };
+        let terrain =
+            Terrain { layout, sealed: BTreeSet::new(), passes: Pass::default(), tally, skip_through: None };
         Self {
             queues: FxHashMap::default(),
             terrain,
@@ -63,6 +66,9 @@ impl Writers {
     /// Takes an event that is numbered higher than its writer's last. The writer must not have failed.
     pub fn push(&mut self, writer: WriterId, failure: &Failure, pending: Pending) {
         let now = pending.accepted_at;
+        if let (Some(tally), Sequence(0)) = (&mut self.terrain.tally, pending.after) {
+            tally.opening.first = pending.sequence;
+        }
         self.lingering_bytes += pending.event.encoded().len();
         let pace = self.pace.unwrap_or(now).max(now) + self.linger / BUSY_WRITER_FACTOR;
         let busy_at = now + self.linger * BUSY_WRITER_FACTOR;
@@ -78,6 +84,17 @@ impl Writers {
         if self.lingering_bytes >= MAX_APPEND_BYTES {
             self.gates.hurry(now);
         }
+    }
+
+    /// Has a named writer skip every event up to this one that it has not yet sent, and any that it later finds flushed.
+    pub fn skip_through(&mut self, sequence: Sequence) {
+        self.terrain.skip_through = self.terrain.skip_through.max(Some(sequence));
+    }
+
+    /// Whether the stream has only ever had one segment, as far as is known. Its mark then speaks for every key.
+    pub fn is_undivided(&self) -> bool {
+        let map = &self.terrain.layout.map;
+        map.epoch == Epoch(0) && map.segments.len() == 1
     }
 
     /// Gives something that resolves when the writer has nothing unacknowledged, unless that is so already.
@@ -192,6 +209,7 @@ impl Appender for Writers {
     fn adopt(&mut self, now: Instant, layout: Layout) {
         let Self { queues, terrain, gates, .. } = self;
         terrain.sealed.retain(|&id| layout.map.segments.iter().any(|segment| segment.id == id));
+        terrain.skip_through = terrain.skip_through.map(|known| known.max(layout.named.highest_flushed));
         terrain.layout = layout;
         queues.retain(|&writer, queue| {
             place_waiting(writer, queue, terrain, gates, now);

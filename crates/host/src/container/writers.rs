@@ -1,4 +1,4 @@
-//! A container's side of opening and forgetting named writers.
+//! A container's side of opening, flushing and forgetting named writers.
 
 use anabranch_ledger::Urgency;
 use anabranch_model::{Error, Resource, Result};

@@ -15,7 +15,7 @@ use super::body::Received;
 use super::caller::Target;
 use super::writers::Generation;
 use super::{Gateway, Parameters};
-use crate::failure::Answer;
+use crate::failure::{Answer, Failure};
 use crate::json::{self, Given, invalid};
 
 const MAX_BATCH_EVENTS: usize = 10_000;
@@ -120,11 +120,14 @@ impl Batch {
         let skipped = if let Some((name, generation)) = &self.writer {
             let (first, last) = (self.events[0].0, self.events[self.events.len() - 1].0);
             let mut writer = target.take_writer(stream, name, generation.within(stream)?, first).await?;
+            // Earlier requests may have gone through other hosts, and with other keys.
+            writer.skip_through_highest_flushed().await.map_err(Failure::harmless)?;
             let skipped_before = writer.counts().skipped;
             for (sequence, event) in &self.events {
                 acks.push(writer.write_event(*sequence, event.clone()).await);
             }
             outcome(acks).await?;
+            writer.flush().await?;
             if writer.uncounted() > 0 {
                 let reason = "an answer was lost, so it is not known whether this request stored its events";
                 return Err(Error::Interrupted(reason.into()).into());

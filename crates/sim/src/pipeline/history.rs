@@ -2,7 +2,7 @@
 //!
 //! Every event is written with a payload that names it, so whatever is read can be traced to its one write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -208,6 +208,13 @@ impl History {
     /// To be called before the writer is opened.
     pub fn begin_opening(&self, author: Author) -> Opening {
         Opening { author, began: self.now(), events: Vec::new() }
+    }
+
+    /// The events that some opening has flushed. Their numbers are used, whatever key they come with.
+    pub fn flushed(&self, author: Author) -> BTreeSet<EventId> {
+        let notes = self.notes();
+        let flushes = notes.counted.iter().filter(|it| it.has_flushed && it.opening.author == author);
+        flushes.flat_map(|it| it.opening.events.iter().copied()).collect()
     }
 
     pub fn note_counts(&self, opening: Opening, writer: &NamedWriter, has_flushed: bool) {

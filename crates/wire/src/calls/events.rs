@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encryption::IssuedTicket;
 pub use crate::routes::Routes;
+use crate::used_numbers::UsedNumbers;
 use crate::voucher::Voucher;
 
 crate::service! {
@@ -121,6 +122,8 @@ pub struct Sequenced {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
     pub id: OpeningId,
+    /// Its first event. The numbers from there to [`Sequenced::acknowledged`] are [used](UsedNumbers).
+    pub first: Sequence,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -209,6 +212,8 @@ pub struct Registration {
     pub revision: WritersRevision,
     /// The number that its next [`Counter`] will have.
     pub next_counter: u64,
+    /// As far as appends have shown. The name's primary container also hears of every flush.
+    pub used: UsedNumbers,
 }
 
 impl Registration {
@@ -237,6 +242,9 @@ pub enum WriterChange {
     Register { generation: WriterGeneration, seen: WritersRevision },
     /// Drops the name's marks if its generation is lower than `before`, so a late copy spares the name's next use.
     Forget { before: WriterGeneration },
+    /// One opening has seen all its events stored, and these were its first and last. That stays true for the rest of the
+    /// generation, and nothing happens in any other.
+    Flushed { generation: WriterGeneration, from: Sequence, through: Sequence },
 }
 
 /// A stream of [`Delivery`]s: a segment's events in `range`, from `from` on, as they become durable.

@@ -11,6 +11,7 @@ use anabranch_model::{
     WritersRevision,
 };
 use anabranch_wire::calls::events::{Counter, Registration, Sequenced, WriterChange};
+use anabranch_wire::used_numbers::UsedNumbers;
 use serde::{Deserialize, Serialize};
 
 use super::by_stream::ByStream;
@@ -39,6 +40,7 @@ struct Writer {
     registered_at: WritersRevision,
     marks: WriterMarks,
     counters: Counters,
+    used: UsedNumbers,
 }
 
 impl NamedWriters {
@@ -52,6 +54,7 @@ impl NamedWriters {
             generation: writer.map(|it| it.generation),
             revision: self.revision,
             next_counter: writer.map_or(0, |it| it.counters.next_number()),
+            used: writer.map(|it| it.used).unwrap_or_default(),
         }
     }
 
@@ -83,8 +86,15 @@ impl NamedWriters {
 
     /// Whether `change` is to be made.
     pub fn validate(&self, client: ClientId, key: Key, change: WriterChange, limit: Limit) -> Result<bool> {
-        let WriterChange::Register { generation, seen } = change else { return Ok(true) };
         let writer = self.writers.get(&key);
+        let (generation, seen) = match change {
+            WriterChange::Register { generation, seen } => (generation, seen),
+            WriterChange::Forget { .. } => return Ok(true),
+            WriterChange::Flushed { generation, from, through } => {
+                let flushed = writer.filter(|writer| writer.generation == generation);
+                return Ok(flushed.is_some_and(|writer| writer.used.with(from, through) != writer.used));
+            }
+        };
         let forgotten_at = self.forgotten_at.get(&(client, key.1.0[0])).unwrap_or(&self.all_forgotten_at);
         let changed_at = writer.map_or(*forgotten_at, |writer| writer.registered_at.max(*forgotten_at));
         match writer {
@@ -95,15 +105,24 @@ impl NamedWriters {
     }
 
     pub(in crate::state) fn change(&mut self, client: ClientId, key: Key, change: WriterChange) {
-        self.revision = self.revision.next();
         let dropped = match change {
             WriterChange::Register { generation, .. } => {
-                let (marks, counters) = (WriterMarks::default(), Counters::default());
+                self.revision = self.revision.next();
+                let (marks, counters, used) =
+                    (WriterMarks::default(), Counters::default(), UsedNumbers::default());
                 self.held.change(client, 0, marks.weight());
-                self.writers
-                    .insert(key, Writer { client, generation, registered_at: self.revision, marks, counters })
+                self.writers.insert(
+                    key,
+                    Writer { client, generation, registered_at: self.revision, marks, counters, used },
+                )
+            }
+            WriterChange::Flushed { from, through, .. } => {
+                let writer = self.writers.get_mut(&key).expect("a flush was validated");
+                writer.used = writer.used.with(from, through);
+                None
             }
             WriterChange::Forget { before } => {
+                self.revision = self.revision.next();
                 self.forgotten_at.insert((client, key.1.0[0]), self.revision);
                 let is_meant = self.writers.get(&key).is_some_and(|writer| writer.generation < before);
                 is_meant.then(|| self.writers.remove(&key)).flatten()
@@ -118,6 +137,7 @@ impl NamedWriters {
         writer.marks.update(segment, update);
         if let Some((opening, events)) = update.opening {
             writer.counters.add(opening.id, events, update.mark);
+            writer.used = writer.used.with(opening.first, update.acknowledged);
         }
         self.held.change(writer.client, before, writer.marks.weight());
     }

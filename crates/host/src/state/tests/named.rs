@@ -59,7 +59,7 @@ fn a_name_keeps_counters_for_only_its_latest_openings_and_says_what_it_has_dropp
     let mut bench = Bench::with_segments(1);
     let writer = WriterId::Named(TILL, bench.open(TILL).unwrap());
     let write_two = |bench: &mut Bench, opening: u64, last: u64| {
-        let opening = Some(Opening { id: OpeningId(opening) });
+        let opening = Some(Opening { id: OpeningId(opening), first: Sequence(last - 1) });
         let source = Source::Writer(Sequenced { writer, opening, ..sequenced(0, 0, last - 1..=last, 0) });
         let Ok(Outcome::Mark(mark)) = bench.append(1, source, &event(b"event").repeat(2)) else { panic!() };
         bench.restart_from_snapshot();
@@ -89,6 +89,24 @@ fn a_late_append_is_refused_after_its_writer_is_forgotten_and_in_the_names_next_
     let tuesday = bench.open(TILL).unwrap();
     assert_eq!(bench.append(1, late, &event(b"late")), Err(Error::WriterForgotten));
     assert_eq!(bench.offer(1, nth_event(TILL, tuesday, 1)), (mark(1), true));
+}
+
+#[test]
+fn a_late_flush_uses_up_no_number_of_the_names_next_use() {
+    let mut bench = Bench::with_segments(1);
+    let late = WriterChange::Flushed {
+        generation: bench.open(TILL).unwrap(),
+        from: Sequence(1),
+        through: Sequence(9),
+    };
+    bench.change(TILL, late).unwrap();
+    bench.restart_from_snapshot();
+    assert_eq!(bench.registration(TILL).used.highest(), Sequence(9));
+    bench.change(TILL, bench.forgetting()).unwrap();
+    assert_eq!(bench.change(TILL, late), Ok(None));
+    bench.open(TILL).unwrap();
+    bench.change(TILL, late).unwrap();
+    assert_eq!(bench.registration(TILL).used.highest(), Sequence(0));
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl Actor {
         let Outbox { stream, author, events } =
             play.outboxes.lock().entry(self.name.clone()).or_insert(new).clone();
         let stream = self.open(stream).await?;
-        let mut opening = history.begin_opening(author);
+        let (mut opening, flushed) = (history.begin_opening(author), history.flushed(author));
         let mut writer = stream.named_writer(&self.name).await?;
 
         let saved = events.iter().take_while(|(_, draft)| history.is_saved(draft.id)).count();
@@ -114,13 +114,18 @@ impl Actor {
         let mut replayed = events.into_iter().skip(self.rng.pick(&[0, first, saved]));
         let mut acks = Vec::new();
         for _ in 0..replayed.len() as u64 + self.rng.up_to(MOST_EVENTS_IN_A_ROUND, 3) {
-            let (sequence, draft) = replayed.next().unwrap_or_else(|| {
+            let (sequence, mut draft) = replayed.next().unwrap_or_else(|| {
                 let (key, filler_bytes) = self.draw_event();
                 last.0 += self.rng.pick(&[1, 1, 5]);
                 let event = (last, history.draft(author, &stream, key, filler_bytes));
                 play.outboxes.lock().entry(self.name.clone()).and_modify(|it| it.events.push(event.clone()));
                 event
             });
+            if flushed.contains(&draft.id) && self.env.random().is_multiple_of(8) {
+                let key = self.env.random() as u32 % play.workload.keys;
+                draft = Draft { id: draft.id, ..history.draft_hidden(history.new_author(), &stream, key, 0) };
+                self.env.count("used_number_given_another_event");
+            }
             let Ok(ack) = write_as(&mut writer, &mut opening, sequence, &draft).await else {
                 return Err(writer.flush().await.expect_err("it has stopped"));
             };

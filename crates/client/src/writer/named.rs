@@ -1,0 +1,125 @@
+//! Writers whose events are numbered by the caller, so that they can be written again after a restart.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anabranch_model::{Error, Event, Result, Sequence, StreamMap, WriterGeneration, WriterId};
+
+use super::queue::{Failure, Fates};
+use super::writers::Writers;
+use super::{Ack, Outlet, Writer};
+use crate::append::Named;
+
+/// A [`Writer`] whose events are numbered by the caller, from 1 upwards, perhaps with gaps.
+///
+/// After a restart or a failure, open it again and write, in order, at least every event not known to be saved.
+/// Those that are stored already are *skipped*: acknowledged, and not stored again. A number must always mean the same
+/// event, since a new event under a used number is skipped too. [`NamedWriter::counts`] shows when that has happened.
+///
+/// A number that was flushed before the writer was opened is skipped whatever its key. One that was stored since, or
+/// never flushed, may be recognised only under the key that it had.
+pub struct NamedWriter {
+    writer: Writer,
+    named: Arc<Named>,
+    highest_stored: Option<Sequence>,
+    first: Option<Sequence>,
+    /// How far the store has been told of its flushes.
+    recorded: Sequence,
+}
+
+/// How many of a named writer's events are known to have been stored by it, and how many to have been skipped.
+///
+/// The store does the counting, so lost answers and other processes under the same name make no difference. An event
+/// is in neither count for as long as it is not known which it belongs in: see [`NamedWriter::uncounted`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WriteCounts {
+    /// By this writer.
+    pub stored: u64,
+    /// Because an event with the same number had been stored under this name already.
+    pub skipped: u64,
+}
+
+impl NamedWriter {
+    pub(crate) async fn open(beside: &Outlet, map: Arc<StreamMap>, named: Named) -> Result<Self> {
+        let (atlas, id) = (&beside.pump.atlas, named.id());
+        let layout = atlas.layout_of(map, &named, atlas.hosts.settings.call_deadline).await?;
+        let (named, highest_stored) = (Arc::new(named), layout.named.highest_mark());
+        let outlet = Outlet::new(atlas, &beside.buffer, Some(named.clone()), layout);
+        let writer =
+            Writer { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() };
+        Ok(Self { writer, named, highest_stored, first: None, recorded: Sequence(0) })
+    }
+
+    /// Asks the store for the highest number that any process has flushed under this name, and from now on skips every
+    /// event up to it. This is for callers who never go on to a higher number before all lower ones are saved.
+    pub async fn skip_through_highest_flushed(&mut self) -> Result<()> {
+        let highest = if self.is_undivided() { Sequence(0) } else { self.named.highest_flushed().await? };
+        self.writer.outlet.pump.change(|writers, _| writers.skip_through(highest));
+        Ok(())
+    }
+
+    /// The highest number that was stored under this name when the writer was opened. After a crash, lower numbers with
+    /// other keys may be missing, so this does not say where to go on from.
+    pub fn highest_stored(&self) -> Option<Sequence> {
+        self.highest_stored
+    }
+
+    /// Since the writer was opened. After a flush they include every event, but for any that are
+    /// [uncounted](Self::uncounted).
+    pub fn counts(&self) -> WriteCounts {
+        let Fates { stored, skipped, .. } = &*self.writer.failure;
+        WriteCounts { stored: stored.load(Relaxed), skipped: skipped.load(Relaxed) }
+    }
+
+    /// How many of the events that it has accepted are in neither of the [counts](Self::counts), such as those that
+    /// are on their way or have failed.
+    ///
+    /// After a flush it is 0, unless an answer went astray while eight other openings of the name stored events. Such
+    /// events are saved, but it cannot be known whether this writer stored them.
+    pub fn uncounted(&self) -> u64 {
+        let WriteCounts { stored, skipped } = self.counts();
+        self.writer.accepted.saturating_sub(stored + skipped)
+    }
+
+    /// Which life of the name this is. It changes only when the name is forgotten and then opened again.
+    pub fn generation(&self) -> WriterGeneration {
+        let WriterId::Named(_, generation) = self.writer.id else {
+            unreachable!("it was opened with a name")
+        };
+        generation
+    }
+
+    /// See [`Writer::write`].
+    pub async fn write(
+        &mut self,
+        sequence: Sequence,
+        key: impl AsRef<[u8]>,
+        payload: impl AsRef<[u8]>,
+    ) -> Result<Ack> {
+        self.write_event(sequence, self.writer.encode(key.as_ref(), payload.as_ref())?).await
+    }
+
+    pub async fn write_event(&mut self, sequence: Sequence, event: Event) -> Result<Ack> {
+        if sequence <= self.writer.last {
+            let last = self.writer.last;
+            return Err(Error::Invalid(format!("sequence number {sequence} must be higher than {last}")));
+        }
+        let ack = self.writer.accept(sequence, event).await?;
+        self.first.get_or_insert(sequence);
+        Ok(ack)
+    }
+
+    /// As [`Writer::flush`]. It then has the store record that all numbers from this writer's first to its last are used.
+    pub async fn flush(&mut self) -> Result<()> {
+        self.writer.flush().await?;
+        if let Some(first) = self.first.filter(|_| self.recorded < self.writer.last && !self.is_undivided()) {
+            self.named.record_flush(first, self.writer.last).await?;
+            self.recorded = self.writer.last;
+        }
+        Ok(())
+    }
+
+    fn is_undivided(&self) -> bool {
+        self.writer.outlet.pump.look(Writers::is_undivided)
+    }
+}
