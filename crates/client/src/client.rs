@@ -4,8 +4,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anabranch_model::{
-    Address, CommitNumber, Cut, Error, GroupName, Principal, Result, Secret, StreamId, StreamMap, StreamName,
-    StreamSettings, TokenId, TxnId,
+    Address, ClusterId, CommitNumber, Cut, Error, GroupName, Principal, Result, Secret, StreamId, StreamMap,
+    StreamName, StreamSettings, TokenId, TxnId,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
@@ -22,9 +22,9 @@ use rustc_hash::FxHashMap;
 use crate::hosts::{Hosts, Probe};
 use crate::stream::StreamState;
 use crate::writer::Buffer;
-use crate::{Credentials, Settings, Stream, Transaction, transaction};
+use crate::{Credentials, Settings, Stream, Transaction, position, transaction};
 
-/// A cluster's client. Clones share its connections, batches and buffer.
+/// A cluster's client, which never talks to another cluster than the one that it first met. Clones share its connections, batches and buffer.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) hosts: Arc<Hosts>,
@@ -47,6 +47,11 @@ impl Client {
         let hosts =
             Hosts::connect(&env.with_shield(settings.credentials.clone()), addresses, settings).await?;
         Ok(Self { buffer: Buffer::new(hosts.settings.write_buffer_bytes), hosts, streams: Arc::default() })
+    }
+
+    /// The cluster that it talks to. A later client can be held to the same one, by [`Settings::cluster`].
+    pub fn cluster(&self) -> ClusterId {
+        self.hosts.cluster()
     }
 
     /// Breaks every connection, and stays off the network for `span`. Then everything resumes by itself.
@@ -73,7 +78,13 @@ impl Client {
 
     /// A cut that includes all that has been acknowledged. Its positions are in the order of `streams`.
     pub async fn cut(&self, streams: &[&Stream]) -> Result<Cut> {
-        self.hosts.query(&TakeCut { streams: streams.iter().map(|stream| stream.id()).collect() }).await
+        for stream in streams {
+            self.hosts.require_cluster("that stream", stream.hosts().cluster())?;
+        }
+        let mut cut =
+            self.hosts.query(&TakeCut { streams: streams.iter().map(|it| it.id()).collect() }).await?;
+        cut.positions.iter_mut().for_each(|it| position::name_cluster(it, &self.hosts));
+        Ok(cut)
     }
 
     /// Begins a transaction, which the store aborts unless, within `timeout`, every participant has finished and a
@@ -135,11 +146,11 @@ impl Client {
     }
 
     pub async fn groups(&self) -> Result<Vec<GroupDescription>> {
-        self.hosts.query(&ListGroups { only: None }).await
+        self.list_groups(None).await
     }
 
     pub async fn group(&self, name: &str) -> Result<GroupDescription> {
-        let mut groups = self.hosts.query(&ListGroups { only: Some(name.parse()?) }).await?;
+        let mut groups = self.list_groups(Some(name.parse()?)).await?;
         groups.pop().ok_or_else(|| Error::NotFound(format!("group {name}")))
     }
 
@@ -187,6 +198,12 @@ impl Client {
     /// Which host has which containers, as one host now sees it.
     pub async fn routes(&self) -> Result<Routes> {
         self.hosts.fetch_routes().await
+    }
+
+    async fn list_groups(&self, only: Option<GroupName>) -> Result<Vec<GroupDescription>> {
+        let mut groups = self.hosts.query(&ListGroups { only }).await?;
+        groups.iter_mut().for_each(|group| position::name_cluster(&mut group.position, &self.hosts));
+        Ok(groups)
     }
 
     /// All handles on one stream share their state, so that their writers' events travel together.

@@ -2,7 +2,22 @@
 
 use anabranch_model::{Error, KeyRange, Place, Position, Result, StreamId};
 
+use crate::Stream;
+use crate::hosts::Hosts;
+
+/// For a position that is given out, and so may be kept and brought to another cluster.
+pub fn name_cluster(position: &mut Position, hosts: &Hosts) {
+    position.cluster = Some(hosts.cluster());
+}
+
 /// Checks a position that came from outside.
+pub fn require_usable(position: &Position, stream: &Stream) -> Result<()> {
+    if let Some(cluster) = position.cluster {
+        stream.hosts().require_cluster("that cut or position", cluster)?;
+    }
+    require_valid(position, stream.id())
+}
+
 pub fn require_valid(position: &Position, stream: StreamId) -> Result<()> {
     if position.stream != stream {
         return Err(Error::Invalid("that position belongs to another stream".into()));
@@ -34,7 +49,7 @@ pub fn extended(own: &Position, other: &Position) -> Position {
     let mut places: Vec<_> = gaps.flat_map(|gap| within(&other.places, gap)).collect();
     places.extend(&own.places);
     places.sort_by_key(|place| place.range);
-    Position { stream: own.stream, places }
+    Position { cluster: None, stream: own.stream, places }
 }
 
 /// The keys that a position covers, in as few ranges as possible.

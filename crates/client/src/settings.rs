@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use anabranch_model::ClusterId;
 use anabranch_tls::Credentials;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// For a secure cluster: its certificate authority, and a token.
     pub credentials: Option<Credentials>,
+    /// The only cluster that the client will talk to. With `None`, it is that of the first host that answers.
+    pub cluster: Option<ClusterId>,
     /// How long a host that owes an answer may be silent before another is tried.
     pub patience: Duration,
     /// Whether small writes may go straight to their owners over UDP, where that is found to work. In a secure cluster
@@ -37,6 +40,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             credentials: None,
+            cluster: None,
             patience: Duration::from_secs(1),
             datagrams: true,
             linger: Duration::from_millis(1),

@@ -13,7 +13,7 @@ use anabranch_wire::calls::control::{
 use crate::append::{Atlas, Name};
 use crate::hosts::{Hosts, Probe};
 use crate::writer::{Buffer, Outlet};
-use crate::{NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer};
+use crate::{NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer, position};
 
 /// It stays with the stream that it was opened on, even if another later takes the name.
 #[derive(Clone)]
@@ -78,12 +78,15 @@ impl Stream {
 
     /// Where its oldest events are.
     pub async fn head(&self) -> Result<Position> {
-        self.hosts().query(&GetHead { stream: self.id() }).await
+        let mut head = self.hosts().query(&GetHead { stream: self.id() }).await?;
+        position::name_cluster(&mut head, self.hosts());
+        Ok(head)
     }
 
     /// A cut of this stream: just after all that has been acknowledged, and inside no transaction.
     pub async fn tail(&self) -> Result<Position> {
         let mut cut = self.hosts().query(&TakeCut { streams: vec![self.id()] }).await?;
+        cut.positions.iter_mut().for_each(|it| position::name_cluster(it, self.hosts()));
         cut.positions.pop().ok_or_else(|| Error::Malformed("a cut without a position".into()))
     }
 

@@ -217,7 +217,7 @@ impl<'a> Scene<'a> {
             .places
             .iter()
             .map(|place| Place { offset: Offset(place.offset.0.saturating_add(56)), ..*place });
-        let further = Position { stream: from.stream, places: further.collect() };
+        let further = Position { cluster: None, stream: from.stream, places: further.collect() };
         let to = if caller.dice.one_in(4) { caller.dice.pick(&self.positions) } else { further };
         let advancing = member.clone().filter(|_| caller.dice.one_in(2));
         receipt.advances = Vec::from_iter(advancing.map(|member| Advance { member, from, to }));

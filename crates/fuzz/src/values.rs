@@ -35,7 +35,8 @@ fn event(dice: &mut Dice) {
 fn token(dice: &mut Dice) {
     let segment = Segment { id: SegmentId(1), container: ContainerId(1), range: KeyRange::ALL };
     let places = KeyRange::ALL.divide(2).map(|range| Place { range, segment, offset: Offset(9) }).collect();
-    let token = Token(dice.bend(Cut { positions: vec![Position { stream: StreamId(1), places }] }));
+    let token =
+        Token(dice.bend(Cut { positions: vec![Position { cluster: None, stream: StreamId(1), places }] }));
     let mut text = token.to_string().into_bytes();
     assert_eq!(String::from_utf8_lossy(&text).parse(), Ok(token.clone()));
     dice.spoil(&mut text);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ContainerId, Epoch, KeyHash, KeyRange, Offset, SegmentId, StreamId};
+use crate::{ClusterId, ContainerId, Epoch, KeyHash, KeyRange, Offset, SegmentId, StreamId};
 
 /// A segment stays in one container, and covers one key range, for life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +80,9 @@ pub struct Place {
 /// How far some or all of a stream's keys have been read. It means the same after any scale.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
+    /// Every cluster numbers its streams and segments alike, so a position would mean something else in another.
+    /// The client sets this in each one that it gives out, and refuses one that names another cluster.
+    pub cluster: Option<ClusterId>,
     pub stream: StreamId,
     /// In key order, and not overlapping.
     pub places: Vec<Place>,

@@ -54,7 +54,9 @@ mod tests {
 
     #[test]
     fn a_token_comes_back_unless_it_is_cut_short_or_mistyped() {
-        let token = Token(Cut { positions: vec![Position { stream: StreamId(7), places: Vec::new() }] });
+        let token = Token(Cut {
+            positions: vec![Position { cluster: None, stream: StreamId(7), places: Vec::new() }],
+        });
         let text = token.to_string();
         assert_eq!(format!("{text}\n").parse::<Token>().unwrap(), token);
         for at in 0..text.len() {

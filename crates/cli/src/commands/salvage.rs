@@ -63,6 +63,7 @@ async fn read_segment(
     show: impl Fn(Vec<StoredEvent>) -> Result<()>,
 ) -> Result<Vec<Segment>> {
     let at = |offset| Position {
+        cluster: None,
         stream: stream.id(),
         places: vec![Place { range: segment.range, segment, offset }],
     };

@@ -69,7 +69,9 @@ impl Hosts {
         let probe = Datagram::Probe(expected.id).encode(&[]).expect("a probe is small");
         let timeout = self.state.lock().health.timeout(self.env.now());
         let exchange = self.post.exchange(&self.env, &probe, &mut expected);
-        if let Some(Some(answer)) = self.env.timeout(timeout, exchange).await {
+        if let Some(Some(answer)) = self.env.timeout(timeout, exchange).await
+            && answer.cluster == self.cluster()
+        {
             self.state.lock().health.on_probe_answered(&expected.host, answer.cluster);
         }
     }

@@ -20,15 +20,15 @@ mod retry;
 mod routing;
 mod waits;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, ContainerId, Error, Result};
+use anabranch_model::{Address, ClusterId, ContainerId, Error, Result};
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::Attempt;
 use anabranch_wire::calls::events::{GetRoutes, Routes};
-use anabranch_wire::rpc::{Call, Peer, PeerSettings};
+use anabranch_wire::rpc::{Call, ClusterPin, Peer};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
@@ -55,6 +55,8 @@ pub struct Hosts {
     pub waits: Waits,
     state: Mutex<State>,
     post: Post,
+    /// Every cluster numbers its streams and segments alike, so another's host would take any request for its own.
+    cluster: ClusterPin,
     routes_version: AtomicU64,
     /// Unlike a `watch` channel, it wakes those that wait in a fixed order, so a simulation repeats exactly.
     routes_changed: Notify,
@@ -167,6 +169,7 @@ impl Hosts {
         let (state, waits) = (Mutex::new(state), Waits::new(env));
         let hosts = Arc::new(Self {
             env: env.clone(),
+            cluster: Arc::new(settings.cluster.map_or_else(OnceLock::new, OnceLock::from)),
             settings,
             waits,
             state,
@@ -176,6 +179,9 @@ impl Hosts {
             disconnected: watch::Sender::new(()),
         });
         hosts.fetch_routes().await?;
+        if hosts.cluster.get().is_none() {
+            return Err(Error::Malformed("the host did not say which cluster it belongs to".into()));
+        }
         // Every client may have been given the same seed, so each now picks its gateway at random.
         let mut state = hosts.state.lock();
         state.routing.replace_gateway(None);
@@ -183,6 +189,17 @@ impl Hosts {
         state.peers.retain(|address, _| *address == gateway);
         drop(state);
         Ok(hosts)
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        *self.cluster.get().expect("a host has greeted a client that has connected")
+    }
+
+    pub fn require_cluster(&self, what: &str, found: ClusterId) -> Result<()> {
+        match self.cluster() {
+            expected if found == expected => Ok(()),
+            expected => Err(Error::WrongCluster { what: what.into(), found, expected }),
+        }
     }
 
     pub fn clock(&self) -> StoreClock {
@@ -341,10 +358,6 @@ impl Hosts {
 
     /// A connection of its own, which closes when it is dropped.
     fn peer(&self, address: &Address) -> Peer {
-        Peer::new(
-            &self.env,
-            address.clone(),
-            PeerSettings { cluster: None, patience: self.settings.patience },
-        )
+        Peer::pinned(&self.env, address.clone(), self.settings.patience, &self.cluster)
     }
 }

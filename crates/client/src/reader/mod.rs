@@ -127,11 +127,7 @@ impl Reader {
             Start::Tail => stream.tail().await?,
             Start::At(position) => position.clone(),
         };
-        options
-            .until
-            .iter()
-            .chain([&position])
-            .try_for_each(|it| position::require_valid(it, stream.id()))?;
+        options.until.iter().chain([&position]).try_for_each(|it| position::require_usable(it, stream))?;
         Ok(Self::new(stream, position, options, None))
     }
 
@@ -173,13 +169,15 @@ impl Reader {
 
     /// Just after all that has been returned. A reader started there gets exactly the rest.
     pub fn position(&self) -> Position {
-        self.cursor.position().clone()
+        let mut position = self.cursor.position().clone();
+        position::name_cluster(&mut position, self.stream.hosts());
+        position
     }
 
     /// Subscriptions that are of use at the new position go on undisturbed.
     pub(crate) fn seek(&mut self, position: &Position) {
         let places = position::within(&position.places, self.keys).collect();
-        self.cursor.seek(Position { stream: position.stream, places });
+        self.cursor.seek(Position { cluster: None, stream: position.stream, places });
         self.plan();
     }
 

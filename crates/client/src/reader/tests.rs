@@ -50,7 +50,11 @@ impl Stream {
             segment,
             offset: Offset(self.stored(segment).len() as u64),
         };
-        Position { stream: StreamId(1), places: self.epochs.latest().segments.iter().map(end).collect() }
+        Position {
+            cluster: None,
+            stream: StreamId(1),
+            places: self.epochs.latest().segments.iter().map(end).collect(),
+        }
     }
 
     /// Moves a leg on by one event, or past its segment's end. Tells whether it could.
@@ -75,7 +79,11 @@ impl Stream {
 }
 
 fn part(position: &Position, range: KeyRange) -> Position {
-    Position { stream: position.stream, places: position::within(&position.places, range).collect() }
+    Position {
+        cluster: None,
+        stream: position.stream,
+        places: position::within(&position.places, range).collect(),
+    }
 }
 
 fn segments(legs: Vec<Leg>) -> Vec<u64> {

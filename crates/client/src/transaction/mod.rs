@@ -109,6 +109,7 @@ impl Transaction {
             Phase::Aborted(reason) => return Err(Error::Aborted { txn: self.id(), reason }),
         }
         let atlas = &stream.0.atlas;
+        self.hosts.require_cluster("that stream", atlas.hosts.cluster())?;
         if !self.streams.contains_key(&stream.id()) && atlas.age() > OLDEST_MAP {
             self.hosts.env.timeout(SCOUTING_TIME, stream.refresh_map(self.probe())).await;
         }

@@ -103,9 +103,7 @@ impl Worker {
         let start = match std::mem::take(&mut options.start) {
             Start::Head => None,
             Start::Tail => Some(source.tail().await?),
-            Start::At(position) => {
-                position::require_valid(&position, source.id()).map(|()| Some(position))?
-            }
+            Start::At(position) => position::require_usable(&position, source).map(|()| Some(position))?,
         };
         let member: MemberName =
             options.name.take().unwrap_or_else(|| format!("worker-{:016x}", hosts.env.random())).parse()?;
@@ -407,6 +405,8 @@ impl Worker {
 
     fn advance(&self) -> Option<Advance> {
         let (from, to) = (self.committed.clone()?, self.reader.position());
+        // Receipts are kept in the controller's log, which has no use for the cluster's id.
+        let (from, to) = (Position { cluster: None, ..from }, Position { cluster: None, ..to });
         position::differ(&from, &to).then(|| Advance { member: self.member.membership.clone(), from, to })
     }
 

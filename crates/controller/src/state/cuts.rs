@@ -113,7 +113,7 @@ impl State {
                 cut.unmeasured.entry(segment.container).or_default().push((index, places.len()));
                 places.push(Place { range: segment.range, segment, offset: Offset(0) });
             }
-            cut.positions.push((Position { stream: id, places }, Milestone::opening(stream)));
+            cut.positions.push((Position { cluster: None, stream: id, places }, Milestone::opening(stream)));
         }
         let id = CutId(self.cuts.last.0 + 1);
         for (&container, places) in &cut.unmeasured {

@@ -94,7 +94,7 @@ impl Streams {
             let segment = self.segment(spot.segment).expect("a stream outlives its groups").segment;
             Place { range, segment, offset: spot.offset }
         };
-        Position { stream, places: spots.map(place).collect() }
+        Position { cluster: None, stream, places: spots.map(place).collect() }
     }
 }
 

@@ -117,7 +117,7 @@ impl Streams {
         segments.sort_unstable_by_key(|segment| segment.range);
         let places = segments.into_iter().zip(offsets);
         let places = places.map(|(segment, &offset)| Place { range: segment.range, segment, offset });
-        Position { stream: stream.id(), places: places.collect() }
+        Position { cluster: None, stream: stream.id(), places: places.collect() }
     }
 
     /// The segments that have events before the head, each with where those end.

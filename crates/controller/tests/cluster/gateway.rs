@@ -58,7 +58,9 @@ impl Gateway {
             }
         };
         let node = cluster.world.node("gateway").env();
-        let server = Server::new(&node, None).serve_unparsed::<ControlCall>(pass_on).serve(hide_hosts);
+        let server = Server::new(&node, Some(cluster.client.cluster()))
+            .serve_unparsed::<ControlCall>(pass_on)
+            .serve(hide_hosts);
         node.spawn(server.run(node.listen(&address).await.unwrap())).detach();
         let deadline = Some(5 * SECOND);
         let settings = Settings { call_deadline: deadline, write_deadline: deadline, ..Settings::default() };

@@ -24,7 +24,7 @@ fn receipts_of_twice_the_log_servers_budget_stop_no_one_else_even_after_a_restar
         let mallory = Caller::new(cluster, "mallory", &[(Read, "payments")]).await;
         let name = "x".repeat(200);
         let member = mallory.join(stream.id(), &name, &name).await.unwrap();
-        let nowhere = Position { stream: stream.id(), places: Vec::new() };
+        let nowhere = Position { cluster: None, stream: stream.id(), places: Vec::new() };
         let advances = vec![Advance { member, from: nowhere.clone(), to: nowhere }; 2500];
         let mut held = Vec::new();
         for _ in 0..128 {

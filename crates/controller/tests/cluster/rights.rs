@@ -20,7 +20,7 @@ fn a_receipt_for_a_member_that_is_yet_to_join_moves_no_position() {
     run(1, 1, async |cluster @ Cluster { client, .. }| {
         let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
         let (mallory, from) = (Caller::new(cluster, "mallory", &[(Write, "own")]).await, stream.head().await);
-        let from = from.unwrap();
+        let from = Position { cluster: None, ..from.unwrap() };
         let to = Position { places: vec![Place { offset: Offset(2340), ..from.places[0] }], ..from };
         let (group, member) = ("scoring".parse().unwrap(), "scorer-0".parse().unwrap());
         let member = Membership { group, member, generation: Generation(1) };

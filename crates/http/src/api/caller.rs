@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{Client, NamedWriter, Settings, Stream};
-use anabranch_model::{Sequence, StreamId, StreamName, TokenHash, WriterGeneration, WriterId, WriterName};
+use anabranch_model::{
+    Error, Sequence, StreamId, StreamName, TokenHash, WriterGeneration, WriterId, WriterName,
+};
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
 use lru::LruCache;
@@ -62,7 +64,10 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         if let Some(caller) = callers.lock().get(&token) {
             return Ok(caller.clone());
         }
+        let unknown = || Error::Unavailable("the host has not reached the registry yet".into());
+        let cluster = gateway.env.timeout(DEADLINE, gateway.cluster.clone()).await.ok_or_else(unknown)??;
         let settings = Settings {
+            cluster: Some(cluster),
             write_buffer_bytes: WRITE_BUFFER_BYTES,
             write_deadline: Some(DEADLINE),
             call_deadline: Some(DEADLINE),

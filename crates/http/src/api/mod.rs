@@ -11,7 +11,7 @@ mod writers;
 
 use std::sync::Arc;
 
-use anabranch_model::Address;
+use anabranch_model::{Address, ClusterId};
 use anabranch_platform::Env;
 use anabranch_registry::{QuotaStore, Registry};
 use axum::extract::{FromRequestParts, Query};
@@ -19,6 +19,8 @@ use axum::http::header;
 use axum::http::request::Parts;
 use axum::routing::{get, post, put};
 use axum::{Router, middleware};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
@@ -30,6 +32,8 @@ const OPENAPI: &str = include_str!("../../openapi.json");
 struct Gateway {
     env: Env,
     host: Address,
+    /// This host's own, since `host` may come to lead to another cluster.
+    cluster: Shared<BoxFuture<'static, anabranch_model::Result<ClusterId>>>,
     callers: caller::Callers,
     limits: Arc<admission::Limits>,
 }
@@ -37,7 +41,12 @@ struct Gateway {
 /// `host` is where this host takes clients.
 pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
     let quotas = env.is_shielded().then(|| QuotaStore::follow(env, registry.clone()));
+    let registry = registry.clone();
+    let cluster = async move { registry.cluster().await }.boxed().shared();
+    // It is asked for now, since requests must be served while the registry is away.
+    env.spawn(cluster.clone().map(drop)).detach();
     let gateway = Arc::new(Gateway {
+        cluster,
         env: env.clone(),
         host,
         callers: caller::Callers::default(),

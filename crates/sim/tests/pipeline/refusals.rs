@@ -167,7 +167,7 @@ fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
         };
         let member = host.call(&join).await.unwrap();
         let mut share = host.call(&Poll { member: member.clone(), seen: None }).await.unwrap();
-        while share.position != start {
+        while share.position != (Position { cluster: None, ..start.clone() }) {
             share = host.call(&Poll { member: member.clone(), seen: Some(share.version) }).await.unwrap();
         }
         let advance = async |from: &Position, to: &Position| {

@@ -16,11 +16,11 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use super::PeerSettings;
 use super::frame::{CallId, Frame, Header, Kind, LEISURE_SLOWS_BY};
 use super::hello::Hello;
 use super::inbox::{Broken, Inbox};
 use super::outbox::{Head, Outbox};
+use super::{ClusterPin, PeerSettings};
 
 /// Silence is counted in ticks that this process saw, so waking from a pause condemns no one.
 const TICKS_PER_PATIENCE: u32 = 4;
@@ -45,6 +45,8 @@ pub(super) struct Connection {
     calls: Mutex<Calls>,
     called: Notify,
     heard: AtomicBool,
+    pin: Option<ClusterPin>,
+    is_cluster_checked: AtomicBool,
     /// How many patiences of silence it puts up with.
     stretch: Arc<AtomicU32>,
 }
@@ -68,6 +70,7 @@ impl Connection {
         address: Address,
         settings: PeerSettings,
         boot: Option<BootId>,
+        pin: Option<ClusterPin>,
         stretch: Arc<AtomicU32>,
     ) -> (Arc<Self>, Task) {
         let hello =
@@ -77,6 +80,8 @@ impl Connection {
             calls: Mutex::default(),
             called: Notify::new(),
             heard: AtomicBool::new(false),
+            pin,
+            is_cluster_checked: AtomicBool::new(settings.cluster.is_some()),
             stretch,
         });
         let task = env.spawn(connection.clone().run(env.clone(), address, settings));
@@ -85,6 +90,11 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         self.calls.lock().closed.is_some()
+    }
+
+    /// Whether no server of another cluster can read a call: the hello named the cluster, or the server has shown its own.
+    pub fn is_cluster_checked(&self) -> bool {
+        self.is_cluster_checked.load(Relaxed)
     }
 
     pub fn start(&self, request: Header, head: impl Head, body: &[Bytes], waiter: Waiter) -> CallId {
@@ -150,7 +160,14 @@ impl Connection {
         connected.store(true, Relaxed);
         let mut inbox = Inbox::new(socket.reader, None);
         let read = async {
-            Hello::accept(&inbox.take(Hello::BYTES).await?, address, settings.cluster)?;
+            let hello = Hello::accept(&inbox.take(Hello::BYTES).await?, address, settings.cluster)?;
+            if let (Some(pin), Some(found)) = (&self.pin, hello.cluster) {
+                let expected = *pin.get_or_init(|| found);
+                if found != expected {
+                    return Err(Error::WrongCluster { what: address.to_string(), found, expected }.into());
+                }
+            }
+            self.is_cluster_checked.store(true, Relaxed);
             self.read_replies(address, &mut inbox).await.map_err(|broken| match broken {
                 Broken::Protocol(error) if error != Hello::other_boot() => {
                     Broken::Io(std::io::Error::other(error))

@@ -28,7 +28,7 @@ pub use crowd::ServerLimits;
 pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
 pub use gate::Gate;
 pub use hello::PROTOCOL_VERSION;
-pub use peer::{Peer, PeerSettings, Peers};
+pub use peer::{ClusterPin, Peer, PeerSettings, Peers};
 pub use replies::{Replies, Reply};
 pub use responder::{Inbound, Responder, Unparsed};
 pub use server::Server;

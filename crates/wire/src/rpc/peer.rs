@@ -3,8 +3,8 @@
 //! A peer connects when it is first called, and again at the first call after a failure. It never repeats a
 //! call, since only the caller knows whether that is safe. The caller also bounds how much it has outstanding.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anabranch_model::{Address, BootId, ClusterId, Error, NodeName, Result};
@@ -32,6 +32,10 @@ pub struct PeerSettings {
     pub patience: Duration,
 }
 
+/// The one cluster that some peers may talk to. If it is not known at first, it is that of the first server that
+/// greets any of them. Calls that are made before then may reach any cluster, so they must change nothing.
+pub type ClusterPin = Arc<OnceLock<ClusterId>>;
+
 /// A server to call. Clones share one connection, which closes when they and their calls are all gone.
 #[derive(Clone)]
 pub struct Peer(Arc<PeerState>);
@@ -41,17 +45,27 @@ struct PeerState {
     address: Address,
     settings: PeerSettings,
     boot: Mutex<Option<BootId>>,
+    pin: Option<ClusterPin>,
     stretch: Arc<AtomicU32>,
     connection: Mutex<Option<(Arc<Connection>, Task)>>,
 }
 
 impl Peer {
     pub fn new(env: &Env, address: Address, settings: PeerSettings) -> Self {
+        Self::with_pin(env, address, settings, None)
+    }
+
+    pub fn pinned(env: &Env, address: Address, patience: Duration, pin: &ClusterPin) -> Self {
+        Self::with_pin(env, address, PeerSettings { cluster: None, patience }, Some(pin.clone()))
+    }
+
+    fn with_pin(env: &Env, address: Address, settings: PeerSettings, pin: Option<ClusterPin>) -> Self {
         let (stretch, connection) = (Arc::new(AtomicU32::new(1)), Mutex::default());
         Self(Arc::new(PeerState {
             env: env.clone(),
             address,
             settings,
+            pin,
             boot: Mutex::default(),
             stretch,
             connection,
@@ -149,11 +163,19 @@ impl Peer {
         body: &[Bytes],
         waiter: Waiter,
     ) -> (Arc<Connection>, CallId) {
-        let PeerState { env, address, settings, boot, stretch, connection } = &*self.0;
+        let PeerState { env, address, settings, boot, pin, stretch, connection } = &*self.0;
         let mut slot = connection.lock();
+        let cluster = settings.cluster.or_else(|| pin.as_ref()?.get().copied());
+        if let Some((early, _)) =
+            slot.as_ref().filter(|(it, _)| cluster.is_some() && !it.is_cluster_checked())
+        {
+            let reason = "it was opened before the cluster was known".into();
+            early.close(&Error::ConnectionLost { address: address.clone(), reason });
+        }
         slot.take_if(|(connection, _)| connection.is_closed());
         let (connection, _) = slot.get_or_insert_with(|| {
-            Connection::open(env, address.clone(), *settings, *boot.lock(), stretch.clone())
+            let settings = PeerSettings { cluster, ..*settings };
+            Connection::open(env, address.clone(), settings, *boot.lock(), pin.clone(), stretch.clone())
         });
         (connection.clone(), connection.start(request, head, body, waiter))
     }

@@ -10,7 +10,7 @@ fn one_member(segments: u32) -> (Story, StreamId, Membership) {
 fn at(stream: StreamId, places: &[(Segment, u64)]) -> Position {
     let place =
         |&(segment, offset): &(Segment, u64)| Place { range: segment.range, segment, offset: Offset(offset) };
-    Position { stream, places: places.iter().map(place).collect() }
+    Position { cluster: None, stream, places: places.iter().map(place).collect() }
 }
 
 pub fn further(position: &Position, bytes: u64) -> Position {
@@ -145,7 +145,7 @@ fn position_means_the_same_however_it_is_cut_and_across_empty_sealed_segments() 
     let last = story.scale(stream, 1)[0];
 
     let places = KeyRange::ALL.divide(3).map(|range| Place { range, segment: last, offset: Offset(0) });
-    let from = Position { stream, places: places.collect() };
+    let from = Position { cluster: None, stream, places: places.collect() };
     assert_eq!(commit(&mut story, &[Advance { member: ann.clone(), to: further(&from, 5), from }]), Ok(()));
     assert_eq!(story.share(&ann).position, at(stream, &[(last, 5)]));
 }

@@ -85,8 +85,10 @@ fn retention_waits_its_time_rather_than_compare_every_group_with_every_segment()
         let segment = story.scale(stream, 1)[0];
         let places = vec![Place { range: KeyRange::ALL, segment, offset: Offset(1 << 40) }];
         for group in 0..groups {
-            let (group, start) =
-                (format!("group-{group}").parse().unwrap(), Position { stream, places: places.clone() });
+            let (group, start) = (
+                format!("group-{group}").parse().unwrap(),
+                Position { cluster: None, stream, places: places.clone() },
+            );
             let request = JoinGroup { group, start: Some(start), ..story.join_request(stream, "ann") };
             story.send_join(&request).unwrap();
         }

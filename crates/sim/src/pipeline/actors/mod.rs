@@ -122,6 +122,7 @@ impl Play {
         loop {
             let deadline = |rng: &mut Rng| rng.bool().then(|| millis(rng, &[1500, 5000]));
             let settings = Settings {
+                cluster: None,
                 credentials: None,
                 patience: millis(rng, &[500, 1000]),
                 datagrams: rng.bool(),

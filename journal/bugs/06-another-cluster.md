@@ -1,0 +1,35 @@
+# Bug 6: a host of another cluster acknowledged a client's writes
+
+## How it showed
+
+Without security, an address that a client knew passed to a host of another cluster. That host acknowledged the client's writes, stored them in one of
+its own streams, and gave the client's readers its own events. Two siblings were found by reading. A position that was saved in one cluster was accepted by another,
+and a transaction wrote to a stream that had been opened through a client of another cluster.
+
+## Cause
+
+Every cluster numbers its streams, segments and transactions from the same start. The client named no cluster in its connections, took the cluster for its datagrams from whoever answered the first probe, and put none in a position.
+
+## Fix
+
+The first host that greets a client fixes its cluster (`ClusterPin`). Every later connection names it, so another cluster's host reads no call. A connection that was opened
+earlier and has not been greeted is replaced. A probe's answer from another cluster is ignored. `Settings::cluster` fixes it from the start, and the HTTP gateway gives its host's own.
+Every position that the client gives out names its cluster, and so does the text of a cut. A reader or worker refuses one of another cluster, and a transaction or a cut refuses such a stream.
+
+A transaction's id is a bare number, so a new client that is given one of another cluster's cannot tell.
+
+## Tests
+
+`cargo test --workspace --test edges strangers` and `cargo test --workspace --test another_cluster`. The storms of `edges` now put another cluster's host at a known address.
+
+## Cost
+
+A position has a new field, which changes the protocol, the controller's records and the text of a cut. That text is about 14 characters longer for each stream. A host with HTTP asks the registry for the cluster's id once more when it starts.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.
