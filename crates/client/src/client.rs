@@ -136,7 +136,8 @@ impl Client {
     /// Waits until a transaction has committed, and readers can get all of it without waiting for any merge. While a
     /// host that it wrote to is down, that takes longer than the commit does. It changes nothing, and is safe to cancel.
     ///
-    /// It gives [`Error::Aborted`] if the transaction never will commit.
+    /// It gives [`Error::Aborted`] if the transaction never will commit. Once its outcome has been forgotten, it gives
+    /// [`Error::Invalid`], which says that: the transaction may well have committed.
     pub async fn wait_until_readable(&self, txn: TxnId) -> Result<CommitNumber> {
         transaction::wait_until_readable(&self.hosts, txn).await
     }

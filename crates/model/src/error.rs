@@ -119,6 +119,8 @@ pub enum AbortReason {
     KeyRotated,
     #[error("its commit expected another number of participants than had joined")]
     WrongParticipants,
+    #[error("a participant's events were not acknowledged within its deadline for writes")]
+    WriteDeadline,
 }
 
 impl Error {

@@ -42,7 +42,14 @@ pub async fn retry_query<T, F: Future<Output = Result<T>>>(
     deadline: Option<Duration>,
     mut request: impl FnMut() -> F,
 ) -> Result<T> {
-    retry(env, deadline, || request().map_err(Error::without_effect)).await.map_err(Error::without_effect)
+    let of_a_query = |error| match error {
+        // Asking again is of no use. This is not `NotFound`, which would say that the thing never happened.
+        Error::Forgotten(what) => Error::Invalid(format!(
+            "the outcome of {what} has been forgotten, and it may have taken effect; read the stream to find out"
+        )),
+        error => error.without_effect(),
+    };
+    retry(env, deadline, || request().map_err(of_a_query)).await.map_err(Error::without_effect)
 }
 
 #[cfg(test)]

@@ -123,9 +123,14 @@ impl Transaction {
     }
 
     /// Waits until the store holds all that has been written. None of it can be read before the commit.
+    ///
+    /// If [`Settings::write_deadline`] passes first, here or in any other call, the transaction is aborted.
     pub async fn flush(&mut self) -> Result<()> {
-        if let Phase::Aborted(reason) = self.phase {
-            return Err(Error::Aborted { txn: self.id(), reason });
+        match self.phase {
+            Phase::Writing => {}
+            // All was acknowledged. A late copy of an append may since have been told that the transaction has ended.
+            Phase::Final(..) => return Ok(()),
+            Phase::Aborted(reason) => return Err(Error::Aborted { txn: self.id(), reason }),
         }
         self.streams.values().for_each(|pump| pump.change(Shadows::flush));
         let mut halt = None;
@@ -234,7 +239,7 @@ impl Transaction {
     async fn explain(&mut self, halt: Halt) -> Error {
         let txn = self.id();
         if let Halt::Failed(error) = halt {
-            return error;
+            return if error.is_refusal() { error } else { self.give_up(&error) };
         }
         self.hosts.env.count("client_wrote_to_ended_transaction");
         let deadline = self.hosts.settings.write_deadline;
@@ -243,10 +248,22 @@ impl Transaction {
             // It cannot have committed without this participant's receipt.
             Ok(TxnStatus::Forgotten) => AbortReason::TimedOut,
             Ok(_) => return Error::Closed(txn),
-            Err(error) => return error,
+            Err(error) if error.is_refusal() => return error,
+            Err(error) => return self.give_up(&error),
         };
         self.phase = Phase::Aborted(reason);
         self.stop();
+        Error::Aborted { txn, reason }
+    }
+
+    /// What was unacknowledged has been dropped, so this participant will never hand in a receipt, and the transaction
+    /// cannot commit. The controller is told only so that the other participants need not wait for the timeout.
+    fn give_up(&mut self, cause: &Error) -> Error {
+        let (hosts, txn, reason) = (self.hosts.clone(), self.id(), AbortReason::WriteDeadline);
+        tracing::warn!(%txn, cause = cause.reason(), "giving up a transaction");
+        self.phase = Phase::Aborted(reason);
+        self.stop();
+        self.hosts.env.spawn(async move { _ = hosts.insist(&Abort { txn }).await }).detach();
         Error::Aborted { txn, reason }
     }
 

@@ -1,0 +1,29 @@
+# Bug 13: a committed transaction was said to have been aborted
+
+## How it showed
+
+Copies of some appends arrived after the commit, and were told that the transaction had ended. Over ten minutes later the application called `flush` and `commit` again, and both said "aborted".
+
+## Cause
+
+`flush` acted on that late answer though the receipt had been handed in. It heard that the outcome was forgotten, and concluded that the transaction could not have committed, which is true only before the receipt.
+
+## Fix
+
+Once the receipt is final, `flush` succeeds at once. No other call looks at the hosts' answers after that.
+
+## Tests
+
+`cargo test --workspace --test edges said_to_be_aborted`
+
+## Cost
+
+None.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.

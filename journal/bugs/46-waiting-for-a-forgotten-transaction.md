@@ -1,0 +1,29 @@
+# Bug 46: `wait_until_readable` never returned for a forgotten transaction
+
+## How it showed
+
+A client that waited for a transaction eleven minutes after its commit asked the controller again for ever.
+
+## Cause
+
+The controller's "forgotten" is of the unknown kind. A call that only reads turned that into "not applied" before it was judged whether to try again.
+
+## Fix
+
+Every call that only reads now ends at "forgotten". Such a call is promised never to be unknown, so it is refused, with a message that says that the transaction may have taken effect.
+
+## Tests
+
+`cargo test --workspace --test edges forgotten_transaction`
+
+## Cost
+
+None.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.
