@@ -304,7 +304,7 @@ class _Outputs(dict[str, _native.Stream]):
         self.client = client
 
     def open(self, stream: str) -> _native.Stream:
-        return self.setdefault(stream, self.client._open(stream))
+        return self.setdefault(stream, Call.wait(self.client._native.stream_to_write(stream)))
 
 
 class Transaction:
@@ -382,6 +382,8 @@ class Batch:
         self._outputs = outputs
         self._events = events
         self._finished = False
+        # One stream's name for each write that has not succeeded. Unlike a counter, threads can share a list.
+        self._unwritten: list[str] = []
         self._current = True
 
     def __len__(self) -> int:
@@ -392,11 +394,27 @@ class Batch:
         self._finished = True
 
     def write(self, stream: str, key: bytes | str, data: bytes | str) -> None:
-        """Adds an event to the stage's output. Refused once the loop has moved on from this batch."""
+        """Adds an event to the stage's output. Refused once the loop has moved on from this batch.
+
+        Unless it succeeds, the batch is unfinished and cannot be committed, even if its exception is caught.
+        """
+        # It counts from the call, so that one which is never run to its end is noticed too.
+        self._unwritten.append(stream)
+        return self._write(stream, key, data)
+
+    def _write(self, stream: str, key: bytes | str, data: bytes | str) -> None:
         output = self._outputs.get(stream) or self._outputs.open(stream)
         if not self._current:
             raise RefusedError("the stage has moved on from this batch; write before taking the next")
         Call.wait(self._worker.write(output, key, data))
+        self._unwritten.remove(stream)
+
+    def _end(self) -> None:
+        self._current = False
+        if not self._finished:
+            raise UnfinishedBatchError("the last batch was not read to its end, and will come again")
+        for stream in self._unwritten:
+            raise UnfinishedBatchError(f"a write to {stream} did not succeed, so its batch will come again")
 
 
 class Stage:
@@ -415,13 +433,17 @@ class Stage:
         self._stopping = False
 
     def stop(self) -> None:
-        """Ends the loop after the present batch, with a commit. Any thread or signal handler may call it."""
+        """Ends the loop after the present batch, with a commit. Any thread or signal handler may call it.
+
+        The loop raises an error, such as `AbortedError`, unless all the input that it gave is then committed.
+        """
         self._stopping = True
         if self._worker is not None:
             self._worker.stop()
 
     def __iter__(self) -> Iterator[Batch]:
-        source, outputs = self._client._open(self._source), _Outputs(self._client)
+        outputs = _Outputs(self._client)
+        source = Call.wait(self._client._native.stream_to_write(self._source))
         self._worker = worker = Call.wait(source.worker(self._group, self._options))
         if self._stopping:
             worker.stop()
@@ -429,9 +451,7 @@ class Stage:
             while events := Call.wait(worker.next_batch()):
                 batch = Batch(worker, outputs, events)
                 yield batch
-                batch._current = False
-                if not batch._finished:
-                    raise UnfinishedBatchError("the last batch was not read to its end, and will come again")
+                batch._end()
         finally:
             if self._worker is worker:
                 self._worker = None

@@ -42,7 +42,7 @@ class TruncatedError(RefusedError):
 
 
 class UnfinishedBatchError(RefusedError):
-    """A stage went on to its next batch without having been through all of the last."""
+    """A stage went on to its next batch before it had read all of the last, or all its writes had succeeded."""
 
 
 class UnknownStreamError(RefusedError):

@@ -64,6 +64,11 @@ impl Client {
         Ok(Call::new(async move { client.stream(&name).await.map(Stream::new) }))
     }
 
+    fn stream_to_write(&self, name: String) -> PyResult<Call> {
+        let client = self.0.get()?.clone();
+        Ok(Call::new(async move { client.stream_to_write(&name).await.map(Stream::new) }))
+    }
+
     fn streams(&self) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         Ok(Call::new(async move { client.streams().await.map(json) }))

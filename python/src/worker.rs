@@ -33,9 +33,11 @@ impl Worker {
             tokio::select! {
                 biased;
                 _ = stopping.wait_for(|&stopping| stopping) => {}
-                events = next_batch => return events.map(Event::all),
+                events = next_batch => return events.map(|batch| batch.into_iter().map(Event::new).collect()),
             }
-            present(worker.take())?.leave().await?;
+            let mut worker = present(worker.take())?;
+            worker.finish_batch();
+            worker.leave().await?;
             Ok(Vec::new())
         }))
     }

@@ -8,7 +8,7 @@ import pytest
 from cluster import Cluster
 from conftest import fill, numbers
 
-from anabranch import Client, aio
+from anabranch import Client, UnfinishedBatchError, aio
 
 
 def test_the_blocking_client_is_up_to_date() -> None:
@@ -76,6 +76,33 @@ def test_a_stage_cancelled_in_a_batch_commits_none_of_it(
     fill(client, stream, range(50))
     asyncio.run(main())
     assert numbers(client, output) == list(range(50))
+
+
+@pytest.mark.parametrize("fate", ["cancelled", "left running", "never awaited"])
+def test_a_write_that_has_not_ended_keeps_its_batch_from_being_committed(
+    cluster: Cluster, client: Client, stream: str, output: str, fate: str
+) -> None:
+    async def main() -> None:
+        stage = (await aio.connect(cluster.address)).stage(stream, source=stream)
+        tasks = []
+        async for batch in stage:
+            for event in batch:
+                write = batch.write(output, event.key, event.data)
+                if fate == "never awaited":
+                    write.close()
+                    continue
+                tasks.append(asyncio.create_task(write))
+                if fate == "cancelled":
+                    tasks[-1].cancel()
+            stage.stop()
+
+    fill(client, stream, range(1))
+    with pytest.raises(UnfinishedBatchError):
+        asyncio.run(main())
+    stage = client.stage(stream, source=stream)
+    for batch in stage:
+        assert [event.data for event in batch] == [b"0"]
+        stage.stop()
 
 
 def test_one_client_serves_one_loop_after_another(cluster: Cluster, client: Client, stream: str) -> None:

@@ -4,6 +4,7 @@ import threading
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from typing import Any
 
 import pytest
 from conftest import Python, fill, line, numbers, wait_until
@@ -160,3 +161,20 @@ def test_a_slow_stage_gets_batches_that_fit_its_transactions(
             stage.stop()
     assert sizes[0] == 1 and max(sizes) > 1
     assert seen == numbers(client, output) == list(range(len(seen)))
+
+
+@pytest.mark.parametrize("mistake", ["no such stream", "too large", "no bytes"])
+def test_a_swallowed_error_of_a_write_cannot_skip_its_input(
+    client: Client, stage: Stage, output: str, mistake: str
+) -> None:
+    data: Any = {"too large": bytes(9 << 20), "no bytes": 20}.get(mistake, "20")
+    with pytest.raises(anabranch.UnfinishedBatchError):
+        for batch in stage:
+            for event in batch:
+                if event.data != b"20":
+                    batch.write(output, event.key, event.data)
+                    continue
+                stage.stop()
+                with suppress(Exception):
+                    batch.write("missing" if mistake == "no such stream" else output, event.key, data)
+    assert_finishes_exactly(client, client.stage(stage._source, source=stage._source), output)

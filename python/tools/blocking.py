@@ -11,9 +11,10 @@ RULES = {
     r".*asyncio.*\n": "",
     r"from \._loop import wait\n": "",
     r"import Event\n": "import Call, Event\n",
+    r"Coroutine\[Any, Any, None\]": "None",
     r"await wait\(": "Call.wait(",
     r"\(await (self\._open\(\w+\))\)": r"\1",
-    r"async |await |AsyncIterator, ": "",
+    r"async |await |AsyncIterator, |Coroutine, ": "",
     r"Async(Iterator|Iteration)": r"\1",
     r"__a(enter|exit|iter|next)__": r"__\1__",
 }

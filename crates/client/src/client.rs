@@ -19,7 +19,7 @@ use anabranch_wire::rpc::Call;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::hosts::{Hosts, Probe};
+use crate::hosts::{Hosts, Probe, Wait};
 use crate::stream::StreamState;
 use crate::writer::Buffer;
 use crate::{Credentials, Settings, Stream, Transaction, position, transaction};
@@ -67,9 +67,12 @@ impl Client {
     }
 
     pub async fn stream(&self, name: &str) -> Result<Stream> {
-        let request = OpenStream { name: name.parse()? };
-        let map = self.hosts.query(&request).await?;
-        Ok(self.share(request.name, map))
+        self.open(name, self.hosts.settings.call_deadline).await
+    }
+
+    /// As [`Client::stream`], as part of a write. So it goes on trying until [`Settings::write_deadline`].
+    pub async fn stream_to_write(&self, name: &str) -> Result<Stream> {
+        self.open(name, self.hosts.settings.write_deadline).await
     }
 
     pub async fn streams(&self) -> Result<Vec<StreamSummary>> {
@@ -199,6 +202,12 @@ impl Client {
     /// Which host has which containers, as one host now sees it.
     pub async fn routes(&self) -> Result<Routes> {
         self.hosts.fetch_routes().await
+    }
+
+    async fn open(&self, name: &str, deadline: Option<Duration>) -> Result<Stream> {
+        let request = OpenStream { name: name.parse()? };
+        let map = self.hosts.query_until(&request, deadline, Wait::Suspicious).await?;
+        Ok(self.share(request.name, map))
     }
 
     async fn list_groups(&self, only: Option<GroupName>) -> Result<Vec<GroupDescription>> {

@@ -59,5 +59,5 @@ pub use reader::{ReadOptions, Reader, Start, StoredEvent};
 pub use settings::Settings;
 pub use stream::Stream;
 pub use transaction::Transaction;
-pub use worker::{CommitMode, Step, Tick, Worker, WorkerOptions};
+pub use worker::{Batch, BatchIter, CommitMode, Step, Tick, Worker, WorkerOptions};
 pub use writer::{Ack, NamedWriter, WriteCounts, Writer};

@@ -66,3 +66,11 @@ pub fn differ(one: &Position, other: &Position) -> bool {
         !overlapping(&other.places, place.range).iter().all(same)
     })
 }
+
+/// Whether `one` has read less than `other` of any key that both cover. A key's later segments have higher ids.
+pub fn is_behind(one: &Position, other: &Position) -> bool {
+    one.places.iter().any(|place| {
+        let is_further = |twin: &Place| (twin.segment.id, twin.offset) > (place.segment.id, place.offset);
+        overlapping(&other.places, place.range).iter().any(is_further)
+    })
+}

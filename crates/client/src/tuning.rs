@@ -144,5 +144,7 @@ pub const READ_BUDGET_CUT: usize = 4;
 pub const LEAST_PORTION_BYTES: usize = 512 << 10;
 /// Its next portion is what the store would take in this time, so that little is lost if it is killed.
 pub const PORTION_TIME: Duration = Duration::from_secs(1);
+/// A transaction of up to this much input is never flushed for having grown, since even a throttled store takes it soon.
+pub const UNCHECKED_GROWTH_BYTES: usize = 4 << 20;
 /// A store that takes this much in that time is not throttling, and needs no more trial flushes.
 pub const PASSING_PORTION_BYTES: usize = 8 << 20;

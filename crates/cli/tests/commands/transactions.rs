@@ -62,6 +62,7 @@ async fn a_group_shows_its_members_and_position_and_is_deleted_only_when_empty()
     assert!(shell.run("group describe g").contains("100.0%"));
     shell.fails("", "group delete g", "member");
 
+    worker.finish_batch();
     worker.leave().await.unwrap();
     shell.pipe("to do", "write s");
     let position = shell.json("group describe g")[0]["position"].clone();

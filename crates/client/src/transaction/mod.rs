@@ -146,9 +146,7 @@ impl Transaction {
 
     /// Makes the transaction time out `timeout` from now.
     pub async fn renew(&self, timeout: Duration) -> Result<()> {
-        let deadline = self.hosts.settings.write_deadline;
-        let request_id = self.hosts.query_until(&NewRequestId, deadline, Wait::Suspicious).await?;
-        self.hosts.insist(&Renew { request_id, txn: self.id(), timeout }).await
+        renew(&self.hosts, self.id(), timeout).await
     }
 
     /// Flushes and finishes this part, and leaves the commit to another participant.
@@ -201,6 +199,11 @@ impl Transaction {
     pub(crate) fn is_over(&self) -> bool {
         !matches!(self.phase, Phase::Writing)
             || self.streams.values().any(|pump| pump.look(|shadows| shadows.halt().is_some()))
+    }
+
+    /// Whether it has neither been aborted from here nor made its receipt.
+    pub(crate) fn is_writing(&self) -> bool {
+        matches!(self.phase, Phase::Writing)
     }
 
     /// Whether any container has said that it is short of room.
@@ -270,6 +273,12 @@ impl Transaction {
     fn stop(&self) {
         self.streams.values().for_each(|pump| pump.change(|shadows, _| shadows.stop(Halt::Ended)));
     }
+}
+
+pub(crate) async fn renew(hosts: &Arc<Hosts>, txn: TxnId, timeout: Duration) -> Result<()> {
+    let request_id =
+        hosts.query_until(&NewRequestId, hosts.settings.write_deadline, Wait::Suspicious).await?;
+    hosts.insist(&Renew { request_id, txn, timeout }).await
 }
 
 pub(crate) async fn wait_until_readable(hosts: &Arc<Hosts>, txn: TxnId) -> Result<CommitNumber> {

@@ -4,35 +4,40 @@
 //! and goes on from there. The controller refuses a position that does not start at the committed one, so no mistake
 //! here can make input count twice.
 
+mod batch;
 mod batch_size;
+mod growth;
 mod member;
 mod options;
+mod output;
 mod read_budget;
+mod renewal;
 mod trial;
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{
-    CommitNumber, Error, ErrorKind, Event, GroupName, KeyRange, MemberName, Position, Result, Timestamp,
-};
-use anabranch_wire::calls::control::{Advance, Attempt, Begin, Enlisted, JoinGroup, Share};
+use anabranch_model::{Error, GroupName, KeyRange, MemberName, Position, Result, Timestamp};
+use anabranch_wire::calls::control::{Advance, Attempt, JoinGroup, Share};
 use bytes::BytesMut;
 
-use crate::hosts::Probe;
 use crate::reader::BatchLimit;
-use crate::{ReadOptions, Reader, Start, StoredEvent, Stream, Transaction, position};
+use crate::{ReadOptions, Reader, Start, Stream, Transaction, position};
+use batch::Progress;
+pub use batch::{Batch, BatchIter};
 use batch_size::{BatchSize, Timed};
+use growth::Growth;
 use member::Member;
 pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
 use read_budget::ReadBudget;
+use renewal::Renewal;
 use trial::Trial;
 
 use crate::tuning::PAUSE_FOR_HEARTBEATS;
 
 pub enum Step {
-    /// At least one event, all from one segment.
-    Events(Vec<StoredEvent>),
+    Events(Batch),
     /// Time to commit. It comes again until the worker commits or aborts.
     Tick(Tick),
 }
@@ -49,6 +54,9 @@ pub struct Tick {
 ///
 /// After a failure the worker gets uncommitted events again, so their only effect should be what it writes. Dropping
 /// it is like a crash: others take over its keys after its timeout. [`Error::Replaced`] is final.
+///
+/// Its position never moves past an input that may lack some of its output. If a write fails or is cancelled, or a loop
+/// over a [`Batch`] ends early, the next commit is an abort, and all since the last commit comes again.
 pub struct Worker {
     source: Stream,
     options: WorkerOptions,
@@ -61,12 +69,17 @@ pub struct Worker {
     committed: Option<Position>,
     work: Option<Work>,
     /// The batch that the stage is working on.
-    batch: Option<Batch>,
+    batch: Option<Given>,
+    /// Commits that were lost without the caller's being told so, and whose input has not all been committed since.
+    owed: Vec<Owed>,
+    /// What an abort has left to do, until the worker takes its next step.
+    aborted: Option<Aborted>,
     batch_size: BatchSize,
     /// The time spent in batches since the worker last made way for the client's own tasks.
     busy: Duration,
     budget: ReadBudget,
     trial: Trial,
+    growth: Growth,
     idle_commit_at: Instant,
     scratch: BytesMut,
 }
@@ -78,11 +91,27 @@ struct Work {
     /// Kept, so that beginning again after a cancellation finds the same transaction.
     attempt: Attempt,
     transaction: Option<Transaction>,
-    /// When the transaction was begun, or last renewed.
-    renewed_at: Instant,
+    /// It is there whenever the transaction is.
+    renewal: Option<Renewal>,
+    /// Whether some input may lack some of its output, so that this must not be committed.
+    is_incomplete: bool,
 }
 
-struct Batch {
+#[derive(Default)]
+struct Aborted {
+    /// Kept until the store has answered, so that a repeat of the abort asks again.
+    transaction: Option<Transaction>,
+    /// The stage may go on writing for a batch that will come again.
+    was_in_a_batch: bool,
+}
+
+struct Owed {
+    error: Error,
+    read_to: Position,
+}
+
+struct Given {
+    progress: Arc<Progress>,
     events: usize,
     bytes: usize,
     given_at: Instant,
@@ -131,10 +160,13 @@ impl Worker {
             committed: Some(position),
             work: None,
             batch: None,
+            owed: Vec::new(),
+            aborted: None,
             batch_size: BatchSize::new(&options),
             busy: Duration::ZERO,
             budget: ReadBudget::new(options.renew_after()),
             trial: Trial::new(),
+            growth: Growth::default(),
             idle_commit_at: hosts.env.now() + options.idle_commit_every,
             scratch: BytesMut::new(),
             options,
@@ -143,7 +175,7 @@ impl Worker {
 
     /// The next events. Calling this says that all earlier ones have been dealt with, so it commits when that is due.
     /// Safe to cancel.
-    pub async fn next_batch(&mut self) -> Result<Vec<StoredEvent>> {
+    pub async fn next_batch(&mut self) -> Result<Batch> {
         loop {
             match self.step().await? {
                 Step::Events(events) => return Ok(events),
@@ -152,37 +184,12 @@ impl Worker {
         }
     }
 
-    /// Adds an event to the worker's transaction, which this begins if need be. If that has been aborted the event is
-    /// dropped, since its input will come again.
-    pub async fn write(
-        &mut self,
-        stream: &Stream,
-        key: impl AsRef<[u8]>,
-        payload: impl AsRef<[u8]>,
-    ) -> Result<()> {
-        let time = self.source.hosts().env.wall_clock();
-        let event = Event::encode(&mut self.scratch, key.as_ref(), payload.as_ref(), time)?;
-        self.write_event(stream, &event).await
-    }
-
-    /// As [`Worker::write`], for an event that was read, or made with [`Event::encode`].
-    pub async fn write_event(&mut self, stream: &Stream, event: &Event) -> Result<()> {
-        self.renew_if_late().await;
-        unless_aborted(self.open().await?.write_event(stream, event).await)
-    }
-
-    /// Commits, and gives the worker's keys to the others at once.
-    pub async fn leave(mut self) -> Result<()> {
-        let commits = self.work.is_some();
-        self.commit_or_redo().await?;
-        self.member.leave().await.map_err(|error| if commits { error.in_doubt() } else { error })
-    }
-
     /// As [`Worker::next_batch`], but leaves commits to the caller. No tick comes while nothing is uncommitted. Safe
     /// to cancel.
     pub async fn step(&mut self) -> Result<Step> {
         let env = self.source.hosts().env.clone();
         self.finish_batch();
+        self.aborted = None;
         // With a backlog nothing else here need wait, so a stage that blocks its thread would silence the member.
         if self.busy > self.batch_size.usual_limit / 2 {
             self.busy = Duration::ZERO;
@@ -204,6 +211,11 @@ impl Worker {
                 self.trial.note_flushed(env.now());
                 continue;
             }
+            if self.growth.wants_flush() {
+                self.flush().await.ok();
+                self.growth.on_stored();
+                continue;
+            }
             let (due, bytes) = (self.work.as_ref().map(|work| work.tick.due), self.budget.left_bytes());
             let wake_at = due.unwrap_or(self.idle_commit_at);
             let limit = || {
@@ -222,75 +234,13 @@ impl Worker {
             };
             self.work().tick.events += events.len() as u64;
             let bytes = events.iter().map(|event| event.encoded().len()).sum();
-            self.batch = Some(Batch { events: events.len(), bytes, given_at: env.now() });
+            let progress = Arc::<Progress>::default();
+            self.batch =
+                Some(Given { progress: progress.clone(), events: events.len(), bytes, given_at: env.now() });
             self.trial.take(bytes);
-            return Ok(Step::Events(events));
+            self.growth.take(bytes);
+            return Ok(Step::Events(Batch::new(events, progress)));
         }
-    }
-
-    /// Waits until the store holds all that has been written. If the transaction has been aborted, the commit tells.
-    pub async fn flush(&mut self) -> Result<()> {
-        match self.work.as_mut().and_then(|work| work.transaction.as_mut()) {
-            Some(transaction) => unless_aborted(transaction.flush().await),
-            None => Ok(()),
-        }
-    }
-
-    /// Commits all that has been written, and the position after all that has been read. `None` if there is neither.
-    /// As with [`Transaction::commit`], readers may get the events a little later.
-    ///
-    /// After [`Error::Aborted`] the worker goes on from its committed position. If this is cancelled, or its outcome is
-    /// unknown, the next step is a tick again.
-    pub async fn commit(&mut self) -> Result<Option<CommitNumber>> {
-        if self.work.is_none() {
-            return Ok(None);
-        }
-        self.finish_batch();
-        let outcome = self.prepare().await?.commit().await;
-        if let Err(error) = &outcome
-            && let Some(Timed { events, took }) = self.budget.on_failure(error)
-        {
-            let (plural, timeout) = (if events == 1 { "" } else { "s" }, self.options.transaction_timeout);
-            tracing::error!(
-                "a stage's batch of {events} event{plural} took {took:.1?}, and its transaction, whose timeout is \
-                 {timeout:?}, failed. If one event can take so long, raise transaction_timeout, or the stage may \
-                 never get past it"
-            );
-        }
-        if self.is_throttled() {
-            self.trial.on_throttled();
-        } else if outcome.is_ok() {
-            self.trial.end();
-        }
-        match &outcome {
-            Ok(_) => {
-                self.budget.on_commit();
-                self.committed = self.committed.take().map(|_| self.reader.position());
-                self.end_work();
-            }
-            Err(Error::Aborted { .. } | Error::Forgotten(_)) => self.rewind(),
-            Err(error) if error.kind() == ErrorKind::Unknown => {}
-            Err(_) => _ = self.abort().await,
-        }
-        outcome.map(Some)
-    }
-
-    /// Aborts the open transaction, and goes back to the committed position.
-    pub async fn abort(&mut self) -> Result<()> {
-        let transaction = self.work.as_mut().and_then(|work| work.transaction.take());
-        self.rewind();
-        match transaction {
-            Some(mut transaction) => transaction.abort().await,
-            None => Ok(()),
-        }
-    }
-
-    /// Stops, as if hung, and gives up the open transaction, flushed and with its position, to be committed later.
-    pub async fn abandon(mut self) -> Result<Option<Transaction>> {
-        if self.work.is_some() {
-            unless_aborted(self.prepare().await?.flush().await)?;
-        }
-        Ok(self.work.and_then(|work| work.transaction))
     }
 
     pub fn transaction(&self) -> Option<&Transaction> {
@@ -307,40 +257,20 @@ impl Worker {
         position::keys(&self.reader.position())
     }
 
-    async fn commit_or_redo(&mut self) -> Result<()> {
-        match self.commit().await {
-            Err(error @ (Error::Aborted { .. } | Error::Forgotten(_))) => {
-                tracing::warn!(%error, "going back to the committed position");
-                Ok(())
-            }
-            outcome => outcome.map(drop),
-        }
-    }
-
     fn is_throttled(&self) -> bool {
         self.transaction().is_some_and(Transaction::was_throttled)
     }
 
-    fn finish_batch(&mut self) {
-        let Some(Batch { events, bytes, given_at }) = self.batch.take() else { return };
+    /// Says that the last batch has been dealt with, as asking for the next would. Call it before [`Worker::leave`].
+    pub fn finish_batch(&mut self) {
+        let Some(Given { progress, events, bytes, given_at }) = self.batch.take() else { return };
+        if let Some(work) = &mut self.work {
+            work.is_incomplete |= progress.is_unfinished();
+        }
         let batch = Timed { events, took: self.source.hosts().env.now() - given_at };
         self.busy += batch.took;
         self.batch_size.record(batch);
         self.budget.record(batch, bytes);
-    }
-
-    /// A batch can outlast the commit that it was sized for, if its events are slower than the last. A stage that is
-    /// still writing has not hung, so its work is kept.
-    async fn renew_if_late(&mut self) {
-        let Some(Work { tick, transaction: Some(transaction), renewed_at, .. }) = &mut self.work else {
-            return;
-        };
-        let now = self.source.hosts().env.now();
-        if now > tick.due && now - *renewed_at > self.options.renew_after() {
-            // Whatever has gone wrong, the commit will tell.
-            transaction.renew(self.options.transaction_timeout).await.ok();
-            *renewed_at = now;
-        }
     }
 
     fn tick_due(&mut self, now: Instant) -> Option<Tick> {
@@ -351,9 +281,10 @@ impl Worker {
                 self.work().tick.due = now;
             }
         }
-        let Work { tick, transaction, .. } = self.work.as_mut()?;
+        let Work { tick, transaction, is_incomplete, .. } = self.work.as_mut()?;
         let is_done = !self.wanted.is_empty() || self.budget.left_bytes() == 0;
         if (is_done && self.options.mode != CommitMode::Stage)
+            || *is_incomplete
             || transaction.as_ref().is_some_and(Transaction::is_over)
         {
             tick.due = tick.due.min(now);
@@ -386,6 +317,7 @@ impl Worker {
 
     fn restart_at(&mut self, share: Share) {
         self.reader.seek(&share.position);
+        self.owed.retain(|owed| position::is_behind(&share.position, &owed.read_to));
         (self.version, self.wanted, self.committed) = (share.version, share.wanted, Some(share.position));
     }
 
@@ -400,6 +332,7 @@ impl Worker {
         self.work = None;
         self.budget.start_again();
         self.trial.start_again();
+        self.growth.start_again();
         self.idle_commit_at = self.source.hosts().env.now() + self.options.idle_commit_every;
     }
 
@@ -420,55 +353,9 @@ impl Worker {
                 tick,
                 attempt: self.member.next_attempt(),
                 transaction: None,
-                renewed_at: hosts.env.now(),
+                renewal: None,
+                is_incomplete: self.aborted.as_ref().is_some_and(|aborted| aborted.was_in_a_batch),
             }
         })
-    }
-
-    async fn open(&mut self) -> Result<&mut Transaction> {
-        let &mut Work { round, tick, attempt, ref transaction, .. } = self.work();
-        if transaction.is_none() {
-            // A worker that is only moving its position must not end the round for the others.
-            let shared = self.options.mode == CommitMode::Stage && tick.events > 0;
-            let (timeout, member) = (self.options.transaction_timeout, Some(self.member.membership.clone()));
-            let enlisted =
-                self.begin(Begin { attempt, timeout, member, round: shared.then_some(round) }).await?;
-            let hosts = self.source.hosts();
-            let mut transaction = Transaction::new(hosts, enlisted);
-            transaction.expect_flush_in(tick.due.saturating_duration_since(hosts.env.now()));
-            if self.options.mode != CommitMode::Worker {
-                transaction.expect_crowd();
-            }
-            let (now, work) = (hosts.env.now(), self.work());
-            (work.transaction, work.renewed_at) = (Some(transaction), now);
-        }
-        Ok(self.work().transaction.as_mut().expect("it has just been begun"))
-    }
-
-    async fn begin(&mut self, request: Begin) -> Result<Enlisted> {
-        let probe = if self.options.mode == CommitMode::Worker { Probe::Controller } else { Probe::Gateway };
-        match self.source.hosts().insist_promptly(&request, probe).await {
-            // An earlier try began a transaction, so long ago that it has ended and been forgotten.
-            Err(Error::Superseded) => {
-                let attempt = self.member.next_attempt();
-                self.work().attempt = attempt;
-                self.source.hosts().insist_promptly(&Begin { attempt, ..request }, probe).await
-            }
-            answer => answer,
-        }
-    }
-
-    async fn prepare(&mut self) -> Result<&mut Transaction> {
-        let advance = self.advance();
-        let transaction = self.open().await?;
-        transaction.set_advance(advance);
-        Ok(transaction)
-    }
-}
-
-fn unless_aborted(result: Result<()>) -> Result<()> {
-    match result {
-        Err(Error::Aborted { .. }) => Ok(()),
-        other => other,
     }
 }

@@ -49,9 +49,20 @@ fn a_transactions_appends_are_cut_down_to_the_room_in_the_log() {
     });
 }
 
+/// Waiting for the store times no transaction out. So an operator aborts each one that has been open for that time.
 #[test]
 fn a_worker_whose_backlog_cannot_be_stored_within_one_transactions_time_takes_it_in_several() {
-    for mode in [CommitMode::Worker, CommitMode::Stage] {
+    assert!(copy_a_backlog_slowly(true).iter().all(|&aborts| aborts > 0));
+}
+
+#[test]
+fn a_worker_whose_backlog_takes_longer_to_store_than_its_timeout_loses_no_transaction() {
+    assert_eq!(copy_a_backlog_slowly(false), [0, 0]);
+}
+
+/// Gives how many commits failed, in each mode.
+fn copy_a_backlog_slowly(are_old_transactions_aborted: bool) -> [u32; 2] {
+    [CommitMode::Worker, CommitMode::Stage].map(|mode| {
         World::run(0, async |world| {
             let rig = with_a_log_smaller_than_an_append(&world).await;
             rig.deployment.finish("writing", rig.write(EVENTS, FILLER_BYTES)).await;
@@ -60,6 +71,19 @@ fn a_worker_whose_backlog_cannot_be_stored_within_one_transactions_time_takes_it
             rig.deployment.set_storage(Conditions { write_bytes_per_s, ..Conditions::default() }).await;
             let (commit_every, transaction_timeout) = (SECOND, 4 * SECOND);
             let options = WorkerOptions { mode, commit_every, transaction_timeout, ..Default::default() };
+            let (client, env, mut failures) = (rig.client.clone(), world.env(), 0);
+            let _operator = are_old_transactions_aborted.then(|| {
+                world.env().spawn(async move {
+                    loop {
+                        env.sleep(SECOND / 10).await;
+                        for open in client.transactions().await.unwrap_or_default() {
+                            if env.wall_clock() >= open.began + transaction_timeout {
+                                _ = client.abort(open.txn).await;
+                            }
+                        }
+                    }
+                })
+            });
             let work = async {
                 let (mut worker, mut done) = (rig.stream.worker("scoring", options).await?, 0);
                 while done < u64::from(EVENTS) {
@@ -69,15 +93,16 @@ fn a_worker_whose_backlog_cannot_be_stored_within_one_transactions_time_takes_it
                                 worker.write_event(&sink, event).await?;
                             }
                         }
-                        Step::Tick(tick) => done += worker.commit().await.map_or(0, |_| tick.events),
+                        Step::Tick(tick) if worker.commit().await.is_ok() => done += tick.events,
+                        Step::Tick(_) => failures += 1,
                     }
                 }
                 Ok(done)
             };
             assert_eq!(rig.deployment.finish("the backlog", work).await, u64::from(EVENTS));
-            assert!(world.count("transaction_timed_out") > 0);
-        });
-    }
+            failures
+        })
+    })
 }
 
 /// The store needs many lives for the whole backlog, which the worker could read in a moment.

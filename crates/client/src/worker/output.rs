@@ -1,0 +1,256 @@
+//! What a worker writes, and how that is committed with its position.
+//!
+//! A position is committed only with all the output of the input before it. Work that may lack any is marked as
+//! incomplete, and [`Worker::prepare`], which every commit goes through, aborts it.
+
+use anabranch_model::{AbortReason, CommitNumber, Error, Event, Result};
+use anabranch_wire::calls::control::{Begin, Enlisted};
+
+use super::batch_size::Timed;
+use super::renewal::Renewal;
+use super::{CommitMode, Owed, Work, Worker};
+use crate::hosts::Probe;
+use crate::{Stream, Transaction, position};
+
+impl Worker {
+    /// Adds an event to the worker's transaction, which this begins if need be. If that has been aborted the event is
+    /// dropped, since its input will come again.
+    ///
+    /// If this fails or is cancelled, for whatever reason, all input since the last commit comes again. So an input
+    /// cannot be skipped by ignoring the error: check an event's size before writing it.
+    pub async fn write(
+        &mut self,
+        stream: &Stream,
+        key: impl AsRef<[u8]>,
+        payload: impl AsRef<[u8]>,
+    ) -> Result<()> {
+        let time = self.source.hosts().env.wall_clock();
+        let event = Event::encode(&mut self.scratch, key.as_ref(), payload.as_ref(), time)
+            .inspect_err(|_| self.work().is_incomplete = true)?;
+        self.write_event(stream, &event).await
+    }
+
+    /// As [`Worker::write`], for an event that was read, or made with [`Event::encode`].
+    pub async fn write_event(&mut self, stream: &Stream, event: &Event) -> Result<()> {
+        // Only success takes the mark away again, so a cancellation leaves it too.
+        let was_incomplete = std::mem::replace(&mut self.work().is_incomplete, true);
+        self.renew_if_late().await;
+        let (transaction, renewal) = self.open().await?;
+        unless_aborted(renewal.during(transaction.write_event(stream, event)).await)?;
+        self.work().is_incomplete = was_incomplete;
+        Ok(())
+    }
+
+    /// Waits until the store holds all that has been written. If the transaction has been aborted, the commit tells.
+    pub async fn flush(&mut self) -> Result<()> {
+        match &mut self.work {
+            Some(Work { transaction: Some(transaction), renewal: Some(renewal), .. }) => {
+                unless_aborted(renewal.during(transaction.flush()).await)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Commits all that has been written, and the position after all that has been read. `None` if there is neither.
+    /// Calling this says that the last batch has been dealt with, so it is refused in the middle of a loop over one.
+    /// As with [`Transaction::commit`], readers may get the events a little later.
+    ///
+    /// After [`Error::Aborted`] the worker goes on from its committed position. If this is cancelled, was not applied
+    /// or has an unknown outcome, it can be called again.
+    pub async fn commit(&mut self) -> Result<Option<CommitNumber>> {
+        if self.work.is_none() {
+            return Ok(None);
+        }
+        if self.batch.as_ref().is_some_and(|batch| batch.progress.is_in_the_middle()) {
+            return Err(Error::Invalid(
+                "a worker can commit only between batches; finish this one first".into(),
+            ));
+        }
+        let (transaction, renewal) = self.prepare().await?;
+        // The commit itself may wait for other participants, and one that has hung must still time it out.
+        let outcome = match renewal.during(transaction.flush()).await {
+            Ok(()) => transaction.commit().await,
+            Err(error) => Err(error),
+        };
+        if let Err(error) = &outcome
+            && let Some(Timed { events, took }) = self.budget.on_failure(error)
+        {
+            let (plural, timeout) = (if events == 1 { "" } else { "s" }, self.options.transaction_timeout);
+            tracing::error!(
+                "a stage's batch of {events} event{plural} took {took:.1?}, and its transaction, whose timeout is \
+                 {timeout:?}, failed. If one event can take so long, raise transaction_timeout, or the stage may \
+                 never get past it"
+            );
+        }
+        if self.is_throttled() {
+            self.trial.on_throttled();
+        } else if outcome.is_ok() {
+            self.trial.end();
+        }
+        match &outcome {
+            Ok(_) => {
+                let position = self.reader.position();
+                self.budget.on_commit();
+                self.growth.on_stored();
+                self.owed.retain(|owed| position::is_behind(&position, &owed.read_to));
+                self.committed = self.committed.take().map(|_| position);
+                self.end_work();
+            }
+            Err(Error::Aborted { .. }) => self.rewind(),
+            Err(error @ Error::Forgotten(_)) => {
+                self.owe(error);
+                self.rewind();
+            }
+            // Dropping the work would let a repeat of this call succeed, with nothing committed.
+            Err(error) if !error.is_refusal() => {}
+            Err(_) => {
+                _ = self.open().await?.0.abort().await;
+                self.rewind();
+            }
+        }
+        outcome.map(Some)
+    }
+
+    /// Aborts the open transaction, and goes back to the committed position. Whatever is still written for the last
+    /// batch is given up too. If this fails or is cancelled, it can be called again before the next step.
+    pub async fn abort(&mut self) -> Result<()> {
+        let mut aborted = self.aborted.take().unwrap_or_default();
+        aborted.was_in_a_batch |= self.batch.is_some();
+        aborted.transaction =
+            self.work.as_mut().and_then(|work| work.transaction.take()).or(aborted.transaction);
+        self.rewind();
+        let aborted = self.aborted.insert(aborted);
+        if let Some(transaction) = &mut aborted.transaction {
+            transaction.abort().await?;
+            aborted.transaction = None;
+        }
+        Ok(())
+    }
+
+    /// Commits, and gives the worker's keys to the others at once. Success means that all the input which the worker
+    /// has given out is committed, but for what the caller has aborted, or has been told was aborted. After
+    /// [`Error::Aborted`] it has left too, and the input that is not committed comes to the group's next worker.
+    ///
+    /// The stage may have been stopped in the middle of its last batch, as by a `select!`. So unless a later call, such
+    /// as [`Worker::finish_batch`], has said that this batch has been dealt with, the commit is an abort.
+    pub async fn leave(mut self) -> Result<()> {
+        if self.batch.take().is_some() {
+            self.work().is_incomplete = true;
+        }
+        let committed = match self.commit().await {
+            Err(error) if !error.is_refusal() => return Err(error),
+            settled => settled,
+        };
+        let left = self.member.leave().await;
+        let has_committed = committed?.is_some();
+        match self.owed.pop() {
+            Some(owed) => Err(owed.error),
+            None => left.map_err(|error| if has_committed { error.in_doubt() } else { error }),
+        }
+    }
+
+    /// Stops, as if hung, and gives up the open transaction, flushed and with its position, to be committed later.
+    pub async fn abandon(mut self) -> Result<Option<Transaction>> {
+        if self.work.is_some() {
+            self.prepare().await?;
+            self.flush().await?;
+        }
+        Ok(self.work.and_then(|work| work.transaction))
+    }
+
+    pub(super) async fn commit_or_redo(&mut self) -> Result<()> {
+        let has_input = self.work.as_ref().is_some_and(|work| work.tick.events > 0);
+        let Err(error) = self.commit().await else { return Ok(()) };
+        if !matches!(error, Error::Aborted { .. } | Error::Forgotten(_)) {
+            return Err(error);
+        }
+        tracing::warn!(%error, "going back to the committed position");
+        if has_input {
+            self.owe(&error);
+        }
+        match error {
+            // The caller has said how long to go on trying.
+            Error::Aborted { reason: reason @ AbortReason::WriteDeadline, .. } => {
+                Err(Error::Unavailable(format!("the worker went back to its last commit, since {reason}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The reader has not gone back yet, since it does so only once the controller has said where to.
+    fn owe(&mut self, error: &Error) {
+        let read_to = self.reader.position();
+        self.owed.retain(|owed| position::is_behind(&read_to, &owed.read_to));
+        self.owed.push(Owed { error: error.clone(), read_to });
+    }
+
+    /// A batch can outlast the commit that it was sized for, if its events are slower than the last. A stage that is
+    /// still writing has not hung, so its work is kept.
+    async fn renew_if_late(&mut self) {
+        if let Some(Work { tick, renewal: Some(renewal), .. }) = &mut self.work
+            && self.source.hosts().env.now() > tick.due
+        {
+            renewal.renew_if_due().await;
+        }
+    }
+
+    async fn open(&mut self) -> Result<(&mut Transaction, &mut Renewal)> {
+        let &mut Work { round, tick, attempt, ref transaction, .. } = self.work();
+        if transaction.is_none() {
+            // A worker that is only moving its position must not end the round for the others.
+            let shared = self.options.mode == CommitMode::Stage && tick.events > 0;
+            let (timeout, member) = (self.options.transaction_timeout, Some(self.member.membership.clone()));
+            let enlisted =
+                self.begin(Begin { attempt, timeout, member, round: shared.then_some(round) }).await?;
+            let hosts = self.source.hosts();
+            let mut transaction = Transaction::new(hosts, enlisted);
+            transaction.expect_flush_in(tick.due.saturating_duration_since(hosts.env.now()));
+            if self.options.mode != CommitMode::Worker {
+                transaction.expect_crowd();
+            }
+            let (renewal, work) = (Renewal::new(hosts, enlisted.txn, &self.options), self.work());
+            (work.transaction, work.renewal) = (Some(transaction), Some(renewal));
+        }
+        let Work { transaction, renewal, .. } = self.work();
+        Ok(transaction.as_mut().zip(renewal.as_mut()).expect("it has just been begun"))
+    }
+
+    async fn begin(&mut self, request: Begin) -> Result<Enlisted> {
+        let probe = if self.options.mode == CommitMode::Worker { Probe::Controller } else { Probe::Gateway };
+        match self.source.hosts().insist_promptly(&request, probe).await {
+            // An earlier try began a transaction, so long ago that it has ended and been forgotten.
+            Err(Error::Superseded) => {
+                let attempt = self.member.next_attempt();
+                self.work().attempt = attempt;
+                self.source.hosts().insist_promptly(&Begin { attempt, ..request }, probe).await
+            }
+            answer => answer,
+        }
+    }
+
+    /// Incomplete work is given a transaction too, if only to abort it: a write that was cancelled may have joined one
+    /// that others share. Once a receipt has been made, no later write belongs to its input.
+    async fn prepare(&mut self) -> Result<(&mut Transaction, &mut Renewal)> {
+        self.finish_batch();
+        let (advance, is_incomplete) = (self.advance(), self.work().is_incomplete);
+        let env = self.source.hosts().env.clone();
+        let (transaction, renewal) = self.open().await?;
+        if is_incomplete && transaction.is_writing() {
+            env.count("worker_aborted_incomplete_work");
+            tracing::warn!(
+                "a write failed or was cancelled, or a batch was not finished, so its work is given up"
+            );
+            // Whatever the store answers, it gets no receipt now.
+            _ = transaction.abort().await;
+        }
+        transaction.set_advance(advance);
+        Ok((transaction, renewal))
+    }
+}
+
+fn unless_aborted(result: Result<()>) -> Result<()> {
+    match result {
+        Err(Error::Aborted { .. }) => Ok(()),
+        other => other,
+    }
+}

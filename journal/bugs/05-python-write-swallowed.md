@@ -1,0 +1,30 @@
+# Bug 5: a Python stage's first write to a stream gave up, and a caught exception dropped its event
+
+## How it showed
+
+No controller answered for 15 s when a stage first wrote to a stream. `batch.write` raised an error, the stage caught it as the documents suggested, and its position was committed without that output.
+
+## Cause
+
+The output stream was opened under the deadline for administration. A write that failed there, or in its arguments, left no trace in the batch.
+
+## Fix
+
+Stages and transactions open their streams under the deadline for writes. A batch counts each write from its call until its success. Going on with any left raises `UnfinishedBatchError`, and nothing more is committed.
+That covers a write that was refused, was cancelled, is still running in another task, or was never awaited.
+
+## Tests
+
+`test_a_stages_first_write_to_a_stream_outlasts_an_outage`, `test_a_swallowed_error_of_a_write_cannot_skip_its_input` and `test_a_write_that_has_not_ended_keeps_its_batch_from_being_committed`, in `make test-python`.
+
+## Cost
+
+A result that is too large, or of the wrong type, can no longer be skipped by catching the exception of `batch.write`. The stage must check it first.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.
