@@ -17,6 +17,7 @@ __all__ = [
     "connect",
     "forked",
     "log_descriptor",
+    "workers_left",
 ]
 
 _T = TypeVar("_T")
@@ -24,6 +25,7 @@ _T = TypeVar("_T")
 def connect(addresses: str, options: dict[str, Any]) -> Call[Client]: ...
 def forked() -> None: ...
 def log_descriptor() -> int: ...
+def workers_left() -> Call[object]: ...
 
 @final
 class Bell:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import atexit
 import json
 import os
 from collections.abc import AsyncIterator, Coroutine, Iterator
@@ -17,6 +18,11 @@ from .values import Autoscale, GroupInfo, Outcome, StreamInfo, WriteCounts, _gro
 
 # An exception is held up this long at most, to tell the store. Failing that, its timeouts do the same.
 _GIVE_UP_WITHIN = 5.0
+
+
+def _let_workers_leave() -> None:
+    with suppress(TimeoutError):
+        _native.workers_left().wait(_GIVE_UP_WITHIN)
 
 
 async def connect(
@@ -449,6 +455,8 @@ class Stage:
         outputs = _Outputs(self._client)
         source = await wait(self._client._native.stream_to_write(self._source))
         self._worker = worker = await wait(source.worker(self._group, self._options))
+        atexit.unregister(_let_workers_leave)
+        atexit.register(_let_workers_leave)
         if self._stopping:
             worker.stop()
         try:

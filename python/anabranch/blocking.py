@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import json
 import os
 from collections.abc import Iterator
@@ -15,6 +16,11 @@ from .values import Autoscale, GroupInfo, Outcome, StreamInfo, WriteCounts, _gro
 
 # An exception is held up this long at most, to tell the store. Failing that, its timeouts do the same.
 _GIVE_UP_WITHIN = 5.0
+
+
+def _let_workers_leave() -> None:
+    with suppress(TimeoutError):
+        _native.workers_left().wait(_GIVE_UP_WITHIN)
 
 
 def connect(
@@ -445,6 +451,8 @@ class Stage:
         outputs = _Outputs(self._client)
         source = Call.wait(self._client._native.stream_to_write(self._source))
         self._worker = worker = Call.wait(source.worker(self._group, self._options))
+        atexit.unregister(_let_workers_leave)
+        atexit.register(_let_workers_leave)
         if self._stopping:
             worker.stop()
         try:

@@ -42,7 +42,7 @@ class TruncatedError(RefusedError):
 
 
 class UnfinishedBatchError(RefusedError):
-    """A stage went on to its next batch before it had read all of the last, or all its writes had succeeded."""
+    """A stage went on to its next batch with some of the last unread, or its output unwritten."""
 
 
 class UnknownStreamError(RefusedError):

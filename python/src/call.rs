@@ -3,7 +3,11 @@
 //! The thread that asked polls it, and releases the GIL only to sleep. So a request that need not wait costs no
 //! thread switch, no other thread ever needs the GIL, and cancelling is just dropping the future: whatever is safe to
 //! cancel in Rust is safe to interrupt in Python.
+//!
+//! A signal handler runs inside the wait of the call that it interrupts, and that call may have the turn at an object
+//! which the handler wants too. So the handler's own wait polls the interrupted call for it.
 
+use std::cell::RefCell;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
@@ -16,7 +20,7 @@ use pyo3::prelude::*;
 
 use crate::bell::Bell;
 use crate::error::exception;
-use crate::process::{Local, Process};
+use crate::process::{Exclusive, Local, Process};
 
 /// Signals do not wake a parked thread, so it looks for them this often.
 const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(100);
@@ -26,10 +30,23 @@ type Work = Box<dyn FnMut(Python<'_>, &mut Context<'_>) -> Poll<Outcome> + Send>
 
 thread_local! {
     static UNPARK: Waker = Arc::new(Unpark(thread::current())).into();
+    /// The calls inside whose waits this thread is running signal handlers.
+    static INTERRUPTED: RefCell<Vec<Py<Call>>> = RefCell::default();
 }
 
 #[pyclass(frozen, generic, module = "anabranch._native")]
-pub struct Call(Local<Mutex<Option<Work>>>);
+pub struct Call {
+    work: Local<Mutex<Option<Work>>>,
+    turn: Option<Turn>,
+}
+
+/// The object at which a call takes its turn.
+#[derive(Clone, Copy, PartialEq)]
+struct Turn {
+    address: usize,
+    /// Whether the call's result would be lost if a handler got it, and then raised an exception.
+    takes_events: bool,
+}
 
 impl Call {
     pub fn new<T: for<'py> IntoPyObject<'py>>(
@@ -39,11 +56,25 @@ impl Call {
         let work: Work = Box::new(move |py, context| {
             future.as_mut().poll(context).map(|result| result.map_err(exception)?.into_py_any(py))
         });
-        Self(Local::new(Mutex::new(Some(work))))
+        Self { work: Local::new(Mutex::new(Some(work))), turn: None }
+    }
+
+    /// For a call that needs `object` to itself.
+    pub fn writing_to<T>(self, object: &Exclusive<T>) -> PyResult<Self> {
+        self.at(object, false)
+    }
+
+    /// As [`Call::writing_to`], for one that takes events from it.
+    pub fn reading_from<T>(self, object: &Exclusive<T>) -> PyResult<Self> {
+        self.at(object, true)
+    }
+
+    fn at<T>(self, object: &Exclusive<T>, takes_events: bool) -> PyResult<Self> {
+        Ok(Self { turn: Some(Turn { address: Arc::as_ptr(object.get()?).addr(), takes_events }), ..self })
     }
 
     fn work(&self) -> PyResult<MutexGuard<'_, Option<Work>>> {
-        self.0.get()?.try_lock().map_err(|_| PyRuntimeError::new_err("this call is in use"))
+        self.work.get()?.try_lock().map_err(|_| PyRuntimeError::new_err("this call is in use"))
     }
 
     fn step(&self, py: Python<'_>, waker: &Waker) -> PyResult<Option<Py<PyAny>>> {
@@ -55,19 +86,45 @@ impl Call {
         outcome.map(Some)
     }
 
-    fn block(&self, py: Python<'_>, timeout: Option<Duration>) -> Outcome {
+    /// Polls the interrupted calls that are ahead of this one at its object. Each keeps its outcome for its own caller.
+    fn help_interrupted(&self, py: Python<'_>, waker: &Waker) -> PyResult<()> {
+        let Some(own) = self.turn else { return Ok(()) };
+        let interrupted =
+            INTERRUPTED.with_borrow(|calls| Vec::from_iter(calls.iter().map(|it| it.clone_ref(py))));
+        for call in interrupted.iter().map(Py::get) {
+            let Some(turn) = call.turn.filter(|turn| turn.address == own.address) else { continue };
+            if turn.takes_events {
+                return Err(PyRuntimeError::new_err(
+                    "a signal handler cannot use what it interrupted in a read",
+                ));
+            }
+            if let Some(outcome) = call.step(py, waker).transpose() {
+                let mut outcome = Some(outcome);
+                *call.work()? =
+                    Some(Box::new(move |_, _| Poll::Ready(outcome.take().expect("it ends once"))));
+            }
+        }
+        Ok(())
+    }
+
+    fn block(this: &Bound<'_, Self>, timeout: Option<Duration>) -> Outcome {
+        let (call, py) = (this.get(), this.py());
         let env = &Process::current(py)?.env;
         let deadline = timeout.and_then(|timeout| env.now().checked_add(timeout));
         loop {
-            if let Some(value) = UNPARK.with(|waker| self.step(py, waker))? {
+            if let Some(value) = UNPARK.with(|waker| call.step(py, waker))? {
                 return Ok(value);
             }
+            UNPARK.with(|waker| call.help_interrupted(py, waker))?;
             let left = deadline.map_or(Duration::MAX, |deadline| deadline.duration_since(env.now()));
             if left.is_zero() {
                 return Err(PyTimeoutError::new_err(()));
             }
             py.detach(|| thread::park_timeout(left.min(CHECK_SIGNALS_EVERY)));
-            py.check_signals()?;
+            INTERRUPTED.with_borrow_mut(|calls| calls.push(this.clone().unbind()));
+            let handled = py.check_signals();
+            INTERRUPTED.with_borrow_mut(Vec::pop);
+            handled?;
         }
     }
 }
@@ -76,8 +133,8 @@ impl Call {
 impl Call {
     /// Blocks until the result comes. A timeout, or an exception from a signal handler, cancels the call.
     #[pyo3(signature = (timeout=None))]
-    fn wait(&self, py: Python<'_>, timeout: Option<f64>) -> Outcome {
-        self.block(py, timeout.map(seconds).transpose()?).inspect_err(|_| self.cancel())
+    fn wait(this: &Bound<'_, Self>, timeout: Option<f64>) -> Outcome {
+        Self::block(this, timeout.map(seconds).transpose()?).inspect_err(|_| this.get().cancel())
     }
 
     /// Gives the result in a tuple if it has come. Otherwise `bell` rings with `ticket` when it is worth asking again.

@@ -31,7 +31,7 @@ mod _native {
         reader::Reader,
         stream::Stream,
         transaction::Transaction,
-        worker::Worker,
+        worker::{Worker, workers_left},
         writer::{Ack, NamedWriter, Writer},
     };
 }

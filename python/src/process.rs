@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use anabranch_platform::Env;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
 
 use crate::error::ForkedError;
 
@@ -19,6 +20,8 @@ static CURRENT: Mutex<Option<&Process>> = Mutex::new(None);
 pub struct Process {
     pub runtime: Runtime,
     pub env: Env,
+    /// Each worker that is leaving its group in the background holds a receiver.
+    pub leaving: watch::Sender<()>,
 }
 
 impl Process {
@@ -31,7 +34,7 @@ impl Process {
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("anabranch").enable_all().build()?;
         let env = runtime.block_on(async { Env::real() });
-        Ok(current.insert(Box::leak(Box::new(Self { runtime, env }))))
+        Ok(current.insert(Box::leak(Box::new(Self { runtime, env, leaving: watch::Sender::new(()) }))))
     }
 }
 

@@ -24,26 +24,26 @@ impl Transaction {
 impl Transaction {
     fn write(&self, stream: &Stream, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Call> {
         let (part, stream, event) = (self.part.get()?.clone(), stream.get()?, encode(key, data)?);
-        Ok(Call::new(async move { part.lock().await.write_event(&stream, &event).await }))
+        Call::new(async move { part.lock().await.write_event(&stream, &event).await }).writing_to(&self.part)
     }
 
     fn renew(&self, timeout: f64) -> PyResult<Call> {
         let (part, timeout) = (self.part.get()?.clone(), seconds(timeout)?);
-        Ok(Call::new(async move { part.lock().await.renew(timeout).await }))
+        Call::new(async move { part.lock().await.renew(timeout).await }).writing_to(&self.part)
     }
 
     fn hand_in(&self) -> PyResult<Call> {
         let part = self.part.get()?.clone();
-        Ok(Call::new(async move { part.lock().await.hand_in().await }))
+        Call::new(async move { part.lock().await.hand_in().await }).writing_to(&self.part)
     }
 
     fn commit(&self) -> PyResult<Call> {
         let part = self.part.get()?.clone();
-        Ok(Call::new(async move { Ok(part.lock().await.commit().await?.0) }))
+        Call::new(async move { Ok(part.lock().await.commit().await?.0) }).writing_to(&self.part)
     }
 
     fn abort(&self) -> PyResult<Call> {
         let part = self.part.get()?.clone();
-        Ok(Call::new(async move { part.lock().await.abort().await }))
+        Call::new(async move { part.lock().await.abort().await }).writing_to(&self.part)
     }
 }

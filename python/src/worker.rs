@@ -2,11 +2,11 @@
 
 use anabranch_client::{Error, Result};
 use pyo3::prelude::*;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use crate::call::Call;
 use crate::event::{Event, encode};
-use crate::process::{Exclusive, Local};
+use crate::process::{Exclusive, Local, Process};
 use crate::stream::Stream;
 
 #[pyclass(frozen, module = "anabranch._native")]
@@ -27,7 +27,7 @@ impl Worker {
     /// After `stop`, this commits, leaves the group, and gives no events.
     fn next_batch(&self) -> PyResult<Call> {
         let (worker, stopping) = (self.worker.get()?.clone(), self.stopping.get()?.clone());
-        Ok(Call::new(async move {
+        Call::new(async move {
             let (mut worker, mut stopping) = (worker.lock().await, stopping.subscribe());
             let next_batch = present(worker.as_mut())?.next_batch();
             tokio::select! {
@@ -39,14 +39,14 @@ impl Worker {
             worker.finish_batch();
             worker.leave().await?;
             Ok(Vec::new())
-        }))
+        })
+        .reading_from(&self.worker)
     }
 
     fn write(&self, stream: &Stream, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Call> {
         let (worker, stream, event) = (self.worker.get()?.clone(), stream.get()?, encode(key, data)?);
-        Ok(Call::new(
-            async move { present(worker.lock().await.as_mut())?.write_event(&stream, &event).await },
-        ))
+        Call::new(async move { present(worker.lock().await.as_mut())?.write_event(&stream, &event).await })
+            .writing_to(&self.worker)
     }
 
     fn stop(&self) -> PyResult<()> {
@@ -54,16 +54,34 @@ impl Worker {
         Ok(())
     }
 
-    /// Gives up all that is uncommitted, and leaves the group.
-    fn give_up(&self) -> PyResult<Call> {
-        let worker = self.worker.get()?.clone();
-        Ok(Call::new(async move {
-            let Some(mut worker) = worker.lock().await.take() else { return Ok(()) };
-            // Whatever the store answers, this rewinds the worker, so leaving finds nothing to commit.
-            _ = worker.abort().await;
-            worker.leave().await
-        }))
+    /// Gives up all that is uncommitted, and leaves the group. That goes on even if the call is cancelled, as it is when
+    /// an event loop ends.
+    fn give_up(&self, py: Python<'_>) -> PyResult<Call> {
+        let (worker, process) = (self.worker.get()?.clone(), Process::current(py)?);
+        let (leaving, (done, is_done)) = (process.leaving.subscribe(), oneshot::channel());
+        let leave = async move {
+            if let Some(mut worker) = worker.lock().await.take() {
+                // Whatever the store answers, this rewinds the worker, so leaving finds nothing to commit.
+                _ = worker.abort().await;
+                _ = worker.leave().await;
+            }
+            drop(leaving);
+            _ = done.send(());
+        };
+        let _entered = process.runtime.enter();
+        process.env.spawn(leave).detach();
+        Ok(Call::new(async move { Ok(is_done.await.is_ok()) }))
     }
+}
+
+/// Ends when no worker is still leaving its group.
+#[pyfunction]
+pub fn workers_left(py: Python<'_>) -> PyResult<Call> {
+    let leaving = Process::current(py)?.leaving.clone();
+    Ok(Call::new(async move {
+        leaving.closed().await;
+        Ok(())
+    }))
 }
 
 fn present<T>(worker: Option<T>) -> Result<T> {

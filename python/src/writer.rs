@@ -32,12 +32,13 @@ impl Writer {
 
     fn write(&self, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Call> {
         let (writer, event) = (self.0.get()?.clone(), encode(key, data)?);
-        Ok(Call::new(async move { writer.lock().await.write_event(event).await.map(Ack::new) }))
+        Call::new(async move { writer.lock().await.write_event(event).await.map(Ack::new) })
+            .writing_to(&self.0)
     }
 
     fn flush(&self) -> PyResult<Call> {
         let writer = self.0.get()?.clone();
-        Ok(Call::new(async move { writer.lock().await.flush().await }))
+        Call::new(async move { writer.lock().await.flush().await }).writing_to(&self.0)
     }
 }
 
@@ -54,17 +55,18 @@ impl NamedWriter {
 impl NamedWriter {
     fn write(&self, sequence: u64, key: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<Call> {
         let (writer, sequence, event) = (self.0.get()?.clone(), Sequence(sequence), encode(key, data)?);
-        Ok(Call::new(async move { writer.lock().await.write_event(sequence, event).await.map(Ack::new) }))
+        Call::new(async move { writer.lock().await.write_event(sequence, event).await.map(Ack::new) })
+            .writing_to(&self.0)
     }
 
     fn flush(&self) -> PyResult<Call> {
         let writer = self.0.get()?.clone();
-        Ok(Call::new(async move { writer.lock().await.flush().await }))
+        Call::new(async move { writer.lock().await.flush().await }).writing_to(&self.0)
     }
 
     fn counts(&self) -> PyResult<Call> {
         let writer = self.0.get()?.clone();
-        Ok(Call::new(async move {
+        Call::new(async move {
             let writer = writer.lock().await;
             // Answers may come in between, and then an event must not be in two of the numbers, or in none.
             loop {
@@ -74,7 +76,8 @@ impl NamedWriter {
                     return Ok((stored, skipped, uncounted));
                 }
             }
-        }))
+        })
+        .writing_to(&self.0)
     }
 }
 

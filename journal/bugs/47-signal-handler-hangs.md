@@ -1,0 +1,29 @@
+# Bug 47: a Python signal handler that flushed a writer hung for ever
+
+## How it showed
+
+The main thread was waiting in `writer.flush()` when SIGTERM came, and the handler's own `flush` never returned.
+
+## Cause
+
+The handler ran inside the interrupted call's wait. That call held the writer's lock, and only this thread could poll it.
+
+## Fix
+
+A handler's wait also polls the interrupted calls on the same object, each of which keeps its outcome for its own caller. That covers writers, transactions and a stage's writes. A handler that uses a reader which it interrupted gets `RuntimeError`, since events would be lost if it finished that read and then raised an exception.
+
+## Tests
+
+`test_a_signal_handler_that_flushes_does_not_hang` in `make test-python`.
+
+## Cost
+
+None that was measured.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.
