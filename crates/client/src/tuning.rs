@@ -15,6 +15,11 @@ pub const SLOW_PING: Duration = Duration::from_millis(250);
 pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Slowness or throttling that has not been seen again for this long is over. A host that is avoided sends no news of that.
 pub const TROUBLE_MEMORY: Duration = Duration::from_secs(5);
+/// Requests that keep failing by the same routes have another address asked after this many timeouts, which a failover
+/// does not last, and then ever more seldom, down to once in the second number of them.
+pub const SEARCH_PAUSE_TIMEOUTS: (u32, u32) = (2, 16);
+/// So many hosts that have left the routes are remembered, since one may be back when no other can be reached.
+pub const FORMER_HOSTS: usize = 8;
 /// Latencies and routes older than this are checked again before they are relied on.
 pub const STALE_AFTER: Duration = Duration::from_secs(30);
 /// A congested network stretches the timeout by at most this, since reconnecting would only add to the congestion.

@@ -93,6 +93,7 @@ impl Hosts {
         match error {
             Error::Unavailable(_) | Error::Throttled | Error::NoRoom { .. } if !route.direct => {
                 self.waits.record_failure(route.container, error, false);
+                self.search_if_stuck(route.peer.address(), error);
             }
             _ => self.on_error(route, sent, error),
         }
@@ -101,6 +102,7 @@ impl Hosts {
     fn on_error(self: &Arc<Self>, route: &Route, sent: Instant, error: &Error) {
         let (host, is_lost) = (route.peer.address(), route.peer.is_lost_by(error));
         self.waits.record_failure(route.container, error, is_lost);
+        self.search_if_stuck(host, error);
         let mut state = self.state.lock();
         if error.is_refusal() || !state.is_in_use(&route.peer) {
             return;

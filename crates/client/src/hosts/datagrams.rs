@@ -161,6 +161,9 @@ impl Hosts {
         let (Answer { held_ms, mut written, .. }, now) = (answer, self.env.now());
         let round_trip = (now - sent).saturating_sub(Duration::from_millis(held_ms.into()));
         let (mut has_failed, mut needs_connection) = (false, false);
+        let not_owner = Error::NotOwner(container);
+        let is_disowned =
+            written.outcomes.iter().any(|it| matches!(it, Outcome::Failed(error) if *error == not_owner));
         for outcome in
             written.outcomes.iter_mut().filter(|outcome| !is_reliable(outcome, is_named, round_trip))
         {
@@ -188,6 +191,10 @@ impl Hosts {
         }
         let is_misrouted = has_failed && state.routing.owner(container) == Some(owner);
         drop(state);
+        // The routes may be right, and the datagrams be going to an IP address that has changed hands.
+        if is_misrouted && is_disowned && self.search_if_stuck(owner, &not_owner) {
+            self.post.look_up_again(owner);
+        }
         if is_misrouted || !is_up_to_date {
             self.refresh_routes(owner, Connect::Never);
         }

@@ -1,7 +1,8 @@
 //! The client's connections, and its requests through them. Nothing here runs while no request is waiting.
 //!
 //! A request is given a [`Route`] here, and `attend` waits for its reply. A small write may go by `datagrams` instead.
-//! While either is late, `refresh` watches for later routes, and `ping` checks the connection. Those files share
+//! While either is late, `refresh` watches for later routes, and `ping` checks the connection. If failures
+//! last, `search` asks every known address. Those files share
 //! [`State`], under one lock. What is in it does no I/O: `routing`, `health` and `lateness`. The datagram socket is in `post`.
 //! A long wait is logged by `waits`. Transactions avoid slow hosts, which `lateness` finds, with detours and by `hedge`.
 
@@ -18,6 +19,7 @@ mod post;
 mod refresh;
 mod retry;
 mod routing;
+mod search;
 mod waits;
 
 use std::sync::atomic::AtomicU64;

@@ -16,6 +16,7 @@ use anabranch_wire::routes::{RouteChanges, Routes};
 use anabranch_wire::rpc::Peer;
 
 use super::routing::pick;
+use super::search::Search;
 use super::{Hosts, State};
 use crate::append::StoreClock;
 use crate::tuning::{HOSTS_CONSULTED, LATE_FLOOR, PROBE_INTERVAL, SLOW_PING, TROUBLE_MEMORY};
@@ -40,6 +41,7 @@ pub struct Watches {
     next_at: Option<Instant>,
     /// When the routes were last asked for because their changes did not fit in a datagram.
     fetched_at: Option<Instant>,
+    pub search: Option<Search>,
 }
 
 impl Hosts {

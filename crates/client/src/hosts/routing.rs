@@ -4,6 +4,7 @@
 //! enough to be worth a socket to its owner. The gateway is changed when it is lost, leaves the routes, or keeps
 //! answering with errors. Hosts that join become the gateways of their share of clients.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ContainerId};
@@ -11,10 +12,12 @@ use anabranch_wire::routes::{RouteChanges, RouteMap};
 use rustc_hash::FxHashMap;
 
 use super::health::Health;
-use crate::tuning::{CALL_WORTH_BYTES, HEAVY_BYTES_PER_SECOND, MAX_TIMEOUT_FACTOR};
+use crate::tuning::{CALL_WORTH_BYTES, FORMER_HOSTS, HEAVY_BYTES_PER_SECOND, MAX_TIMEOUT_FACTOR};
 
 pub struct Routing {
     seeds: Vec<Address>,
+    /// The latest to have left the routes.
+    former_hosts: VecDeque<Address>,
     version: u64,
     routes: RouteMap,
     owners: FxHashMap<ContainerId, Address>,
@@ -40,6 +43,7 @@ impl Routing {
     pub fn new(seeds: Vec<Address>) -> Self {
         Self {
             seeds,
+            former_hosts: VecDeque::new(),
             version: 0,
             routes: RouteMap::default(),
             owners: FxHashMap::default(),
@@ -60,6 +64,11 @@ impl Routing {
     /// Those that are up, by the latest routes.
     pub fn hosts(&self) -> impl Iterator<Item = &Address> + Clone {
         self.routes.hosts().keys()
+    }
+
+    /// Every address at which a host of the cluster may be.
+    pub fn known_addresses(&self) -> BTreeSet<&Address> {
+        self.hosts().chain(&self.seeds).chain(&self.former_hosts).collect()
     }
 
     pub fn lists(&self, host: &Address) -> bool {
@@ -116,6 +125,11 @@ impl Routing {
         for (host, route) in &changes.hosts {
             self.owners.extend(route.iter().flat_map(|it| &it.containers).map(|&id| (id, host.clone())));
         }
+        for (host, _) in changes.hosts.iter().filter(|(_, route)| route.is_none()) {
+            self.former_hosts.retain(|former| former != host);
+            self.former_hosts.push_front(host.clone());
+        }
+        self.former_hosts.truncate(FORMER_HOSTS);
         self.routes.apply(changes);
         self.version = version;
     }
