@@ -337,5 +337,3 @@ That client asked the wrong host for good. `redelivery` seed 385 found it, at 8c
 | `load_finds_the_nodes_that_still_work_when_random_links_break`, which is marked to be ignored | With up to a quarter of all links among the nodes broken, nothing should wait for over 100 ms after the first 3 s. In 4 of 24 seeds a write still waits for 0.2 to 1 s, as late as the fifth second. The likely cause is that a gateway needs a second to find that it cannot reach a container's new owner. No promise is broken. |
 | `redelivery` 18501379, at 4a30b32 | One actor, which makes and deletes groups, did not finish its round. It is not diagnosed. It was the only failure in 15,000 seeds at that commit. |
 | the audit, seed 8215, at 8ce390c | One member of etcd ended by itself with a panic, which the audit counts as a failure. It is not diagnosed. |
-| a worker that falls behind | The first transaction of its backlog can still grow too large before any container has said that it is throttling, and time out. |
-| a client of an insecure cluster | Its connections name no cluster. If a host of another cluster is given the address of one of its own, nothing tells it so. Nodes and datagrams do check. |
