@@ -58,7 +58,12 @@ impl Container {
                 Err(_) => break,
             };
             let parts = events.select(keys, through).parts;
-            bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+            let more_bytes: u64 = parts.iter().map(|part| part.len() as u64).sum();
+            // The puller stores a piece's events in one append, and its log may have room for a large one only alone.
+            if bytes > 0 && bytes + more_bytes > limit_bytes {
+                break;
+            }
+            bytes += more_bytes;
             body.extend(parts);
             through = events.range.end;
         }

@@ -303,7 +303,7 @@ pub struct Pull {
     pub no_relay: bool,
     pub container: ContainerId,
     pub ranges: Vec<ShadowRange>,
-    /// The reply ends with the event that takes it to this size, or sooner.
+    /// The reply ends at this size, or sooner. Only an event that is the first for its piece may take it further.
     pub limit_bytes: u32,
 }
 
