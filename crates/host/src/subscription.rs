@@ -39,7 +39,11 @@ impl Host {
         let serve = async {
             self.await_open_lobby(request.container).await;
             match self.container(request.container) {
-                Ok(container) => self.deliver(&container, &request, &responder).await,
+                Ok(container) => tokio::select! {
+                    biased;
+                    ended = self.deliver(&container, &request, &responder) => ended,
+                    () = container.closed() => Err(Error::NotOwner(container.id)),
+                },
                 Err(_) => relay(&self.owner(request.container, request.relayed)?, &request, &responder).await,
             }
         };

@@ -48,7 +48,7 @@ use anabranch_wire::calls::orders::{ContainerReport, Obeyed, Phase};
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
 use self::cache::Cache;
 use self::core::{Core, News};
@@ -95,6 +95,7 @@ pub(crate) struct Container {
     core: Mutex<Core>,
     /// Tells the driver that there may be something to do.
     work: Notify,
+    is_closed: SetOnce<()>,
     /// Tells tiering that appends have begun to wait to bypass the log.
     held: Notify,
     /// Tells the host that there may be new pieces to pull.
@@ -135,6 +136,7 @@ impl Container {
             fetches: Fetches::new(machine.log().reader()),
             core: Mutex::new(Core::new(id, machine, &env, &settings, voucher_key.subscribe(), quotas)),
             work: Notify::new(),
+            is_closed: SetOnce::new(),
             held: Notify::new(),
             merges_accepted: Notify::new(),
             report_due,
@@ -195,6 +197,12 @@ impl Container {
     pub fn close(&self) {
         self.core.lock().close();
         self.fetches.clear();
+        self.is_closed.set(()).ok();
+    }
+
+    /// Whoever may wait for long must end with this, or would keep the container's state and cache in memory.
+    pub async fn closed(&self) {
+        self.is_closed.wait().await;
     }
 
     /// The core, unless its answers might be stale or never come.

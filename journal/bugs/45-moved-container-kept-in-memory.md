@@ -1,0 +1,29 @@
+# Bug 45: a container that has moved away stays in memory while one reader is idle
+
+## How it showed
+
+A host with `--memory=200MB` was drained and undrained ten times, while some readers took no events. It grew to 512 MB.
+
+## Cause
+
+A subscription that waited for its reader to make room, or lingered, held its container. So the state and the cache stayed until that reader read or left.
+
+## Fix
+
+Every subscription ends when its container closes, whatever it is waiting for. Its reader follows the container, as after any move.
+
+## Tests
+
+`a_container_that_has_moved_away_keeps_no_memory_for_a_reader_that_is_not_reading`, in `cargo test -p anabranch-cli --test one_client moved_away`.
+
+## Cost
+
+None.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.
