@@ -7,6 +7,7 @@
 //! Logs that share a disk all aim for the same time, so what they add to a writer's wait does not grow with their number.
 //! That holds because no one takes the others' bytes for distance until its own window can shrink no further.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anabranch_model::Lsn;
@@ -19,6 +20,9 @@ pub(super) struct Window {
     bytes: u64,
     best_latency: Duration,
     timed: Option<Timed>,
+    /// What writers have in each entry that is not durable yet, and the sum of that.
+    writers: VecDeque<(Lsn, u64)>,
+    writers_bytes: u64,
 }
 
 struct Timed {
@@ -38,11 +42,24 @@ impl Window {
             bytes: narrowest_bytes,
             best_latency: Duration::MAX,
             timed: None,
+            writers: VecDeque::new(),
+            writers_bytes: 0,
         }
     }
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// Writers' bytes do not count against it. One who fills the disks would otherwise keep it shut for ever.
+    pub fn has_room(&self, flying_bytes: u64) -> bool {
+        flying_bytes.saturating_sub(self.writers_bytes) < self.bytes()
+    }
+
+    pub fn note_writers(&mut self, lsn: Lsn, bytes: u64) {
+        self.writers_bytes += bytes;
+        let earlier_bytes = self.writers.pop_back_if(|(last, _)| *last == lsn).map_or(0, |(_, bytes)| bytes);
+        self.writers.push_back((lsn, earlier_bytes + bytes));
     }
 
     /// The limit for writers, which a full window must not hold up.
@@ -56,6 +73,9 @@ impl Window {
     }
 
     pub fn note_durable(&mut self, durable: Lsn, now: Instant) {
+        while let Some((_, bytes)) = self.writers.pop_front_if(|(lsn, _)| *lsn < durable) {
+            self.writers_bytes -= bytes;
+        }
         let Some(Timed { sent, flying_bytes, .. }) = self.timed.take_if(|it| it.until <= durable) else {
             return;
         };

@@ -298,7 +298,12 @@ impl Core {
         let lsn = if let Some(record) = record {
             load.into_iter().for_each(|load| load.note_bytes(append.bytes));
             self.throttle.spend(kind, events.len());
-            self.machine.propose_or_halt(record, &events, Urgency::Data)
+            let before_bytes = flying_bytes(&self.machine);
+            let lsn = self.machine.propose_or_halt(record, &events, Urgency::Data);
+            if kind == Kind::Writer {
+                self.window.note_writers(lsn, flying_bytes(&self.machine).saturating_sub(before_bytes));
+            }
+            lsn
         } else {
             self.env.count(if outcome == Outcome::Stale { "append_stale" } else { "append_not_stored" });
             self.machine.barrier_at(Urgency::Data)
@@ -455,9 +460,14 @@ fn load_of<'a>(
 }
 
 fn has_room_for(machine: &Replicated<State>, throttle: &Throttle, window: &Window, lane: Lane) -> bool {
-    let window_bytes = if lane.kind == Kind::Writer { window.direct_bytes() } else { window.bytes() };
-    throttle.allows(lane.kind)
-        && lane.kind != Kind::Unopened
-        && machine.allowance().is_some()
-        && machine.log().unacknowledged_bytes() + (machine.open_bytes() as u64) < window_bytes
+    let fits = match lane.kind {
+        Kind::Writer => flying_bytes(machine) < window.direct_bytes(),
+        Kind::Pulled | Kind::Shadow => window.has_room(flying_bytes(machine)),
+        Kind::Unopened => false,
+    };
+    fits && throttle.allows(lane.kind) && machine.allowance().is_some()
+}
+
+fn flying_bytes(machine: &Replicated<State>) -> u64 {
+    machine.log().unacknowledged_bytes() + machine.open_bytes() as u64
 }
