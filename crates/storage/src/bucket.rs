@@ -9,23 +9,27 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anabranch_model::{Checksum, Error, Result};
+use anabranch_platform::Env;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::task::spawn_blocking;
 
 use crate::long_term::{check_name, missing};
 use crate::open_folder::OpenFolder;
+use crate::put_timeouts::{self, PutTimeouts};
 use crate::{Listing, LongTerm, partial_files};
 
 pub(crate) struct Bucket {
     store: Box<dyn ObjectStore>,
     /// Where a directory is.
     root: Option<PathBuf>,
+    /// For S3, a client without the fixed limit that reads have on their time.
+    puts: Option<(Box<dyn ObjectStore>, PutTimeouts)>,
 }
 
 impl Bucket {
@@ -37,10 +41,10 @@ impl Bucket {
         sync_folders(root.ancestors().filter(|folder| File::open(folder).is_ok()))
             .map_err(|error| unusable(&error))?;
         let store = LocalFileSystem::new_with_prefix(&root).map_err(|error| unusable(&error))?;
-        Ok(Self { store: Box::new(store.with_fsync(true)), root: Some(root) })
+        Ok(Self { store: Box::new(store.with_fsync(true)), root: Some(root), puts: None })
     }
 
-    pub fn s3(bucket: &str, prefix: &str) -> Result<Self> {
+    pub fn s3(env: &Env, bucket: &str, prefix: &str) -> Result<Self> {
         // This fails only if there is a provider already.
         #[expect(
             deprecated,
@@ -48,9 +52,15 @@ impl Bucket {
         )]
         rustls::crypto::ring::default_provider().install_default().ok();
         // Signing a payload would hash all of it on the host's one thread. TLS guards it instead.
-        let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_unsigned_payload(true).build();
-        let store = store.map_err(|error| Error::Invalid(format!("cannot use s3://{bucket} ({error})")))?;
-        Ok(Self { store: Box::new(PrefixStore::new(store, prefix)), root: None })
+        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_unsigned_payload(true);
+        let build = |builder: AmazonS3Builder| match builder.build() {
+            Ok(store) => Ok(Box::new(PrefixStore::new(store, prefix))),
+            Err(error) => Err(Error::Invalid(format!("cannot use s3://{bucket} ({error})"))),
+        };
+        let longest = format!("{}s", put_timeouts::LONGEST.as_secs());
+        let puts =
+            build(builder.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest))?;
+        Ok(Self { store: build(builder)?, root: None, puts: Some((puts, PutTimeouts::new(env))) })
     }
 
     /// `object_store` syncs only the folders that this very put created. One that another put, or a process that
@@ -74,7 +84,14 @@ impl Bucket {
 impl LongTerm for Bucket {
     async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
         check_name(name)?;
-        self.store.put(&name.into(), PutPayload::from_iter(parts)).await.map_err(interrupted)?;
+        let (path, payload) = (name.into(), PutPayload::from_iter(parts));
+        if let Some((store, timeouts)) = &self.puts {
+            let bytes = payload.content_length();
+            return timeouts
+                .limit(bytes, async { store.put(&path, payload).await.map(drop).map_err(interrupted) })
+                .await;
+        }
+        self.store.put(&path, payload).await.map_err(interrupted)?;
         self.sync_path_to(name).await.map_err(interrupted)
     }
 

@@ -8,6 +8,7 @@ mod location;
 mod long_term;
 mod open_folder;
 mod partial_files;
+mod put_timeouts;
 
 pub use location::Location;
 pub use long_term::{Listing, LongTerm};

@@ -26,7 +26,7 @@ impl Location {
     pub fn connect(&self, env: &Env) -> Result<Arc<dyn LongTerm>> {
         Ok(match self {
             Self::Directory(path) => Arc::new(Bucket::directory(path)?),
-            Self::S3 { bucket, prefix } => Arc::new(Bucket::s3(bucket, prefix)?),
+            Self::S3 { bucket, prefix } => Arc::new(Bucket::s3(env, bucket, prefix)?),
             Self::FileStore(instances) => Arc::new(FileStore::new(env, instances)),
         })
     }

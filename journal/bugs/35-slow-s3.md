@@ -1,0 +1,29 @@
+# Bug 35: S3 that takes over 30 s for an object stores nothing at all
+
+## How it showed
+
+A server took 40 s over an object of 16 MiB. Every put was cut off after 30 s and begun again, so nothing was ever tiered.
+
+## Cause
+
+Puts had the S3 client's fixed limit of 30 s for a whole request.
+
+## Fix
+
+Puts have a limit of their own, for each size of object. It begins at 30 s, doubles whenever it is met, and is twice the last put's time once one has succeeded.
+
+## Tests
+
+`cargo test -p anabranch-storage --test slow_s3`, and `--lib put_timeouts`.
+
+## Cost
+
+After a spell of slow or unanswered puts, a request that S3 has lost is given up later than before: after at most twice the longest wait in that spell. A host has two S3 clients, where it had one.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.
