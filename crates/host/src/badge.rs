@@ -14,6 +14,7 @@ mod renewal;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anabranch_model::{Checksum, ClusterId, Error, Result};
 use anabranch_platform::{Backoff, Env};
@@ -26,7 +27,7 @@ use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
-use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL};
+use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
 
 const BADGES: &str = "badges/";
 /// Only a badge's name counts.
@@ -42,13 +43,17 @@ pub(crate) struct Badged {
     is_found: Vec<SetOnce<()>>,
     /// Tells the renewal that an object has been put.
     has_grown: Notify,
+    /// By place, whether the last put failed.
+    refuses_puts: Vec<AtomicBool>,
 }
 
 impl Badged {
     pub fn new(env: &Env, storage: Arc<dyn LongTerm>, cluster: ClusterId) -> Self {
+        let places = storage.name_in_each_place("");
         Self {
             env: env.clone(),
-            is_found: storage.name_in_each_place("").iter().map(|_| SetOnce::new()).collect(),
+            is_found: places.iter().map(|_| SetOnce::new()).collect(),
+            refuses_puts: places.iter().map(|_| AtomicBool::new(false)).collect(),
             storage,
             folder: format!("cluster-{cluster}/"),
             latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
@@ -71,12 +76,27 @@ impl Badged {
     }
 
     /// Shows that every place can be reached, and is the cluster's.
-    pub async fn read_badge(&self) -> Result<()> {
+    async fn read_badge(&self) -> Result<()> {
         let read = async |place: usize| {
             self.is_found[place].wait().await;
             self.require_badge_in(place).await
         };
         try_join_all(self.places().map(read)).await.map(drop)
+    }
+
+    /// As [`Badged::read_badge`], and where the last put failed, it puts the badge again. A mount that has become
+    /// read-only answers every read. A put that is only slow shows nothing, since storage may be throttled.
+    pub async fn probe(&self) -> Result<()> {
+        self.read_badge().await?;
+        let put_again = async |place: usize| {
+            let name = self.object_of(self.badge_in(place).await?, place);
+            self.storage.put_beside(&name, &name, vec![CONTENTS], &[]).await?;
+            self.refuses_puts[place].store(false, Relaxed);
+            Ok(())
+        };
+        let suspects = self.places().filter(|&place| self.refuses_puts[place].load(Relaxed));
+        let puts = self.env.timeout(STORAGE_PROBE_INTERVAL / 2, try_join_all(suspects.map(put_again)));
+        puts.await.transpose().map(drop)
     }
 
     /// Gives the latest badge, or else a later one, since this host may be out of touch with the registry.
@@ -211,6 +231,7 @@ impl LongTerm for Badged {
             Err(Error::NotFound(_)) => put_beside(self.require_badge_in(place).await?).await,
             outcome => outcome,
         };
+        self.refuses_puts[place].store(outcome.is_err(), Relaxed);
         outcome.map_err(|error| self.unavailable_if_missing(error))?;
         self.has_grown.notify_one();
         Ok(())

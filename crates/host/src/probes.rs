@@ -78,7 +78,7 @@ impl Probes {
     pub async fn probe_storage(&self, storage: &Badged) -> Infallible {
         loop {
             if let Some(sample) = self.links.sample(&Component::Storage) {
-                match self.env.timeout(STORAGE_PROBE_INTERVAL, storage.read_badge()).await {
+                match self.env.timeout(STORAGE_PROBE_INTERVAL, storage.probe()).await {
                     Some(Ok(())) => sample.finish(true),
                     Some(Err(_)) | None => sample.fail(),
                 }

@@ -240,3 +240,43 @@ fn the_storage_is_still_taken_when_the_registry_has_gone_back() {
         assert!(restarted.latest().generation > 3 * KEPT_BADGES, "copies from before must now be old");
     });
 }
+
+/// Storage on a mount that can be made read-only.
+struct Protected(Arc<dyn LongTerm>, AtomicBool);
+
+#[async_trait]
+impl LongTerm for Protected {
+    async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
+        match self.1.load(Relaxed) {
+            true => Err(Error::Interrupted("the file system is read-only".into())),
+            false => self.0.put(name, parts).await,
+        }
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        self.0.get(name, range).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing> {
+        self.0.list(prefix).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.0.delete(name).await
+    }
+}
+
+#[test]
+fn a_probe_fails_from_a_failed_put_until_storage_takes_puts_again_though_reads_succeed() {
+    Rig::run(async |rig| {
+        rig.start_store("a").await;
+        let storage = Arc::new(Protected(rig.unstarted_host("a").storage, AtomicBool::new(false)));
+        let host = Badged::new(&rig.world.env(), storage.clone(), CLUSTER);
+        assert_eq!(rig.look(&host).await, Some(Ok(())));
+        storage.1.store(true, Relaxed);
+        assert!(rig.put(&host, "first").await.is_err());
+        assert!(host.read_badge().await.is_ok() && host.probe().await.is_err());
+        storage.1.store(false, Relaxed);
+        assert_eq!(host.probe().await, Ok(()));
+    });
+}
