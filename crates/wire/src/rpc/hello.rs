@@ -102,7 +102,7 @@ impl Hello {
         }
         let (interval, id) = (bytes.get_u32_le(), bytes.get_u64_le());
         let heartbeat = Duration::from_millis((interval & !NAMES_BOOT).into());
-        let boot = (interval & NAMES_BOOT != 0).then_some(BootId(id));
+        let boot = (interval & NAMES_BOOT != 0 && id != 0).then_some(BootId(id));
         let cluster = (boot.is_none() && id != 0).then_some(ClusterId(id));
         match (cluster, our_cluster) {
             (Some(found), Some(expected)) if found != expected => {

@@ -22,7 +22,7 @@ use super::replies::{Replies, Reply, ReplyFrame};
 use super::{Call, Method};
 
 /// Boots are drawn at random, so none is this.
-const NO_BOOT: BootId = BootId(0);
+const NO_BOOT: BootId = BootId(u64::MAX);
 
 #[derive(Clone, Copy, Debug)]
 pub struct PeerSettings {
