@@ -115,7 +115,7 @@ impl Hosts {
                 && route.container.is_some()
             {
                 self.env.count("gateway_bypassed");
-                state.health.on_relay_failed(address, self.env.now());
+                state.health.on_relay_failed(address, sent, self.env.now());
             }
             self.on_gateway_error(&mut state, route, sent);
         }

@@ -7,14 +7,15 @@
 //! Each host has a circuit breaker for its connection and another for datagrams. While one is open, only probes go
 //! that way. So nothing waits twice for the same frozen host, and no event is risked on a network that drops datagrams.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ClusterId};
 use rustc_hash::FxHashMap;
 
 use crate::tuning::{
-    DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LONGEST_DATAGRAM_PROBE_PAUSE, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL,
-    TROUBLE_MEMORY,
+    DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, LATE_AFTER, LONGEST_DATAGRAM_PROBE_PAUSE, MAX_TIMEOUT_FACTOR,
+    PROBE_INTERVAL, TROUBLE_MEMORY,
 };
 
 pub struct Health {
@@ -34,8 +35,8 @@ struct HostHealth {
     datagrams: Breaker,
     /// Writes in a row that were lost, each sent after the last loss was noticed, and when that was.
     losses: (u32, Option<Instant>),
-    /// The gateway has failed to reach it, so until then it gets a connection of its own.
-    direct_until: Option<Instant>,
+    /// The gateway has failed to reach it, so during this time it gets a connection of its own.
+    direct: Option<Range<Instant>>,
     is_pinged: bool,
     next_ping: Option<Instant>,
     /// How many fresh connections have been tried against one that is slow, and when it was last found slow.
@@ -157,14 +158,18 @@ impl Health {
         self.host(host).connection = Breaker::default();
     }
 
-    pub fn on_relay_failed(&mut self, owner: &Address, now: Instant) {
-        self.host(owner).direct_until = Some(now + TROUBLE_MEMORY);
+    /// An owner that has crashed leaves the routes within moments, and all its writers must not dial it meanwhile.
+    pub fn on_relay_failed(&mut self, owner: &Address, sent: Instant, now: Instant) {
+        let direct = &mut self.host(owner).direct;
+        let from = direct.as_ref().filter(|it| now < it.end).map_or(sent + LATE_AFTER, |it| it.start);
+        *direct = Some(from..now + TROUBLE_MEMORY);
     }
 
     /// `Some(false)` once, when the gateway should be tried again.
     pub fn needs_direct_connection(&mut self, owner: &Address, now: Instant) -> Option<bool> {
-        let until = &mut self.hosts.get_mut(owner)?.direct_until;
-        until.map(|_| until.take_if(|until| now >= *until).is_none())
+        let direct = &mut self.hosts.get_mut(owner)?.direct;
+        direct.as_ref().filter(|it| now >= it.start)?;
+        Some(direct.take_if(|it| now >= it.end).is_none())
     }
 
     /// Returns whether a ping is due, in which case [`Health::end_ping`] must follow, and when the next may be.
