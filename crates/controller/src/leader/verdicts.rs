@@ -31,8 +31,10 @@ impl Leader {
         let mut evidence = hosts.health.evidence(placement.sick.keys().cloned().collect(), timeout, now);
 
         let (mut verdicts, mut changes) = (placement.sick.clone(), Vec::new());
+        let impartial = (!placement.sick.is_empty()).then(|| evidence.without_sick_observers());
+        let impartial = impartial.as_ref().unwrap_or(&evidence);
         for (node, standing) in &placement.sick {
-            let (verdict, votes) = (evidence.verdict(node), evidence.votes(node));
+            let (verdict, votes) = (impartial.verdict(node), impartial.votes(node));
             if verdict.is_some() || matches!(node, Component::Host(host) if placement.is_down(host)) {
                 hosts.quarantine.record_unwell(node, now);
                 // A slow host that then freezes must not be waited for.
@@ -59,7 +61,7 @@ impl Leader {
                 |it: &Verdict| may_be_sick(node, *it, placement, &verdicts, settings.max_sick_hosts);
             let is_to_blame = |verdict: &Verdict| match (verdict, node) {
                 (Verdict::Slow { .. }, Component::Host(host)) => {
-                    hosts.flights.blames_host(host, &placement.served_by(host), now)
+                    hosts.flights.blames_host(host, &placement.served_by(host), is_allowed(verdict), now)
                 }
                 _ => true,
             };

@@ -59,6 +59,7 @@ impl<'a> Edge<'a> {
     }
 }
 
+#[derive(Clone)]
 pub struct Evidence<'a> {
     /// By subject, and by observer.
     inbound: BTreeMap<&'a Component, Vec<Edge<'a>>>,
@@ -126,6 +127,18 @@ impl<'a> Evidence<'a> {
     /// From now on its links count only against itself.
     pub fn convict(&mut self, node: Component) {
         self.sick.insert(node);
+    }
+
+    /// As if every node that deserves a verdict had one. The limit on verdicts may spare a slow node, whose own delay
+    /// would then keep those that it watches from being found well.
+    pub fn without_sick_observers(&self) -> Self {
+        let mut evidence = self.clone();
+        for node in self.accused() {
+            if !evidence.sick.contains(node) && evidence.verdict(node).is_some() {
+                evidence.convict(node.clone());
+            }
+        }
+        evidence
     }
 
     fn inbound(&self, node: &Component) -> Vec<Edge<'a>> {

@@ -10,8 +10,16 @@ const MOST_HOSTS_LEFT: usize = 2;
 
 pub struct Flights {
     memory: Duration,
-    /// The slow hosts that each container has been on in a row, and when it was last on one.
-    left: BTreeMap<ContainerId, (Vec<NodeName>, Instant)>,
+    left: BTreeMap<ContainerId, Flight>,
+}
+
+struct Flight {
+    /// The slow hosts that the container has been on in a row.
+    hosts: Vec<NodeName>,
+    /// When it was last on one.
+    slow_at: Instant,
+    /// When it could last leave one. A slow host that the limit on verdicts spares keeps it, perhaps for ever.
+    left_at: Instant,
 }
 
 impl Flights {
@@ -20,16 +28,26 @@ impl Flights {
     }
 
     /// Records that `host` is slow while it serves `containers`, and returns whether the host is to blame.
-    pub fn blames_host(&mut self, host: &NodeName, containers: &[ContainerId], now: Instant) -> bool {
-        self.left.retain(|_, (_, at)| now < *at + self.memory);
+    pub fn blames_host(
+        &mut self,
+        host: &NodeName,
+        containers: &[ContainerId],
+        may_leave: bool,
+        now: Instant,
+    ) -> bool {
+        self.left.retain(|_, flight| now < flight.slow_at + self.memory);
         // The complaints that such a container has caused outlast its stay.
-        let mut is_to_blame = self.left.values().all(|(hosts, _)| hosts.get(MOST_HOSTS_LEFT) != Some(host));
+        let mut is_to_blame = self.left.values().all(|it| it.hosts.get(MOST_HOSTS_LEFT) != Some(host));
         for &container in containers {
-            let (hosts, at) = self.left.entry(container).or_insert((Vec::new(), now));
+            let first = Flight { hosts: Vec::new(), slow_at: now, left_at: now };
+            let Flight { hosts, slow_at, left_at } = self.left.entry(container).or_insert(first);
             hosts.push(host.clone());
             hosts.dedup();
             hosts.truncate(MOST_HOSTS_LEFT + 1);
-            *at = now;
+            *slow_at = now;
+            if may_leave {
+                *left_at = now;
+            }
             is_to_blame &= hosts.len() <= MOST_HOSTS_LEFT;
         }
         is_to_blame
@@ -37,7 +55,7 @@ impl Flights {
 
     /// Whether a container has left `host` too lately to tell if the slowness has gone with it.
     pub fn is_undecided(&self, host: &NodeName, now: Instant) -> bool {
-        let mut recent = self.left.values().filter(|(_, at)| now < *at + self.memory);
-        recent.any(|(hosts, _)| hosts.len() <= MOST_HOSTS_LEFT && hosts.contains(host))
+        let mut recent = self.left.values().filter(|it| now < it.left_at + self.memory);
+        recent.any(|Flight { hosts, .. }| hosts.len() <= MOST_HOSTS_LEFT && hosts.contains(host))
     }
 }
