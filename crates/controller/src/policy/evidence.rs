@@ -24,6 +24,10 @@ const CALM_COMPLAINTS: f64 = 1.0;
 pub const SUSPICIONS_PER_TIMEOUT: u32 = 3;
 /// Storage that is overloaded for all may fail one host's probe, or two, by chance.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(6);
+/// Timers that are later than this on average have met stalls.
+const TIMER_NOISE: Duration = Duration::from_millis(2);
+/// A probe waits through the stalls of both its ends, which may alternate, and a timer only through a part of one.
+const STALL_FACTOR: u32 = 3;
 /// The links whose subjects can be found slow.
 const TIMED: [LinkKind; 2] = [LinkKind::Probes, LinkKind::Appends];
 
@@ -67,6 +71,8 @@ pub struct Evidence<'a> {
     backgrounds: BTreeMap<LinkKind, Background>,
     sick: BTreeSet<Component>,
     silence_timeout: Duration,
+    /// The delay that most hosts' own stalls could have caused lately.
+    common_stall: Duration,
 }
 
 /// How the cluster is doing apart from its few worst nodes, on a link's average.
@@ -79,7 +85,8 @@ struct Background {
 impl<'a> Evidence<'a> {
     pub(super) fn new(edges: &[Edge<'a>], sick: BTreeSet<Component>, silence_timeout: Duration) -> Self {
         let (inbound, outbound, backgrounds) = Default::default();
-        let mut evidence = Self { inbound, outbound, backgrounds, sick, silence_timeout };
+        let mut evidence =
+            Self { inbound, outbound, backgrounds, sick, silence_timeout, common_stall: Duration::ZERO };
         for &edge in edges {
             evidence.inbound.entry(edge.subject()).or_default().push(edge);
             evidence.outbound.entry(edge.observer).or_default().push(edge);
@@ -105,6 +112,11 @@ impl<'a> Evidence<'a> {
             )
         };
         evidence.backgrounds = TIMED.map(background).into();
+        let worst_lateness = |edge: &Edge<'_>| edge.link.delays.iter().map(|it| it.1).max();
+        let mut lateness = Vec::from_iter(of_kind(LinkKind::Timers).filter_map(|it| worst_lateness(it)));
+        lateness.sort_unstable();
+        let median = lateness.get(lateness.len().saturating_sub(1) / 2).filter(|it| **it > TIMER_NOISE);
+        evidence.common_stall = median.map_or(Duration::ZERO, |it| *it * STALL_FACTOR);
         evidence
     }
 
@@ -235,7 +247,7 @@ impl<'a> Evidence<'a> {
         };
         let is_slow = delays.len() as f64 > tolerated
             && edges.iter().any(has_lasted)
-            && is_late(delay, usual)
+            && is_late(delay, usual.max(self.common_stall))
             && most(&inbound, 2, |it| self.accuses(it));
         is_slow.then_some(Verdict::Slow { delay, usual })
     }
