@@ -311,6 +311,9 @@ fn a_hundred_new_owners_of_a_full_log_let_no_data_into_the_reserve() {
     World::run(0, async |world| {
         let load = Load::start(&world, Tuning::default()).await;
         load.stop_storage().await;
+        load.require_full_log().await;
+        // The hosts have yet to report the events that filled it.
+        world.sleep(SECOND).await;
         let before_bytes = load.backlog_bytes().await;
         for _ in 0..100 {
             for host in load.rig.deployment.hosts() {
