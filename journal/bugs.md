@@ -335,5 +335,5 @@ That client asked the wrong host for good. `redelivery` seed 385 found it, at 8c
 | the audit, seed 7051 with `--faults 104`, at fce263f, with 100 runnable threads on 20 cores | One hasty administrator, whose deadlines are at most 1.5 s, finished nothing in 120 s. The patient clients all made progress. Neither run reached the round in which this seed first stalled. |
 | `pipeline` 5000872, at de37c48 | The last reading takes longer than the scenario allows, and given longer it ends with every promise kept. Hosts have 256 KB of memory and objects of 1 MB, so the cache keeps no block, and 2,420 are fetched in 140 s. The `anabranch` command never makes objects larger than a 48th of the memory. |
 | `load_finds_the_nodes_that_still_work_when_random_links_break`, which is marked to be ignored | With up to a quarter of all links among the nodes broken, nothing should wait for over 100 ms after the first 3 s. In 4 of 24 seeds a write still waits for 0.2 to 1 s, as late as the fifth second. The likely cause is that a gateway needs a second to find that it cannot reach a container's new owner. No promise is broken. |
-| `redelivery` 18501379, at 4a30b32 | One actor, which makes and deletes groups, did not finish its round. It is not diagnosed. It was the only failure in 15,000 seeds at that commit. |
+| `redelivery` 18501379, at 4a30b32 | One actor, which makes and deletes groups, did not finish its round. The cause was [bug 30](bugs/30-moves-restart-a-wait.md). It was the only failure in 15,000 seeds at that commit. |
 | the audit, seed 8215, at 8ce390c | One member of etcd ended by itself with a panic, which the audit counts as a failure. It is not diagnosed. |

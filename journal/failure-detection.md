@@ -78,7 +78,7 @@ everything expires later by the length of each outage.
 Two controllers that stay cut off from each other still change places about every 100 s. And if the leader then really dies, the
 other may wait that long. Both now hold only while no hosts can say how the leader is doing.
 
-A takeover that is waiting to believe restarted log servers is moved once after 5 s, which starts that wait again.
+A takeover that is waiting to believe restarted log servers stays where it is ([bug 30](bugs/30-moves-restart-a-wait.md)).
 
 ## A wrong guess
 

@@ -30,6 +30,11 @@ impl Post {
         std::mem::replace(&mut *self.duty(), duty.clone()) != duty
     }
 
+    /// What its takeover last had to wait for.
+    pub fn awaited(&self) -> Option<String> {
+        if let Duty::TakingOver(what) = &*self.duty() { what.clone() } else { None }
+    }
+
     fn duty(&self) -> MutexGuard<'_, Duty> {
         self.0.lock().expect("nothing panics with the lock")
     }
@@ -38,9 +43,12 @@ impl Post {
 impl Duty {
     fn checkup(&self) -> Checkup {
         let obstacle = match self {
-            Self::Following | Self::Leading(Standing::Sound | Standing::WithoutOwner) => None,
+            Self::Following
+            | Self::Leading(Standing::Sound | Standing::WithoutOwner | Standing::WithoutRegistry) => None,
             Self::Seeking => Some("it hears from no leader".into()),
-            Self::TakingOver(None) => Some("it is taking over".into()),
+            Self::TakingOver(None) | Self::Leading(Standing::TakingOver | Standing::Waiting { .. }) => {
+                Some("it is taking over".into())
+            }
             Self::TakingOver(Some(what)) => Some(format!("it is taking over, and waiting for {what}")),
             Self::Leading(Standing::WithoutQuorum) => Some("it leads, but has too few log servers".into()),
             Self::Leading(Standing::WithoutHosts) => Some("it leads, but reaches no host".into()),

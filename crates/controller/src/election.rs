@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped};
+use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped, is_wait_for_proof};
 use anabranch_model::{Address, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_registry::Registry;
@@ -22,16 +22,15 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
 use crate::Settings;
+use crate::challenge::{outdo, reaches_log_servers};
 use crate::duty::{Duty, Post};
-use crate::leader::{Surroundings, lead, survey_log_servers};
+use crate::leader::{Surroundings, lead};
 use crate::standbys::Standbys;
 use crate::witnesses;
 
 /// In patiences: how long a deposed leader waits for a successor that it cannot reach, at first and at most.
 const FIRST_RESTRAINT: u32 = 2;
 const LONGEST_RESTRAINT: u32 = 128;
-/// In half patiences: how long a leader may lack log servers that a standby can reach.
-const QUORUM_GRACE: u32 = 4;
 /// In patiences: the longest that a leader with a large state may be silent.
 const MAX_TIMEOUT_FACTOR: u64 = 16;
 const FOLLOW_WINDOW_BYTES: u32 = 4096;
@@ -52,6 +51,8 @@ struct Candidate {
     post: Post,
     /// How many times in a row it has been deposed by a controller that it never heard from.
     duels: u32,
+    /// How many of its takeovers have been broken off since it last knew of a leader.
+    failed_takeovers: u32,
     slow_leaders: SlowLeaders,
 }
 
@@ -125,7 +126,8 @@ pub async fn run(
             }
         });
     let slow_leaders = SlowLeaders { spared_until: env.now(), pause: Duration::ZERO };
-    let mut candidate = Candidate { around, node, term, post: Post::new(env), duels: 0, slow_leaders };
+    let mut candidate =
+        Candidate { around, node, term, post: Post::new(env), duels: 0, failed_takeovers: 0, slow_leaders };
     tokio::select! {
         biased;
         never = server.run(listener) => match never {},
@@ -158,7 +160,7 @@ impl Candidate {
         loop {
             let epoch = self.stand_by().await?.next();
             let (calls, inbox) = mpsc::unbounded_channel();
-            self.term.send_replace(Some(Term { epoch, standing: Standing::Sound, calls }));
+            self.term.send_replace(Some(Term { epoch, standing: Standing::TakingOver, calls }));
             let mut has_led = false;
             let stopped = tokio::select! {
                 biased;
@@ -167,15 +169,18 @@ impl Candidate {
             };
             self.term.send_replace(None);
             self.post.take_up(Duty::Seeking);
-            match stopped {
-                Stopped::Superseded(_) => {}
+            let successor = match stopped {
+                Stopped::Superseded(successor) => successor,
                 Stopped::Failed(error) => return Err(error),
                 Stopped::Halted(_) => return Err(Error::Damaged(stopped.to_string())),
-            }
+            };
             if has_led {
                 tracing::warn!(%epoch, "no longer leading");
                 self.around.env.count("controller_deposed");
-                self.duels += 1;
+                (self.duels, self.failed_takeovers) = (self.duels + 1, 0);
+            } else if successor > epoch {
+                // With the same epoch, another standby was only quicker to claim.
+                (self.duels, self.failed_takeovers) = (self.duels + 1, self.failed_takeovers + 1);
             }
         }
     }
@@ -192,18 +197,44 @@ impl Candidate {
                 tracing::info!("taking over; waiting for {reason}");
             }
         };
-        let log = Log::take_over(&self.around.logs, LogId::Controller, epoch, &waiting).await?;
-        *has_led = true;
-        let replicated = Replicated::recover(log, &waiting).await?;
+        let take_over = async {
+            let log = Log::take_over(&self.around.logs, LogId::Controller, epoch, &waiting).await?;
+            *has_led = true;
+            Replicated::recover(log, &waiting).await
+        };
+        let replicated = tokio::select! {
+            biased;
+            replicated = take_over => replicated?,
+            never = self.tell_waits() => match never {},
+        };
         tracing::info!(%epoch, "leading");
         self.around.env.count("controller_took_over");
+        self.set_standing(Standing::TakingOver);
         let note_standing = |standing| {
             self.post.take_up(Duty::Leading(standing));
-            self.term.send_if_modified(|term| {
-                term.as_mut().is_some_and(|term| std::mem::replace(&mut term.standing, standing) != standing)
-            });
+            self.set_standing(standing);
         };
         Err(lead(&self.around, replicated, inbox, note_standing).await)
+    }
+
+    fn set_standing(&self, standing: Standing) {
+        self.term.send_if_modified(|term| {
+            term.as_mut().is_some_and(|term| std::mem::replace(&mut term.standing, standing) != standing)
+        });
+    }
+
+    /// Lets standbys judge whether they would get further with the takeover.
+    async fn tell_waits(&self) -> Infallible {
+        loop {
+            self.around.env.sleep(self.around.settings.patience).await;
+            let reach = self.around.logs.reach(LogId::Controller).await;
+            self.set_standing(match self.post.awaited() {
+                None if reach.is_enough() => Standing::TakingOver,
+                what => {
+                    Standing::Waiting { reach, is_for_proof: what.is_some_and(|it| is_wait_for_proof(&it)) }
+                }
+            });
+        }
     }
 
     /// Waits until the log's owner has failed, and gives its epoch.
@@ -245,7 +276,11 @@ impl Candidate {
     /// Two controllers that are cut off from each other, and have no host in common, would otherwise take the log from each other without end.
     fn restraint(&self) -> Duration {
         let patiences = self.duels.checked_sub(1).map_or(0, |earlier| FIRST_RESTRAINT << earlier.min(16));
-        self.around.settings.patience * patiences.min(LONGEST_RESTRAINT)
+        let Settings { patience, log, .. } = &self.around.settings;
+        // The other's takeover may have to wait for one server, and then for another.
+        let longest_takeover =
+            log.believe_after.filter(|_| self.failed_takeovers > 0).unwrap_or_default().saturating_mul(4);
+        (*patience * patiences).min(longest_takeover.max(*patience * LONGEST_RESTRAINT))
     }
 
     /// Returns when the owner should be replaced, by what this controller sees or by what hosts do.
@@ -272,7 +307,7 @@ impl Candidate {
         }
     }
 
-    /// Returns when the owner has missed a chance to answer, or has long lacked log servers that answer here.
+    /// Returns when the owner has missed a chance to answer, or has long lacked something that answers here.
     async fn listen_to(&mut self, owner: &Owner, standing: &watch::Sender<Standing>) {
         let Surroundings { env, peers, settings, .. } = &self.around;
         let leader = peers.node(&owner.node, &owner.address).expect_boot(owner.boot).clone();
@@ -295,14 +330,17 @@ impl Candidate {
             self.post.take_up(Duty::Following);
             (self.duels, chance) = (0, settings.patience / 4);
             loop {
-                let lacks_quorum = *standing.borrow() == Standing::WithoutQuorum;
+                let present = *standing.borrow();
+                if !matches!(present, Standing::TakingOver | Standing::Waiting { .. }) {
+                    self.failed_takeovers = 0;
+                }
                 tokio::select! {
                     biased;
                     next = standings.next() => match next {
                         Some(Ok((next, _))) => _ = standing.send_replace(next),
                         _ => break,
                     },
-                    () = keep_reaching_log_servers(&self.around), if lacks_quorum => return,
+                    () = outdo(&self.around, present, self.failed_takeovers) => return,
                 }
             }
         }
@@ -333,19 +371,5 @@ async fn owner_after(around: &Surroundings, epoch: OwnerEpoch) -> Result<Owner> 
             Ok(()) => backoff.reset(),
             Err(_) => backoff.wait(&around.env).await,
         }
-    }
-}
-
-async fn reaches_log_servers(around: &Surroundings) -> bool {
-    let Ok(servers) = survey_log_servers(around).await else { return false };
-    let quorum = around.settings.log.copies / 2 + 1;
-    servers.filter(|server| std::future::ready(server.room.is_some())).take(quorum).count().await == quorum
-}
-
-async fn keep_reaching_log_servers(around: &Surroundings) {
-    let mut streak = 0;
-    while streak < QUORUM_GRACE {
-        around.env.sleep(around.settings.patience / 2).await;
-        streak = if reaches_log_servers(around).await { streak + 1 } else { 0 };
     }
 }

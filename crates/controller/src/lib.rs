@@ -7,6 +7,7 @@
 //! | `leader` | the one task that joins those two to clients, hosts and the log |
 //! | `election` | standing by, and taking over |
 
+mod challenge;
 mod duty;
 mod election;
 #[cfg(test)]

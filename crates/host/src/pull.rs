@@ -88,7 +88,10 @@ impl Host {
             let pieces = container.inspect(|state| rotation.next_pieces(state, holder));
             let pull_once = async {
                 let limit_bytes = share_bytes.min(room_bytes);
-                let (answers, body) = self.ask_for(holder, &pieces, relay.as_ref(), limit_bytes).await?;
+                let asked = self.ask_for(holder, &pieces, relay.as_ref(), limit_bytes).await;
+                let (answers, body) =
+                    asked.inspect_err(|_| _ = container.silent_holders.lock().insert(holder))?;
+                container.silent_holders.lock().remove(&holder);
                 let answered = &pieces[..answers.len().min(pieces.len())];
                 let stored = self.take_answers(answered, answers, body, container).await;
                 rotation.note_answer(answered, stored.is_ok());
@@ -110,6 +113,7 @@ impl Host {
                 }
             }
         }
+        container.silent_holders.lock().remove(&holder);
     }
 
     async fn ask_for(

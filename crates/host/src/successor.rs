@@ -5,15 +5,20 @@ use std::sync::Arc;
 use anabranch_ledger::Preload;
 use anabranch_model::{ContainerId, LogId};
 use anabranch_platform::{Backoff, Task};
+use anabranch_wire::calls::health::Reach;
 use parking_lot::Mutex;
 
 use crate::host::Host;
 use crate::state::State;
 use crate::tuning::POLL_INTERVAL;
 
+/// One that has been ready for long is waiting for a log server. It pauses for one part in this many of that time.
+const POLL_SHARE: u32 = 20;
+
 pub(crate) struct Successor {
     shared: Arc<Shared>,
     task: Task,
+    _reach_watch: Task,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -22,7 +27,7 @@ pub(crate) enum Readiness {
     Preparing,
     /// A takeover would be short.
     Ready,
-    /// See [`anabranch_ledger::LogClient::reaches`].
+    /// See [`anabranch_ledger::LogClient::reaches_promptly`].
     OutOfReach,
 }
 
@@ -30,21 +35,35 @@ pub(crate) enum Readiness {
 struct Shared {
     preload: tokio::sync::Mutex<Preload<State>>,
     readiness: Mutex<Readiness>,
+    reach: Mutex<Option<Reach>>,
 }
 
 impl Successor {
     pub fn start(host: &Arc<Host>, id: ContainerId) -> Self {
         let shared = Arc::<Shared>::default();
-        Self { task: host.env.spawn(follow(host.clone(), id, shared.clone())), shared }
+        let task = host.env.spawn(follow(host.clone(), id, shared.clone()));
+        Self { task, _reach_watch: host.env.spawn(measure_reach(host.clone(), id, shared.clone())), shared }
     }
 
     pub fn readiness(&self) -> Readiness {
         *self.shared.readiness.lock()
     }
 
+    /// `None` for the first seconds.
+    pub fn reach(&self) -> Option<Reach> {
+        *self.shared.reach.lock()
+    }
+
     pub async fn stop(self) -> Preload<State> {
         drop(self.task);
         std::mem::take(&mut *self.shared.preload.lock().await)
+    }
+}
+
+async fn measure_reach(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
+    loop {
+        let reach = host.logs.steady_reach(LogId::Container(id)).await;
+        *shared.reach.lock() = Some(reach);
     }
 }
 
@@ -58,16 +77,18 @@ async fn follow(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
     };
     loop {
         // This lets the controller try another host at once. The replay goes on, since all may be as slow.
-        if !host.logs.reaches(log).await {
+        if !host.logs.reaches_promptly(log).await {
             report(Readiness::OutOfReach);
         }
         // The first round may take long, and so leave a long tail.
         let mut round = preload.catch_up(&host.logs, log).await;
+        let caught_up = host.env.now();
         while round.is_ok() {
             round = preload.catch_up(&host.logs, log).await;
             if round.is_ok() {
                 report(Readiness::Ready);
-                host.env.sleep(POLL_INTERVAL).await;
+                let pause = (host.env.now() - caught_up) / POLL_SHARE;
+                host.env.sleep(pause.min(host.settings.patience).max(POLL_INTERVAL)).await;
             }
         }
         tracing::info!(container = %id, ?round, "cannot prepare to take a container over");

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anabranch_ledger::{Log, Preload, Replicated, Stopped};
+use anabranch_ledger::{Log, Preload, Replicated, Stopped, is_wait_for_proof};
 use anabranch_model::{Address, ContainerId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Task, Timing};
+use anabranch_wire::calls::health::Reach;
 use anabranch_wire::calls::orders::{Appended, Assign, ContainerReport, HostReport, Phase, Report};
 use anabranch_wire::rpc::Inbound;
 use rustc_hash::FxHashMap;
@@ -39,12 +40,25 @@ struct Tenancy {
     tenant: Tenant,
     lobby: Lobby,
     is_out_of_reach: bool,
+    /// As it was last measured, which is only while the takeover waits for proof.
+    reach: Option<Reach>,
     _task: Task,
 }
 
 enum Tenant {
     Absent(Phase),
     Serving(Arc<Container>),
+}
+
+impl Tenancy {
+    fn failing_pulls(&self) -> Vec<(ContainerId, ContainerId)> {
+        let Tenant::Serving(container) = &self.tenant else { return Vec::new() };
+        container.silent_holders.lock().iter().map(|&holder| (container.id, holder)).collect()
+    }
+
+    fn awaits_proof(&self) -> bool {
+        matches!(&self.tenant, Tenant::Absent(Phase::TakingOver(Some(what))) if is_wait_for_proof(what))
+    }
 }
 
 impl Drop for Tenant {
@@ -120,7 +134,9 @@ impl Host {
         let is_listed = own.iter().any(|host| host.is_listed());
         let successor_for = Vec::from_iter(own.iter().flat_map(|host| host.successor_for.iter().copied()));
         let own: BTreeMap<_, _> = own.iter().flat_map(|host| host.containers.iter().copied()).collect();
-        tenancies.own.retain(|id, tenancy| own.get(id) == Some(&tenancy.epoch));
+        // A host that was declared down is left out until it is heard again. It keeps what no other host could be given.
+        let is_assigned = |id| assign.hosts.iter().flat_map(|host| &host.containers).any(|it| it.0 == id);
+        tenancies.own.retain(|&id, tenancy| own.get(&id) == Some(&tenancy.epoch) || !is_assigned(id));
         self.surroundings.cache_bytes.store(self.settings.cache_bytes(own.len() as u64), Relaxed);
         self.logs.avoid(assign.sick_log_servers.clone());
         self.probes.follow_ring(&self.name, &assign.hosts);
@@ -137,6 +153,7 @@ impl Host {
                 tenant: Tenant::Absent(Phase::TakingOver(None)),
                 lobby: Lobby::default(),
                 is_out_of_reach: false,
+                reach: None,
                 _task: self.env.spawn(self.clone().hold(id, epoch, successor)),
             });
         }
@@ -211,10 +228,21 @@ impl Host {
     }
 
     /// A takeover that is slow for want of a link can be made elsewhere. One that is slow for any other reason cannot.
-    async fn check_reach(self: Arc<Self>, id: ContainerId, epoch: OwnerEpoch) {
+    async fn check_reach(self: Arc<Self>, id: ContainerId, epoch: OwnerEpoch) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.logs.watch_reach(LogId::Container(id), |it| self.set_reach(id, epoch, it)) => never,
+            never = self.measure_reach(id, epoch) => never,
+        }
+    }
+
+    async fn measure_reach(&self, id: ContainerId, epoch: OwnerEpoch) -> Infallible {
         loop {
-            self.env.sleep(self.settings.patience / 10).await;
-            self.set_reach(id, epoch, self.logs.reaches(LogId::Container(id)).await);
+            self.env.sleep(self.settings.patience).await;
+            if self.tenancies.lock().at_epoch(id, epoch).is_some_and(|it| it.awaits_proof()) {
+                let reach = self.logs.reach(LogId::Container(id)).await;
+                self.tenancies.lock().at_epoch(id, epoch).into_iter().for_each(|it| it.reach = Some(reach));
+            }
         }
     }
 
@@ -271,6 +299,9 @@ impl Host {
             tenancies.successors.iter().filter(move |(_, it)| it.readiness() == readiness).map(|(id, _)| *id)
         };
         let out_of_reach = tenancies.own.iter().filter(|(_, it)| it.is_out_of_reach).map(|(id, _)| *id);
+        let successors_reach = tenancies.successors.iter().filter_map(|(&id, it)| Some((id, it.reach()?)));
+        let awaiting_proof = tenancies.own.iter().filter(|(_, it)| it.awaits_proof());
+        let own_reach = awaiting_proof.filter_map(|(&id, it)| Some((id, it.reach?)));
         HostReport {
             host: self.name.clone(),
             boot: self.boot,
@@ -278,6 +309,9 @@ impl Host {
             containers: containers.collect(),
             ready_for: successors(Readiness::Ready).collect(),
             out_of_reach: successors(Readiness::OutOfReach).chain(out_of_reach).collect(),
+            reach: successors_reach.chain(own_reach).collect(),
+            failing_pulls: tenancies.own.values().flat_map(Tenancy::failing_pulls).collect(),
+            lacks_registry: self.logs.lacks_registry(),
             acknowledgements: self.env.vitals().latencies(Timing::Acknowledgement),
         }
     }

@@ -1,7 +1,9 @@
 //! What all the logs of one process share: the list of log servers, and the connections to them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_model::{Address, BootId, ClusterId, Error, Machine, NodeName, Result};
@@ -41,6 +43,7 @@ pub struct LogClient {
     /// Reads and repairs have connections of their own, so that they never hold up an acknowledgement.
     bulk: Arc<Peers>,
     prompt: Arc<Peers>,
+    lacks_registry: Arc<AtomicBool>,
     _roster_watch: Arc<Task>,
 }
 
@@ -57,7 +60,14 @@ impl LogClient {
             Arc::new(Peers::new(env, PeerSettings { cluster: Some(cluster), patience: settings.patience }))
         };
         let (sender, roster) = watch::channel(Roster::default());
-        let task = env.spawn(follow_roster(env.clone(), registry.clone(), sender));
+        let lacks_registry = Arc::<AtomicBool>::default();
+        let task = env.spawn(follow_roster(
+            env.clone(),
+            registry.clone(),
+            sender,
+            settings.patience,
+            lacks_registry.clone(),
+        ));
         let (bulk, prompt) = (peers(), peers());
         Self {
             env: env.clone(),
@@ -71,6 +81,7 @@ impl LogClient {
             witnesses: Witnesses::default(),
             bulk,
             prompt,
+            lacks_registry,
             _roster_watch: task.into(),
         }
     }
@@ -83,6 +94,11 @@ impl LogClient {
     /// Goes in the record of each log that this process claims.
     pub fn boot(&self) -> BootId {
         self.boot
+    }
+
+    /// Whether the registry has stopped answering this process. Its logs go on, but cannot be truncated or rolled.
+    pub fn lacks_registry(&self) -> bool {
+        self.lacks_registry.load(Relaxed)
     }
 
     /// Where calls to log servers are timed.
@@ -139,11 +155,26 @@ impl LogClient {
     }
 }
 
-async fn follow_roster(env: Env, registry: Registry, roster: watch::Sender<Roster>) {
+async fn follow_roster(
+    env: Env,
+    registry: Registry,
+    roster: watch::Sender<Roster>,
+    patience: Duration,
+    lacks_registry: Arc<AtomicBool>,
+) {
     let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
     loop {
         let follow = async {
-            let listing = registry.list::<LogServerRecord>().await?;
+            let mut listing = pin!(registry.list::<LogServerRecord>());
+            let listing = match env.timeout(patience, &mut listing).await {
+                Some(listing) => listing,
+                None => {
+                    lacks_registry.store(true, Relaxed);
+                    listing.await
+                }
+            };
+            lacks_registry.store(listing.is_err(), Relaxed);
+            let listing = listing?;
             let servers =
                 listing.entries.into_iter().map(|(_, stored)| (stored.value.name.clone(), stored.value));
             let servers = Roster::new(servers.collect());

@@ -5,16 +5,13 @@
 
 use std::ops::Range;
 
-use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
-use anabranch_registry::records::{Ledger, LogRecord};
-use anabranch_wire::calls::health::Component;
-use anabranch_wire::calls::log_server::{GetAcknowledged, Parts};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use anabranch_model::{LogId, Lsn, OwnerEpoch};
+use anabranch_registry::records::LogRecord;
+use anabranch_wire::calls::log_server::Parts;
 
+use crate::reach::find_acknowledged;
 use crate::read::LedgerRead;
 use crate::replay::Replay;
-use crate::settings::quorum;
 use crate::{LogClient, Machine, Stopped, heads};
 
 /// Give it to [`crate::Replicated::recover_from`]. An empty one saves nothing, and does no harm.
@@ -64,48 +61,6 @@ impl<M: Machine> Preload<M> {
     }
 }
 
-impl LogClient {
-    /// Whether all that a takeover of `log` needs answers promptly: the registry, and a quorum of its servers.
-    pub async fn reaches(&self, log: LogId) -> bool {
-        let found = self.env.timeout(self.settings.patience / 4, find_acknowledged(self, log)).await;
-        matches!(found, Some(Ok(_)))
-    }
-}
-
-/// The log's record, how far it is known to be acknowledged, and the servers that said so. `None` if it has no ledger.
-async fn find_acknowledged(
-    client: &LogClient,
-    log: LogId,
-) -> Result<Option<(LogRecord, Lsn, Vec<NodeName>)>> {
-    let Some(record) = client.registry.get::<LogRecord>(&log).await?.map(|it| it.value) else {
-        return Ok(None);
-    };
-    let Some(open) = record.ledgers.last() else { return Ok(None) };
-    let (acknowledged, servers) = ask_quorum(client, log, open).await?;
-    let end = acknowledged.max(open.first).max(record.checkpoint);
-    Ok(Some((record, end, servers)))
-}
-
 fn writer_of(record: &LogRecord, lsn: Lsn) -> OwnerEpoch {
     record.first_ledger_of(lsn..lsn.next()).0.number.owner()
-}
-
-/// How far the first quorum of members to answer has been told that `ledger` is acknowledged, and who they are.
-async fn ask_quorum(client: &LogClient, log: LogId, ledger: &Ledger) -> Result<(Lsn, Vec<NodeName>)> {
-    let ask = async |server: &NodeName| {
-        let (sent, request) = (client.env.now(), GetAcknowledged { log, ledger: ledger.number });
-        let answer = client.prompt_peer(server)?.call(&request).await;
-        client.links.record(&Component::LogServer(server.clone()), sent, answer.is_ok());
-        Ok::<_, Error>((answer?, server.clone()))
-    };
-    let mut answers = FuturesUnordered::from_iter(ledger.members.iter().map(|member| ask(&member.server)));
-    let (mut acknowledged, mut servers) = (Lsn(0), Vec::new());
-    while servers.len() < quorum(ledger.copies) {
-        let too_few = || Error::Unavailable(format!("too few of the servers of log {log} answer"));
-        if let Ok((lsn, server)) = answers.next().await.ok_or_else(too_few)? {
-            acknowledged = acknowledged.max(lsn);
-            servers.push(server);
-        }
-    }
-    Ok((acknowledged, servers))
 }

@@ -34,6 +34,15 @@ const ANSWERS_KEPT: Duration = Duration::from_millis(250);
 /// A server that takes this long over its copies is tried again, with whatever others have come up since.
 const WRITE_BACK_PATIENCES: u32 = 10;
 
+const PROOF: &str = "proof of where the log ends";
+/// The fault may then be in the way to this node.
+const UNREADABLE: &str = "its last entries cannot be read";
+
+/// Whether a takeover that says it waits for `what` would wait as long on any node that reaches the same servers.
+pub fn is_wait_for_proof(what: &str) -> bool {
+    what.starts_with(PROOF) && !what.contains(UNREADABLE)
+}
+
 /// Gives the survey by which the new ledger's members were chosen, and why the cluster is read-only if it is.
 pub(crate) async fn open_next_ledger(
     client: &LogClient,
@@ -70,7 +79,7 @@ pub(crate) async fn open_next_ledger(
 /// What a takeover waits for, if only a server's return or an operator can end the wait.
 fn want_of_proof(details: &str) -> String {
     format!(
-        "proof of where the log ends: {details}. Bring each log server back with its disk, or run `{}` for one \
+        "{PROOF}: {details}. Bring each log server back with its disk, or run `{}` for one \
          that is gone for good",
         LostDisk::COMMAND
     )
@@ -186,8 +195,7 @@ impl Takeover<'_> {
         env.count("takeover_wrote_back");
         let (copies, answers) =
             futures::join!(self.read(ledger, evidence, entries.clone()), self.survey(needed));
-        let copies =
-            copies.map_err(|error| want_of_proof(&format!("its last entries cannot be read ({error})")))?;
+        let copies = copies.map_err(|error| want_of_proof(&format!("{UNREADABLE} ({error})")))?;
 
         let is_member = |server: &NodeName| ledger.servers().any(|member| member == server);
         let mut targets = self.client.candidates(&answers);

@@ -80,7 +80,18 @@ impl Leader {
 
     pub(super) fn note_report(
         &mut self,
-        HostReport { host, boot, containers, ready_for, out_of_reach, acknowledgements, .. }: HostReport,
+        HostReport {
+            host,
+            boot,
+            containers,
+            ready_for,
+            out_of_reach,
+            reach,
+            lacks_registry,
+            failing_pulls,
+            acknowledgements,
+            ..
+        }: HostReport,
     ) {
         if self.around.env.is_shielded() && self.state().placement.boots.get(&host) != Some(&boot) {
             self.propose(Record::Placement(PlacementChange::HostBooted(host.clone(), boot)));
@@ -105,6 +116,8 @@ impl Leader {
                 .filter(|it| !before.contains(it))
                 .for_each(|it| self.couriers.note_serving(it));
         }
+        self.hosts.roster.record_reach(&host, reach, lacks_registry, self.now);
+        self.hosts.roster.record_failing_pulls(&host, failing_pulls, self.now);
         let has_changed = self.hosts.roster.note_report(&host, containers, self.now);
         if self.hosts.roster.record_readiness(&host, ready_for, out_of_reach, self.now) || has_changed {
             self.place_containers();

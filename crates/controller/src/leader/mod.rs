@@ -39,7 +39,7 @@ use anabranch_platform::{Env, Timing};
 use anabranch_registry::records::{HostRecord, Salvage};
 use anabranch_registry::{QuotaStore, Registry};
 use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
-use anabranch_wire::calls::health::{Component, LinkReport, Verdict};
+use anabranch_wire::calls::health::{Component, LinkReport, Reach, Verdict};
 use anabranch_wire::calls::orders::{HostReport, Obeyed};
 use anabranch_wire::calls::standby::Standing;
 use anabranch_wire::rpc::{Inbound, Peers};
@@ -145,7 +145,14 @@ pub async fn lead(
     let (env, mut progress) = (&around.env, replicated.log().watch());
     let (sender, mut events) = mpsc::unbounded_channel();
     let mut leader = Leader::new(around, replicated, sender);
-    let (mut first_event, mut first_call) = (events.recv().await, None);
+    let (mut first_event, mut first_call) = (None, None);
+    // The first event is the list of hosts, which comes from the registry.
+    while first_event.is_none() {
+        first_event = env.timeout(around.settings.patience, events.recv()).await.flatten();
+        if first_event.is_none() && around.logs.lacks_registry() {
+            note_standing(Standing::Waiting { reach: Reach::NONE, is_for_proof: false });
+        }
+    }
     let mut alarm = (leader.now, env.sleep_until(leader.now));
     loop {
         if let Err(stopped) = leader.begin_turn(&mut progress) {
@@ -234,6 +241,7 @@ impl Leader {
         match self.has_quorum {
             false => Standing::WithoutQuorum,
             true if self.hosts.roster.is_isolated(self.now) => Standing::WithoutHosts,
+            true if self.around.logs.lacks_registry() => Standing::WithoutRegistry,
             true if self.hosts.lacks_an_owner => Standing::WithoutOwner,
             true => Standing::Sound,
         }

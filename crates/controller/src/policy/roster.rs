@@ -3,31 +3,29 @@
 //! Silence alone condemns no one, because the fault may be the controller's. A host is declared down only when it
 //! has missed a chance to answer that lay wholly within a time when another host, the *witness*, was in touch.
 
+mod colocation;
+mod moves;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Latencies, Machine, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::Pending;
-use anabranch_wire::calls::health::Component;
+use anabranch_wire::calls::health::{Component, Reach};
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 
+use self::colocation::Stay;
+use self::moves::Outage;
 use super::Spread;
 use super::caution::Caution;
 use crate::Settings;
 use crate::state::{Placement, PlacementChange, Seat};
 
 const WITNESSES: usize = 3;
-/// A takeover that is stuck on a second host too is probably waiting for log servers, and moving it would only
-/// start the wait again. It is given this many times as long.
-const STUCK_AGAIN_FACTOR: u32 = 16;
-/// Hosts that have missed a container's log are tried in turn. After so many, each is given a while.
-const MOST_SUCCESSORS_TRIED: usize = 4;
 const MISSES_KEPT_FOR: Duration = Duration::from_secs(60);
 /// An answer counts for one part in this many of a host's usual time.
 const ANSWERS_AVERAGED: u32 = 32;
-/// A host is slow if it takes this many times as long as one a quarter of the way down from the quickest.
-const SLOW_FACTOR: f64 = 1.3;
 
 pub struct Roster {
     pub caution: Caution,
@@ -41,7 +39,8 @@ pub struct Roster {
     /// When the controller itself last lacked log servers.
     lacked_quorum: Option<Instant>,
     contacts: BTreeMap<NodeName, Contact>,
-    unserved: BTreeMap<ContainerId, Takeover>,
+    outages: BTreeMap<ContainerId, Outage>,
+    stays: BTreeMap<ContainerId, Stay>,
 }
 
 /// What is known of a host beyond its record in the registry.
@@ -61,6 +60,11 @@ struct Contact {
     out_of_reach: Vec<ContainerId>,
     /// When it last could not reach each container's log. The others are tried first for a while.
     missed: BTreeMap<ContainerId, Instant>,
+    reach: BTreeMap<ContainerId, Reach>,
+    lacks_registry: bool,
+    registry_changed_at: Instant,
+    /// By the container that pulls and the holder: since when, with both of them served.
+    failing_pulls: BTreeMap<(ContainerId, ContainerId), Instant>,
     acknowledgements: Latencies,
     /// How long its containers usually take over orders, with the network and their logs.
     answer_time: Option<Duration>,
@@ -89,12 +93,6 @@ enum Plan {
     Prepare(NodeName),
 }
 
-struct Takeover {
-    epoch: OwnerEpoch,
-    since: Instant,
-    was_stuck: bool,
-}
-
 impl Contact {
     fn sound_for(&self, now: Instant) -> Option<Duration> {
         let Link::Sound { since, .. } = self.link else { return None };
@@ -109,7 +107,7 @@ impl Contact {
 
 impl Roster {
     pub fn new(settings: &Settings, own_machine: Machine, now: Instant) -> Self {
-        let (caution, suspects, doubted, contacts, unserved) = Default::default();
+        let (caution, suspects, doubted, contacts, outages) = Default::default();
         Self {
             caution,
             suspects,
@@ -119,7 +117,8 @@ impl Roster {
             began: now,
             lacked_quorum: None,
             contacts,
-            unserved,
+            outages,
+            stays: BTreeMap::new(),
         }
     }
 
@@ -136,6 +135,10 @@ impl Roster {
                 ready_for: Vec::new(),
                 out_of_reach: Vec::new(),
                 missed: BTreeMap::new(),
+                reach: BTreeMap::new(),
+                lacks_registry: false,
+                registry_changed_at: self.began,
+                failing_pulls: BTreeMap::new(),
             };
             self.contacts.insert(contact.record.name.clone(), contact);
             return true;
@@ -183,9 +186,26 @@ impl Roster {
         let has_changed = (&contact.ready_for, &contact.out_of_reach) != (&ready_for, &out_of_reach);
         let news = out_of_reach.iter().filter(|container| !contact.out_of_reach.contains(container));
         contact.missed.extend(news.map(|&container| (container, now)));
-        contact.missed.retain(|container, at| !ready_for.contains(container) && now < *at + MISSES_KEPT_FOR);
+        contact.missed.retain(|container, at| {
+            !ready_for.contains(container)
+                && (now < *at + MISSES_KEPT_FOR || out_of_reach.contains(container))
+        });
         (contact.ready_for, contact.out_of_reach) = (ready_for, out_of_reach);
         has_changed
+    }
+
+    pub fn record_reach(
+        &mut self,
+        host: &NodeName,
+        reach: BTreeMap<ContainerId, Reach>,
+        lacks_registry: bool,
+        now: Instant,
+    ) {
+        let Some(contact) = self.contacts.get_mut(host) else { return };
+        contact.reach = reach;
+        if std::mem::replace(&mut contact.lacks_registry, lacks_registry) != lacks_registry {
+            contact.registry_changed_at = now;
+        }
     }
 
     pub fn note_acknowledgements(&mut self, host: &NodeName, acknowledgements: Latencies) {
@@ -212,7 +232,7 @@ impl Roster {
     /// While the controller itself lacks log servers, a container that waits for them is no better off elsewhere.
     /// Its wait starts again, and is no shorter than before.
     pub fn excuse_waits(&mut self, now: Instant) {
-        self.unserved.values_mut().for_each(|takeover| takeover.since = now);
+        self.outages.values_mut().for_each(|outage| outage.unexcused_since = now);
         self.lacked_quorum = Some(now);
     }
 
@@ -314,6 +334,7 @@ impl Roster {
         spread: &Spread,
         now: Instant,
     ) -> Option<PlacementChange> {
+        let colocations = self.colocations(placement, now);
         self.next_arrival(placement).or_else(|| self.next_drain(placement)).or_else(|| {
             placement.seats.iter().find_map(|(&container, seat)| {
                 let move_to = |host, past: OwnerEpoch| {
@@ -321,7 +342,7 @@ impl Roster {
                 };
                 let name_successor =
                     |host| (host != seat.successor).then_some(PlacementChange::Successor(container, host));
-                match self.plan(container, seat, placement, spread, now) {
+                match self.plan(container, seat, colocations.get(&container), placement, spread, now) {
                     Some(Plan::Reclaim(owner)) => move_to(seat.host.clone(), owner),
                     Some(Plan::FailOver(host)) => move_to(host, seat.epoch),
                     Some(Plan::HandOver(host)) if self.is_ready(&host, container, seat) => {
@@ -356,149 +377,9 @@ impl Roster {
         seat.successor.as_ref() == Some(host) && self.contacts[host].ready_for.contains(&container)
     }
 
-    /// `None` if the container should stay as it is.
-    fn plan(
-        &mut self,
-        container: ContainerId,
-        seat: &Seat,
-        placement: &Placement,
-        spread: &Spread,
-        now: Instant,
-    ) -> Option<Plan> {
-        let phase = self.phase(container, seat);
-        if matches!(phase, Some(Phase::Serving | Phase::Halted(_))) {
-            self.unserved.remove(&container);
-        }
-        let is_stuck = matches!(phase, Some(Phase::TakingOver(_) | Phase::WithoutQuorum) | None)
-            && self.is_in_touch(&seat.host)
-            && self.is_stuck(container, seat, now);
-        let other = || self.replacement(container, seat, placement, spread, now);
-        let is_fit =
-            |host: &NodeName| !placement.draining.contains(host) && placement.verdict_on(host).is_none();
-        let has_failed = |host: &NodeName| placement.verdict_on(host).is_some_and(|it| !it.still_serves());
-        match phase {
-            _ if !placement.hosts.contains_key(&seat.host) => other().map(Plan::FailOver),
-            // It would halt anywhere, so it moves only to let its host be drained.
-            Some(Phase::Halted(_)) => {
-                other().filter(|it| placement.draining.contains(&seat.host) && is_fit(it)).map(Plan::FailOver)
-            }
-            _ if has_failed(&seat.host) && other().is_some_and(|it| is_fit(&it)) => {
-                other().map(Plan::FailOver)
-            }
-            Some(Phase::Lost(owner)) => Some(Plan::Reclaim(owner)),
-            None if is_stuck => Some(other().map_or(Plan::Reclaim(seat.epoch), Plan::FailOver)),
-            _ if is_stuck => other().map(Plan::FailOver),
-            _ if self.is_out_of_reach(container, seat, now) => {
-                other().filter(|it| !has_failed(it)).map(Plan::HandOver)
-            }
-            Some(Phase::Serving) if !is_fit(&seat.host) => other().filter(is_fit).map(Plan::HandOver),
-            Some(Phase::Serving)
-                if seat.host != seat.home && is_fit(&seat.home) && self.has_settled(&seat.home, now) =>
-            {
-                Some(Plan::HandOver(seat.home.clone()))
-            }
-            _ if self.suspects.contains(&Component::Host(seat.host.clone())) => other().map(Plan::Prepare),
-            _ => None,
-        }
-    }
-
-    /// Whether some container's log has been missed by its own host, and by as many others as are tried at once.
-    pub fn lacks_an_owner(&self, placement: &Placement, now: Instant) -> bool {
-        placement.seats.iter().any(|(container, seat)| {
-            let others =
-                || placement.hosts.keys().filter(|&host| *host != seat.host && self.is_in_touch(host));
-            let has_missed = |host: &&NodeName| self.contacts[*host].missed.contains_key(container);
-            self.is_out_of_reach(*container, seat, now)
-                && others().filter(has_missed).count() >= others().count().min(MOST_SUCCESSORS_TRIED)
-        })
-    }
-
-    /// Whether its host cannot reach its log. After an outage, all have a while to find the log servers again.
-    fn is_out_of_reach(&self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
-        // A report from before the last move has no phase for it, and must not cause another.
-        let says_so = self.phase(container, seat).is_some_and(|phase| {
-            phase == Phase::WithoutQuorum || self.contacts[&seat.host].out_of_reach.contains(&container)
-        });
-        says_so
-            && self.settings.max_sick_hosts > 0
-            && self.caution.grace(now).is_zero()
-            && self.lacked_quorum.is_none_or(|at| now > at + 2 * self.settings.patience)
-    }
-
-    /// Gives `true` once for each wait that has run out.
-    fn is_stuck(&mut self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
-        let fresh = |was_stuck| Takeover { epoch: seat.epoch, since: now, was_stuck };
-        let takeover = self.unserved.entry(container).or_insert(fresh(false));
-        if takeover.epoch != seat.epoch {
-            *takeover = fresh(takeover.was_stuck);
-        }
-        let long = self.settings.takeover_patience * STUCK_AGAIN_FACTOR;
-        let stuck =
-            now - takeover.since >= if takeover.was_stuck { long } else { self.settings.takeover_patience };
-        if stuck {
-            *takeover = fresh(true);
-        }
-        stuck
-    }
-
     fn has_settled(&self, host: &NodeName, now: Instant) -> bool {
         self.contacts
             .get(host)
             .is_some_and(|contact| contact.sound_for(now) >= Some(self.settings.settle_time))
-    }
-
-    /// Tells the hosts that could least bear twice the traffic: those that are slow, and the one beside this controller.
-    fn strained(&self) -> impl Fn(&Contact) -> bool {
-        let mut times = Vec::from_iter(self.contacts.values().filter_map(|contact| contact.answer_time));
-        times.sort_unstable();
-        let limit = times.get(times.len() / 4).map(|time| time.mul_f64(SLOW_FACTOR));
-        move |contact| contact.answer_time > limit || contact.record.machine == self.own_machine
-    }
-
-    /// The best of the other hosts that are in touch. A successor that has been named is kept while it is well.
-    fn replacement(
-        &self,
-        container: ContainerId,
-        seat: &Seat,
-        placement: &Placement,
-        spread: &Spread,
-        now: Instant,
-    ) -> Option<NodeName> {
-        let mut loads = BTreeMap::<_, (usize, u64)>::new();
-        for (&container, seat) in &placement.seats {
-            let host = seat.successor.as_ref().unwrap_or(&seat.host);
-            let (guests, load) = loads.entry(host).or_default();
-            *guests += usize::from(*host != seat.home);
-            *load += spread.load(container) as u64;
-        }
-        let others = placement.hosts.keys().filter(|&host| *host != seat.host && self.is_in_touch(host));
-        let last_miss = |host: &NodeName| self.contacts[host].missed.get(&container).copied();
-        let is_recent = |miss: Option<Instant>| miss.is_some_and(|at| now < at + self.settings.settle_time);
-        // If many have missed the log, it is probably slow for all, and the latest must be given time.
-        let misses = others.clone().filter(|host| last_miss(host).is_some()).count();
-        let is_slow_for_all = misses >= others.clone().count().min(MOST_SUCCESSORS_TRIED);
-        let missed = |host: &NodeName| {
-            let is_excused =
-                is_slow_for_all && Some(host) == seat.successor.as_ref() && is_recent(last_miss(host));
-            last_miss(host).filter(|_| !is_excused)
-        };
-        let is_strained = self.strained();
-        let rank = |host: &&NodeName| {
-            let (guests, load) = loads.get(host).copied().unwrap_or_default();
-            (
-                placement.verdict_on(host).is_some_and(|it| !it.still_serves()),
-                is_recent(missed(host)),
-                placement.verdict_on(host).is_some(),
-                self.doubted.contains(&Component::Host((*host).clone())),
-                placement.draining.contains(*host),
-                missed(host),
-                Some(*host) != seat.successor.as_ref(),
-                **host != seat.home,
-                guests,
-                is_strained(&self.contacts[*host]),
-                load,
-            )
-        };
-        others.min_by_key(rank).cloned()
     }
 }

@@ -33,6 +33,7 @@ mod fingerprint;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -100,6 +101,8 @@ pub(crate) struct Container {
     held: Notify,
     /// Tells the host that there may be new pieces to pull.
     pub merges_accepted: Notify,
+    /// The holders that did not answer the last pull from them.
+    pub silent_holders: Mutex<BTreeSet<ContainerId>>,
     /// An answer to orders that has been durable.
     obeyed: Mutex<Option<Obeyed>>,
     report_due: Arc<Notify>,
@@ -139,6 +142,7 @@ impl Container {
             is_closed: SetOnce::new(),
             held: Notify::new(),
             merges_accepted: Notify::new(),
+            silent_holders: Mutex::default(),
             report_due,
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             inventory: Mutex::default(),

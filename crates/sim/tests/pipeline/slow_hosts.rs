@@ -294,7 +294,8 @@ fn the_pipeline_goes_on_while_streams_scale_and_the_link_between_two_hosts_is_br
 #[test]
 fn the_cluster_is_not_called_whole_while_a_merge_cannot_reach_its_piece() {
     World::run(0, async |world| {
-        let rig = Rig::start(&world, Tuning { hosts: 2, ..Tuning::default() }, 2).await;
+        let tuning = never_moving_containers(Tuning { hosts: 2, ..Tuning::default() });
+        let rig = Rig::start(&world, tuning, 2).await;
         let (mut transaction, hosts) = (rig.begin_filled(AGES, KEYS).await, rig.deployment.hosts());
         rig.scale(1).await;
         rig.deployment.finish("a whole cluster", rig.client.wait_until_whole(3, |_| {})).await;

@@ -137,3 +137,41 @@ impl fmt::Display for Verdict {
         }
     }
 }
+
+/// What a node reaches of all that a takeover of some log needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    is_enough: bool,
+    /// A bit for each member of the open ledger that does not answer.
+    missing: u8,
+}
+
+impl Reach {
+    pub const ALL: Self = Self { is_enough: true, missing: 0 };
+    pub const NONE: Self = Self { is_enough: false, missing: u8::MAX };
+
+    /// `answers` says of each member, in the ledger's order, whether it answers.
+    pub fn new(is_enough: bool, answers: impl IntoIterator<Item = bool>) -> Self {
+        let bits = (0..u8::BITS).zip(answers).map(|(index, answers)| u8::from(!answers) << index);
+        Self { is_enough, missing: bits.sum() }
+    }
+
+    /// Whether it has the registry and a quorum of servers.
+    pub fn is_enough(self) -> bool {
+        self.is_enough
+    }
+
+    pub fn intersection(self, other: Self) -> Self {
+        Self { is_enough: self.is_enough && other.is_enough, missing: self.missing | other.missing }
+    }
+
+    /// Whether it is enough, and has something that `other` lacks.
+    pub fn adds_to(self, other: Self) -> bool {
+        self.is_enough && (!other.is_enough || other.missing & !self.missing != 0)
+    }
+
+    /// Whether it is better in some way and worse in none. Two nodes can never each surpass the other.
+    pub fn surpasses(self, other: Self) -> bool {
+        self.adds_to(other) && !other.adds_to(self)
+    }
+}

@@ -11,6 +11,7 @@ use anabranch_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::calls::events::PieceId;
+use crate::calls::health::Reach;
 use crate::encryption::MasterKeys;
 use crate::voucher::VoucherKey;
 
@@ -77,6 +78,11 @@ pub struct HostReport {
     pub ready_for: Vec<ContainerId>,
     /// Those that it is to take over, now or soon, and for which it has just missed the registry or a quorum of servers.
     pub out_of_reach: Vec<ContainerId>,
+    /// For its takeovers that wait for proof of where the log ends, and where it has been the successor for a while.
+    pub reach: BTreeMap<ContainerId, Reach>,
+    pub lacks_registry: bool,
+    /// Each is one of its containers, with another that holds pieces for it and has not answered the last pull.
+    pub failing_pulls: BTreeSet<(ContainerId, ContainerId)>,
     /// Of all the writes that it has answered since it started.
     pub acknowledgements: Latencies,
 }

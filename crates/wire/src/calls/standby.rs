@@ -3,6 +3,8 @@
 use anabranch_model::{Address, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
+use super::health::Reach;
+
 crate::service! {
     StandbyCall = 7 {
         1: Follow -> Standing,
@@ -31,4 +33,13 @@ pub enum Standing {
     WithoutHosts,
     /// None of the hosts that it is in touch with can reach some container's log.
     WithoutOwner,
+    /// The registry does not answer it, so it cannot truncate its log.
+    WithoutRegistry,
+    /// It has claimed the log, and nothing holds it up.
+    TakingOver,
+    /// Its takeover is waiting, for proof of where the log ends or for something else.
+    Waiting {
+        reach: Reach,
+        is_for_proof: bool,
+    },
 }

@@ -183,13 +183,15 @@ fn host_that_is_back_first_after_a_cut_is_no_witness_against_the_rest() {
 }
 
 #[test]
-fn suspects_container_is_preloaded_and_then_goes_to_that_host_without_waiting_for_it() {
+fn suspects_container_is_preloaded_and_goes_to_that_host_once_it_has_shown_that_it_can_take_over() {
     let mut hosts = Hosts::new();
     hosts.roster.suspects = [Component::Host(name("a"))].into();
     hosts.roster.doubted = ["a", "b"].map(|host| Component::Host(name(host))).into();
     assert_eq!((hosts.after(0), hosts.successor()), (vec![], Some(name("c"))));
     hosts.roster.suspects.clear();
     hosts.find_sick("a", Verdict::Silent);
+    assert_eq!((hosts.after(0), hosts.successor()), (vec![], Some(name("c"))));
+    hosts.report_ready("c", &[(2, 1, Phase::Serving)], &[0]);
     assert_eq!((hosts.after(0), hosts.successor()), (vec![(0, name("c"), 2)], None));
 }
 

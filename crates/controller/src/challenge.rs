@@ -1,0 +1,77 @@
+//! When a standby may replace a leader or a claimant that is alive, and says that it is in trouble.
+//!
+//! A claim ends whatever the other was doing. So the standby must first show that it does not share that trouble.
+
+use anabranch_model::LogId;
+use anabranch_wire::calls::health::Reach;
+use anabranch_wire::calls::standby::Standing;
+use futures::StreamExt;
+
+use crate::leader::{Surroundings, survey_log_servers};
+use crate::witnesses;
+
+/// In half patiences: how long a leader may lack log servers that a standby can reach.
+const QUORUM_GRACE: u32 = 4;
+
+/// Waits until this controller has shown that it can do what an owner of this standing cannot.
+pub async fn outdo(around: &Surroundings, standing: Standing, failed_takeovers: u32) {
+    match standing {
+        Standing::WithoutQuorum => {
+            keep_reaching_log_servers(around).await;
+            // The leader may be rolling to other servers, where a takeover might have to wait for the missing one.
+            if around.logs.reach(LogId::Controller).await != Reach::ALL {
+                around.env.sleep(around.settings.patience).await;
+                keep_reaching_log_servers(around).await;
+            }
+        }
+        Standing::WithoutRegistry => {
+            keep_reaching_registry(around).await;
+            // That leader still serves, so it must not give way to one that no host reaches.
+            witnesses::reach_leader(around.clone()).await;
+        }
+        Standing::Waiting { reach, is_for_proof } => {
+            outreach(around, reach, is_for_proof, failed_takeovers).await
+        }
+        Standing::Sound | Standing::TakingOver | Standing::WithoutHosts | Standing::WithoutOwner => {
+            std::future::pending().await
+        }
+    }
+}
+
+/// A takeover that waits is replaced at once only by a controller that reaches more. One that might just do better
+/// has a try too, but leaves the other twice as long after each that has failed.
+async fn outreach(around: &Surroundings, theirs: Reach, is_for_proof: bool, failed_takeovers: u32) {
+    let (began, wait) =
+        (around.env.now(), around.settings.takeover_patience * (1 << failed_takeovers.min(16)));
+    loop {
+        let own = around.logs.steady_reach(LogId::Controller).await;
+        let may_do_better = if is_for_proof { own.adds_to(theirs) } else { own.is_enough() };
+        if own.surpasses(theirs) || (may_do_better && around.env.now() - began >= wait) {
+            return;
+        }
+    }
+}
+
+/// After an outage of the registry, that gives the leader time to find it again.
+async fn keep_reaching_registry(around: &Surroundings) {
+    let mut since = around.env.now();
+    while around.env.now() - since < around.settings.settle_time {
+        if !around.logs.steady_reach(LogId::Controller).await.is_enough() {
+            since = around.env.now();
+        }
+    }
+}
+
+pub async fn reaches_log_servers(around: &Surroundings) -> bool {
+    let Ok(servers) = survey_log_servers(around).await else { return false };
+    let quorum = around.settings.log.copies / 2 + 1;
+    servers.filter(|server| std::future::ready(server.room.is_some())).take(quorum).count().await == quorum
+}
+
+async fn keep_reaching_log_servers(around: &Surroundings) {
+    let mut streak = 0;
+    while streak < QUORUM_GRACE {
+        around.env.sleep(around.settings.patience / 2).await;
+        streak = if reaches_log_servers(around).await { streak + 1 } else { 0 };
+    }
+}

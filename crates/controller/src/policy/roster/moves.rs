@@ -1,0 +1,330 @@
+//! When a container moves, and to which host.
+//!
+//! A move ends whatever the owner was doing. So a container goes only to a successor that has shown that it can do
+//! what the owner cannot, and each takeover in a row is given longer than the last. It moves without such proof only
+//! if its host is down, or if its takeover is stuck for no known reason.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{ContainerId, NodeName, OwnerEpoch};
+use anabranch_wire::calls::health::{Component, Reach};
+use anabranch_wire::calls::orders::Phase;
+
+use super::{Contact, Plan, Roster};
+use crate::policy::Spread;
+use crate::state::{Placement, Seat};
+
+/// A takeover that is stuck on a second host too is probably no better off on a third. It is given this many times as long.
+const STUCK_AGAIN_FACTOR: u32 = 16;
+/// Hosts that have missed a container's log are tried in turn. After so many, each is given a while.
+const MOST_SUCCESSORS_TRIED: usize = 4;
+/// A host is slow if it takes this many times as long as one a quarter of the way down from the quickest.
+const SLOW_FACTOR: f64 = 1.3;
+/// A successor looks for a missing log server for one part in this many of the time that has been waited for it.
+const SEARCH_SHARE: u32 = 8;
+
+/// The time since a container was last served.
+#[derive(Clone, Copy)]
+pub(super) struct Outage {
+    began: Instant,
+    /// Of the present try, with when that began, and how many came before it.
+    epoch: OwnerEpoch,
+    tried_at: Instant,
+    tries: u32,
+    /// Since when the present try has had no excuse.
+    pub unexcused_since: Instant,
+    times_stuck: u32,
+    /// When the present successor began to look for a missing log server.
+    search_began: Instant,
+}
+
+impl Outage {
+    fn new(epoch: OwnerEpoch, now: Instant) -> Self {
+        let [began, tried_at, unexcused_since, search_began] = [now; 4];
+        Self { began, epoch, tried_at, tries: 0, unexcused_since, times_stuck: 0, search_began }
+    }
+}
+
+pub(super) fn doubled(span: Duration, times: u32, most_times: u32) -> Duration {
+    span * (1 << times.min(most_times))
+}
+
+pub(super) fn is_fit(placement: &Placement, host: &NodeName) -> bool {
+    !placement.draining.contains(host) && placement.verdict_on(host).is_none()
+}
+
+fn has_failed(placement: &Placement, host: &NodeName) -> bool {
+    placement.verdict_on(host).is_some_and(|it| !it.still_serves())
+}
+
+impl Roster {
+    /// `None` if the container should stay as it is. `partner` is a host that it must join for a pull's sake.
+    pub(super) fn plan(
+        &mut self,
+        container: ContainerId,
+        seat: &Seat,
+        partner: Option<&NodeName>,
+        placement: &Placement,
+        spread: &Spread,
+        now: Instant,
+    ) -> Option<Plan> {
+        let (phase, is_down) = (self.phase(container, seat), !placement.hosts.contains_key(&seat.host));
+        self.track_outage(container, seat, phase.as_ref(), now);
+        if let Some(reach) = self.reach_while_awaiting_proof(container, seat).filter(|_| !is_down) {
+            return self.plan_search(container, seat, reach, placement, now);
+        }
+        let is_stuck = !matches!(phase, Some(Phase::Lost(_))) && self.is_stuck(container, now);
+        let other = || self.replacement(container, seat, placement, spread, now);
+        let is_fit = |host: &NodeName| is_fit(placement, host);
+        let (has_owner_failed, is_overdue) =
+            (has_failed(placement, &seat.host), self.is_overdue(container, now));
+        let may_leave = !self.must_stay(container, now);
+        let hand_over = if self.has_had_its_time(container, now) { Plan::HandOver } else { Plan::Prepare };
+        match phase {
+            // If no other host can take it over, its own may yet return, and has not been fenced.
+            _ if is_down && !is_overdue && self.was_just_missed(container, now) => {
+                other().map(Plan::HandOver)
+            }
+            _ if is_down => other().map(Plan::FailOver),
+            // It would halt anywhere, so it moves only to let its host be drained.
+            Some(Phase::Halted(_)) => {
+                other().filter(|it| placement.draining.contains(&seat.host) && is_fit(it)).map(Plan::FailOver)
+            }
+            Some(Phase::Lost(owner)) => Some(
+                other()
+                    .filter(|it| has_owner_failed && is_fit(it))
+                    .map_or(Plan::Reclaim(owner), Plan::FailOver),
+            ),
+            None if is_stuck => Some(other().map_or(Plan::Reclaim(seat.epoch), Plan::FailOver)),
+            _ if is_stuck => other().map(Plan::FailOver),
+            _ if self.is_out_of_reach(container, seat, now) => {
+                let successor = other().filter(|it| is_overdue || !has_failed(placement, it))?;
+                // The owner may be rolling to other servers, where a takeover might have to wait for a missing one.
+                let may_recover = phase == Some(Phase::WithoutQuorum)
+                    && !(has_owner_failed || is_overdue)
+                    && self.contacts[&successor].reach.get(&container) != Some(&Reach::ALL);
+                Some(if may_recover { Plan::Prepare(successor) } else { hand_over(successor) })
+            }
+            Some(Phase::Serving) if partner.is_some() => partner.cloned().map(Plan::HandOver),
+            _ if has_owner_failed && other().is_some_and(|it| is_fit(&it)) => other().map(hand_over),
+            // Its log cannot be truncated, and would in time fill the log servers for all.
+            Some(Phase::Serving) if self.has_long_lacked_registry(&seat.host, now) => {
+                other().filter(|it| self.has_long_had_registry(it, now)).map(Plan::HandOver)
+            }
+            Some(Phase::Serving) if !is_fit(&seat.host) && may_leave => {
+                other().filter(is_fit).map(Plan::HandOver)
+            }
+            Some(Phase::Serving)
+                if seat.host != seat.home
+                    && may_leave
+                    && is_fit(&seat.home)
+                    && self.has_settled(&seat.home, now) =>
+            {
+                Some(Plan::HandOver(seat.home.clone()))
+            }
+            _ if self.suspects.contains(&Component::Host(seat.host.clone())) => other().map(Plan::Prepare),
+            _ => None,
+        }
+    }
+
+    /// A takeover that waits for proof of where the log ends would wait on any host that reaches no more of the log's
+    /// servers, perhaps for hours. So it stays, while the other hosts take turns to look for those that are missing.
+    fn plan_search(
+        &mut self,
+        container: ContainerId,
+        seat: &Seat,
+        own: Reach,
+        placement: &Placement,
+        now: Instant,
+    ) -> Option<Plan> {
+        let (patience, is_owner_fit) = (self.settings.takeover_patience, is_fit(placement, &seat.host));
+        let hosts = Vec::from_iter(self.candidates(seat, placement));
+        let outage = self.outages.get_mut(&container)?;
+        outage.unexcused_since = now;
+        if own == Reach::ALL && is_owner_fit {
+            return None;
+        }
+        let turn = ((now - outage.began) / SEARCH_SHARE).clamp(2 * patience, STUCK_AGAIN_FACTOR * patience);
+        let named =
+            seat.successor.as_ref().filter(|it| hosts.contains(it) && now < outage.search_began + turn);
+        let Some(successor) = named else {
+            outage.search_began = now;
+            let next = hosts.iter().find(|&&host| Some(host) > seat.successor.as_ref()).or(hosts.first());
+            return next.map(|&host| Plan::Prepare(host.clone()));
+        };
+        let theirs = self.contacts[successor].reach.get(&container).copied().unwrap_or(Reach::NONE);
+        let is_better = theirs.surpasses(own)
+            || (theirs.adds_to(own) && now >= outage.tried_at + doubled(patience, outage.tries, 16))
+            || (theirs.is_enough() && !own.adds_to(theirs) && !is_owner_fit && is_fit(placement, successor));
+        Some(if is_better { Plan::HandOver } else { Plan::Prepare }(successor.clone()))
+    }
+
+    fn reach_while_awaiting_proof(&self, container: ContainerId, seat: &Seat) -> Option<Reach> {
+        let Phase::TakingOver(_) = self.phase(container, seat)? else { return None };
+        self.contacts[&seat.host].reach.get(&container).copied().filter(|reach| reach.is_enough())
+    }
+
+    /// Whether some container needs another host, and its log has been missed by as many as are tried at once.
+    pub fn lacks_an_owner(&self, placement: &Placement, now: Instant) -> bool {
+        placement.seats.iter().any(|(&container, seat)| {
+            let is_abandoned = !placement.hosts.contains_key(&seat.host) && self.is_overdue(container, now);
+            let is_needed = is_abandoned
+                || self.is_out_of_reach(container, seat, now)
+                || self.has_long_lacked_registry(&seat.host, now);
+            is_needed && self.have_many_missed(container, self.candidates(seat, placement))
+        })
+    }
+
+    /// Whether its host cannot reach its log. After an outage, all have a while to find the log servers again.
+    fn is_out_of_reach(&self, container: ContainerId, seat: &Seat, now: Instant) -> bool {
+        // A report from before the last move has no phase for it, and must not cause another.
+        let says_so = self.phase(container, seat).is_some_and(|phase| {
+            phase == Phase::WithoutQuorum || self.contacts[&seat.host].out_of_reach.contains(&container)
+        });
+        says_so
+            && self.settings.max_sick_hosts > 0
+            && self.caution.grace(now).is_zero()
+            && self.lacked_quorum.is_none_or(|at| now > at + 2 * self.settings.patience)
+    }
+
+    /// Hosts notice at different moments that the registry has gone, or is back. That is no difference between them.
+    fn has_long_lacked_registry(&self, host: &NodeName, now: Instant) -> bool {
+        self.contacts.get(host).is_some_and(|it| it.lacks_registry && self.is_registry_news_old(it, now))
+    }
+
+    fn has_long_had_registry(&self, host: &NodeName, now: Instant) -> bool {
+        self.contacts.get(host).is_some_and(|it| !it.lacks_registry && self.is_registry_news_old(it, now))
+    }
+
+    fn is_registry_news_old(&self, contact: &Contact, now: Instant) -> bool {
+        now >= contact.registry_changed_at + self.settings.settle_time
+    }
+
+    fn track_outage(&mut self, container: ContainerId, seat: &Seat, phase: Option<&Phase>, now: Instant) {
+        if matches!(phase, Some(Phase::Serving | Phase::Halted(_))) {
+            self.outages.remove(&container);
+            return;
+        }
+        let is_in_touch = self.is_in_touch(&seat.host);
+        let outage = self.outages.entry(container).or_insert(Outage::new(seat.epoch, now));
+        if outage.epoch != seat.epoch {
+            let Outage { began, tries, times_stuck, .. } = *outage;
+            *outage = Outage { began, tries: tries + 1, times_stuck, ..Outage::new(seat.epoch, now) };
+        }
+        if !is_in_touch {
+            outage.unexcused_since = now;
+        }
+    }
+
+    /// Gives `true` once for each wait that has run out.
+    fn is_stuck(&mut self, container: ContainerId, now: Instant) -> bool {
+        let Some(outage) = self.outages.get_mut(&container) else { return false };
+        let patience = self.settings.takeover_patience;
+        let wait = match outage.times_stuck {
+            0 => patience,
+            times => doubled(STUCK_AGAIN_FACTOR * patience, times - 1, 4),
+        };
+        let is_stuck = now - outage.unexcused_since >= wait;
+        if is_stuck {
+            (outage.unexcused_since, outage.times_stuck) = (now, outage.times_stuck + 1);
+        }
+        is_stuck
+    }
+
+    /// Whether it has gone unserved for so long that any host will do.
+    fn is_overdue(&self, container: ContainerId, now: Instant) -> bool {
+        self.outages.get(&container).is_some_and(|it| now - it.began >= self.settings.takeover_patience)
+    }
+
+    /// A successor is ready sooner than a takeover ends, so takeovers that are only slow could break each other off for ever.
+    fn has_had_its_time(&self, container: ContainerId, now: Instant) -> bool {
+        let tick = self.settings.tick;
+        self.outages.get(&container).is_none_or(|it| now + tick >= it.tried_at + doubled(tick, it.tries, 8))
+    }
+
+    fn is_recent(&self, miss: Option<Instant>, now: Instant) -> bool {
+        miss.is_some_and(|at| now < at + self.settings.settle_time)
+    }
+
+    fn was_just_missed(&self, container: ContainerId, now: Instant) -> bool {
+        self.contacts.values().any(|it| self.is_recent(it.missed.get(&container).copied(), now))
+    }
+
+    /// Whether all of `hosts` have missed the container's log, or as many as are tried at once.
+    fn have_many_missed<'a>(
+        &self,
+        container: ContainerId,
+        hosts: impl Iterator<Item = &'a NodeName>,
+    ) -> bool {
+        let (all, misses) = hosts.fold((0, 0), |(all, misses), host| {
+            (all + 1, misses + usize::from(self.contacts[host].missed.contains_key(&container)))
+        });
+        misses >= MOST_SUCCESSORS_TRIED.min(all)
+    }
+
+    /// Tells the hosts that could least bear twice the traffic: those that are slow, and the one beside this controller.
+    fn strained(&self) -> impl Fn(&Contact) -> bool {
+        let mut times = Vec::from_iter(self.contacts.values().filter_map(|contact| contact.answer_time));
+        times.sort_unstable();
+        let limit = times.get(times.len() / 4).map(|time| time.mul_f64(SLOW_FACTOR));
+        move |contact| contact.answer_time > limit || contact.record.machine == self.own_machine
+    }
+
+    /// The other hosts that are in touch with this controller and with the registry, in the order of their names.
+    fn candidates<'a>(&self, seat: &Seat, placement: &'a Placement) -> impl Iterator<Item = &'a NodeName> {
+        let is_able = |host: &NodeName| self.is_in_touch(host) && !self.contacts[host].lacks_registry;
+        placement.hosts.keys().filter(move |&host| *host != seat.host && is_able(host))
+    }
+
+    /// The best of the candidates. A successor that has been named is kept while it is well.
+    fn replacement(
+        &self,
+        container: ContainerId,
+        seat: &Seat,
+        placement: &Placement,
+        spread: &Spread,
+        now: Instant,
+    ) -> Option<NodeName> {
+        let mut loads = BTreeMap::<_, (usize, u64)>::new();
+        for (&container, seat) in &placement.seats {
+            let host = seat.successor.as_ref().unwrap_or(&seat.host);
+            let (guests, load) = loads.entry(host).or_default();
+            *guests += usize::from(*host != seat.home);
+            *load += spread.load(container) as u64;
+        }
+        let others = || self.candidates(seat, placement);
+        let last_miss = |host: &NodeName| self.contacts[host].missed.get(&container).copied();
+        // If many have missed the log, it is probably slow for all, and the latest must be given time.
+        let is_slow_for_all = self.have_many_missed(container, others());
+        let missed = |host: &NodeName| {
+            let is_excused = is_slow_for_all
+                && Some(host) == seat.successor.as_ref()
+                && self.is_recent(last_miss(host), now);
+            last_miss(host).filter(|_| !is_excused)
+        };
+        // A verdict may be on the only host that reaches the log. So once the others have missed it, all take turns.
+        let is_anyones_turn = (self.is_overdue(container, now)
+            || self.has_long_lacked_registry(&seat.host, now))
+            && self.have_many_missed(container, others().filter(|host| !has_failed(placement, host)));
+        let is_strained = self.strained();
+        let rank = |host: &&NodeName| {
+            let (guests, load) = loads.get(host).copied().unwrap_or_default();
+            (
+                missed(host).filter(|_| is_anyones_turn),
+                has_failed(placement, host),
+                self.is_recent(missed(host), now),
+                placement.verdict_on(host).is_some(),
+                self.doubted.contains(&Component::Host((*host).clone())),
+                placement.draining.contains(*host),
+                missed(host),
+                Some(*host) != seat.successor.as_ref(),
+                **host != seat.home,
+                guests,
+                is_strained(&self.contacts[*host]),
+                load,
+            )
+        };
+        others().min_by_key(rank).cloned()
+    }
+}

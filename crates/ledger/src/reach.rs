@@ -1,0 +1,117 @@
+//! How much a process reaches of what a takeover of a log needs.
+//!
+//! An owner and those that might replace it measure this in the same way. So trouble that all of them share, such as
+//! a slow registry or a server that is gone, makes none of them look better than another.
+
+use std::pin::pin;
+
+use anabranch_model::{Error, LogId, Lsn, NodeName, Result};
+use anabranch_registry::records::{Ledger, LogRecord};
+use anabranch_wire::calls::health::{Component, Reach};
+use anabranch_wire::calls::log_server::GetAcknowledged;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+
+use crate::LogClient;
+use crate::settings::quorum;
+
+/// A server that has just returned must answer this many times, so that the owner has had time to find it too.
+const STEADY_ROUNDS: usize = 3;
+
+impl LogClient {
+    /// Whether all that a takeover of `log` needs answers: the registry, and a quorum of its servers.
+    pub async fn reaches(&self, log: LogId) -> bool {
+        find_acknowledged(self, log).await.is_ok()
+    }
+
+    pub async fn reaches_promptly(&self, log: LogId) -> bool {
+        self.env.timeout(self.settings.patience / 4, self.reaches(log)).await == Some(true)
+    }
+
+    /// Keeps telling `report` whether `log` is within reach. Answers that come late are allowed for from then on.
+    pub async fn watch_reach(&self, log: LogId, report: impl Fn(bool)) -> std::convert::Infallible {
+        let mut allowed = self.settings.patience / 4;
+        loop {
+            self.env.sleep(self.settings.patience / 10).await;
+            let (began, mut probe) = (self.env.now(), pin!(find_acknowledged(self, log)));
+            let found = match self.env.timeout(allowed, &mut probe).await {
+                Some(found) => found,
+                None => {
+                    report(false);
+                    probe.await
+                }
+            };
+            if found.is_ok() {
+                allowed = allowed.max(2 * (self.env.now() - began));
+            }
+            report(found.is_ok());
+        }
+    }
+
+    /// Asks every member of the open ledger, and waits for each to answer or fail.
+    pub async fn reach(&self, log: LogId) -> Reach {
+        let Ok(record) = self.registry.get::<LogRecord>(&log).await else { return Reach::NONE };
+        let Some(open) = record.as_ref().and_then(|it| it.value.ledgers.last()) else { return Reach::ALL };
+        let members = join_all(open.members.iter().map(|member| ask(self, log, open, &member.server)));
+        let (answers, enough) = futures::join!(members, ask_quorum(self, log, open));
+        Reach::new(enough.is_ok(), answers.iter().map(Result::is_ok))
+    }
+
+    /// What has been within reach throughout a second or more.
+    pub async fn steady_reach(&self, log: LogId) -> Reach {
+        let mut steady = Reach::ALL;
+        for _ in 0..STEADY_ROUNDS {
+            self.env.sleep(self.settings.patience / 2).await;
+            steady = steady.intersection(self.reach(log).await);
+        }
+        steady
+    }
+}
+
+/// The log's record, how far it is known to be acknowledged, and the servers that said so. `None` if it has no ledger.
+pub(crate) async fn find_acknowledged(
+    client: &LogClient,
+    log: LogId,
+) -> Result<Option<(LogRecord, Lsn, Vec<NodeName>)>> {
+    let Some(record) = client.registry.get::<LogRecord>(&log).await?.map(|it| it.value) else {
+        return Ok(None);
+    };
+    let Some(open) = record.ledgers.last() else { return Ok(None) };
+    let (acknowledged, servers) = ask_quorum(client, log, open).await?;
+    let end = acknowledged.max(open.first).max(record.checkpoint);
+    Ok(Some((record, end, servers)))
+}
+
+/// How far the first quorum of servers to answer has been told that `ledger` is acknowledged, and the members among them.
+///
+/// A ledger that is short of members is fenced with as many fewer answers. Other servers then make up the quorum.
+async fn ask_quorum(client: &LogClient, log: LogId, ledger: &Ledger) -> Result<(Lsn, Vec<NodeName>)> {
+    let is_member = |server: &NodeName| ledger.members.iter().any(|member| member.server == *server);
+    let (roster, vacancies) = (client.roster(), ledger.copies - ledger.members.len());
+    let others = roster.keys().filter(|server| vacancies > 0 && !is_member(server));
+    let servers = ledger.members.iter().map(|member| &member.server).chain(others);
+    let mut answers = FuturesUnordered::new();
+    for server in servers {
+        answers.push(async move { (ask(client, log, ledger, server).await, server) });
+    }
+    let (mut acknowledged, mut members, mut spares) = (Lsn(0), Vec::new(), 0);
+    while members.len() + spares.min(vacancies) < quorum(ledger.copies) {
+        let too_few = || Error::Unavailable(format!("too few of the servers of log {log} answer"));
+        match answers.next().await.ok_or_else(too_few)? {
+            (Ok(lsn), server) if is_member(server) => {
+                acknowledged = acknowledged.max(lsn);
+                members.push(server.clone());
+            }
+            (answer, _) => spares += usize::from(answer.is_ok()),
+        }
+    }
+    Ok((acknowledged, members))
+}
+
+async fn ask(client: &LogClient, log: LogId, ledger: &Ledger, server: &NodeName) -> Result<Lsn> {
+    let (sent, request) = (client.env.now(), GetAcknowledged { log, ledger: ledger.number });
+    let answer = client.prompt_peer(server)?.call(&request).await;
+    client.links.record(&Component::LogServer(server.clone()), sent, answer.is_ok());
+    answer
+}

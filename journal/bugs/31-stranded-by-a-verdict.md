@@ -1,0 +1,33 @@
+# Bug 31: a verdict takes a container from the only host that can serve it
+
+## How it showed
+
+A host paused for half a second while the registry was down. Its container was moved to a host that could not take it over, and its writers waited for the registry. A host that was accused by two others which lacked the registry lost its container in the same way.
+
+## Cause
+
+A verdict moved a container without waiting for its successor, and a host with a verdict was never chosen again.
+
+## Fix
+
+After a verdict, a container moves only once its successor has replayed the log. No container goes to a host that has lost the registry. If its host is declared down just after others have failed to reach the log, it waits for one that can, and the host keeps it if it returns meanwhile. Once a container has gone unserved for 5 s and the other hosts have missed its log, hosts with a verdict take their turn too.
+
+## Tests
+
+- `appends_go_on_without_the_registry_after_a_host_has_paused_for_half_a_second`
+- `a_host_keeps_its_container_when_its_accusers_cannot_reach_the_registry`
+- `appends_go_on_without_the_registry_after_a_host_has_been_declared_down_and_is_back`
+
+The unit test of a suspect's container asserted the move without waiting. It now asserts that nothing moves until the successor is ready, and then the same move.
+
+## Cost
+
+A frozen host's container waits for its successor's replay before the fence, and not beside it. The successor is named when the host is first suspected, so it is usually ready by the verdict. A host that crashes is replaced as quickly as before.
+
+## What failed on the way
+
+Nothing. A gap remains: if the registry fails between a successor's proof and its claim, the container waits for the registry, as any takeover does.
+
+## Attempt to break it
+
+Not yet made.

@@ -1,0 +1,33 @@
+# Bug 32: one node that cannot reach the registry fills the logs
+
+## How it showed
+
+A host or the leader lost only its link to the registry. It went on serving, could not truncate its log, and so filled the log servers for everyone.
+
+## Cause
+
+Nothing reported that an owner lacked the registry, except during a takeover.
+
+## Fix
+
+Every owner already follows the list of log servers in the registry, and now notes when that fails. A host reports it, and its containers go to a successor once the host has lacked the registry for 5 s and the successor has had it for as long. A leader tells its standbys, and one claims the log once it has had the registry for 5 s and a host reaches the leader for it. So an outage of the registry for all moves nothing, even as it ends.
+
+## Tests
+
+- `writes_go_on_when_one_host_alone_cannot_reach_the_registry`
+- `writes_go_on_when_the_leader_alone_cannot_reach_the_registry`
+- `one_host_that_cannot_reach_the_registry_does_not_stop_the_cluster`
+- `a_leader_that_cannot_reach_the_registry_does_not_stop_the_cluster`
+- `an_outage_of_the_registry_moves_no_container_and_deposes_no_leader`
+
+## Cost
+
+`HostReport` has a new field, and `Standing` a new case. There is no new traffic.
+
+## What failed on the way
+
+Reporting a write to the registry that waits was rejected. A registry that can be read and not written would then take containers from owners that serve, for successors that cannot claim them. So a node that alone can read the registry and not write to it is not noticed.
+
+## Attempt to break it
+
+Not yet made.
