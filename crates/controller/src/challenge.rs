@@ -6,6 +6,7 @@ use anabranch_model::LogId;
 use anabranch_wire::calls::health::Reach;
 use anabranch_wire::calls::standby::Standing;
 use futures::StreamExt;
+use tokio::sync::watch;
 
 use crate::leader::{Surroundings, survey_log_servers};
 use crate::witnesses;
@@ -34,6 +35,38 @@ pub async fn outdo(around: &Surroundings, standing: Standing, failed_takeovers: 
         }
         Standing::Sound | Standing::TakingOver | Standing::WithoutHosts | Standing::WithoutOwner => {
             std::future::pending().await
+        }
+    }
+}
+
+/// As [`outdo`], for a leader that serves and to which this controller has no link. Its `standing` is then inferred.
+pub async fn outdo_unheard(
+    around: &Surroundings,
+    standing: &watch::Sender<Standing>,
+    mut is_heard: watch::Receiver<bool>,
+) {
+    let infer = async || {
+        let mut last = Standing::Sound;
+        loop {
+            around.env.sleep(around.settings.takeover_patience).await;
+            let found = witnesses::infer_standing(around).await;
+            // Trouble that is seen only once may be an ordinary failover.
+            let lasting = if std::mem::replace(&mut last, found) == found { found } else { Standing::Sound };
+            standing.send_replace(lasting);
+            if lasting == Standing::WithoutRegistry {
+                outdo(around, lasting, 0).await;
+                if witnesses::infer_standing(around).await == lasting {
+                    return;
+                }
+            }
+        }
+    };
+    loop {
+        _ = is_heard.wait_for(|it| !it).await;
+        tokio::select! {
+            biased;
+            _ = is_heard.wait_for(|it| *it) => {}
+            () = infer() => return,
         }
     }
 }

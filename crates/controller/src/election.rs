@@ -22,7 +22,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
 use crate::Settings;
-use crate::challenge::{outdo, reaches_log_servers};
+use crate::challenge::{outdo, outdo_unheard, reaches_log_servers};
 use crate::duty::{Duty, Post};
 use crate::leader::{Surroundings, lead};
 use crate::standbys::Standbys;
@@ -286,7 +286,7 @@ impl Candidate {
     /// Returns when the owner should be replaced, by what this controller sees or by what hosts do.
     async fn follow(&mut self, owner: &Owner) -> Option<Verdict> {
         let (around, standing) = (self.around.clone(), watch::Sender::new(Standing::Sound));
-        let slow_from = self.slow_leaders.spared_until;
+        let (slow_from, is_heard) = (self.slow_leaders.spared_until, watch::Sender::new(true));
         // Whatever is wrong with the leader, a claim that could not be followed through would be worse.
         let find_fault = async || loop {
             let verdict =
@@ -297,7 +297,8 @@ impl Candidate {
         };
         tokio::select! {
             biased;
-            () = self.listen_to(owner, &standing) => None,
+            () = self.listen_to(owner, &standing, &is_heard) => None,
+            () = outdo_unheard(&around, &standing, is_heard.subscribe()) => None,
             verdict = find_fault() => {
                 self.slow_leaders.record(verdict, &around);
                 tracing::warn!("the leader at {} is sick: {verdict}", owner.address);
@@ -308,7 +309,12 @@ impl Candidate {
     }
 
     /// Returns when the owner has missed a chance to answer, or has long lacked something that answers here.
-    async fn listen_to(&mut self, owner: &Owner, standing: &watch::Sender<Standing>) {
+    async fn listen_to(
+        &mut self,
+        owner: &Owner,
+        standing: &watch::Sender<Standing>,
+        is_heard: &watch::Sender<bool>,
+    ) {
         let Surroundings { env, peers, settings, .. } = &self.around;
         let leader = peers.node(&owner.node, &owner.address).expect_boot(owner.boot).clone();
         let mut chance = leader.timeout();
@@ -321,11 +327,13 @@ impl Candidate {
                 if is_serving.now_or_never().is_none() {
                     return;
                 }
+                is_heard.send_replace(false);
                 self.post.take_up(Duty::Seeking);
                 env.sleep(settings.tick).await;
                 continue;
             };
             drop(is_serving);
+            is_heard.send_if_modified(|it| !std::mem::replace(it, true));
             standing.send_replace(first);
             self.post.take_up(Duty::Following);
             (self.duels, chance) = (0, settings.patience / 4);

@@ -7,10 +7,11 @@ use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use anabranch_model::{Address, Error, NodeName, TxnId};
+use anabranch_model::{Address, Error, LogId, NodeName, TxnId};
 use anabranch_registry::records::HostRecord;
-use anabranch_wire::calls::control::GetOutcome;
+use anabranch_wire::calls::control::{GetOutcome, GetStatus};
 use anabranch_wire::calls::health::{Component, Verdict};
+use anabranch_wire::calls::orders::Phase;
 use anabranch_wire::calls::standby::Standing;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -95,6 +96,23 @@ pub async fn find_fault(
             return Verdict::CutOffFromHosts;
         }
     }
+}
+
+/// Judges a leader that serves by the status that it gives through a witness, for which it needs the registry.
+pub async fn infer_standing(around: &Surroundings) -> Standing {
+    let hosts = pin!(host_records(around.clone())).next().await.unwrap_or_default();
+    let ask = |(host, address): (NodeName, Address)| around.peers.node(&host, &address).call(&GetStatus);
+    let answers = FuturesUnordered::from_iter(choose(hosts).into_iter().map(ask));
+    let mut statuses = answers.filter_map(|answer| std::future::ready(answer.ok()));
+    let Some(Some(status)) = around.env.timeout(around.settings.takeover_patience, statuses.next()).await
+    else {
+        return Standing::WithoutRegistry;
+    };
+    let reports = status.hosts.iter().flat_map(|host| &host.containers);
+    let owned = reports.filter(|it| matches!(it.phase, Phase::Serving | Phase::Halted(_)));
+    let owned = BTreeSet::from_iter(owned.map(|it| LogId::Container(it.container)));
+    let is_owned = |log: LogId| log == LogId::Controller || owned.contains(&log);
+    if status.logs.iter().all(|it| is_owned(it.log)) { Standing::Sound } else { Standing::WithoutOwner }
 }
 
 /// Waits until a question through some witness is answered. Only a leader that can write its log answers one.
