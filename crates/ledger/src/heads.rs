@@ -34,9 +34,12 @@ pub(crate) async fn for_each<F: Future<Output = Result<Vec<Entry>, Stopped>>>(
         if !rest.is_empty() {
             stretches.push_front(gather(rest, &read));
         }
-        heads.into_iter().try_for_each(&mut replay)?;
-        // The process has other work, such as asking for the next heads.
-        tokio::task::yield_now().await;
+        for entry in heads {
+            replay(entry)?;
+            // An entry holds what its owner did in one go. A node that did many such at once would be found silent, and
+            // so would each that took its place.
+            tokio::task::yield_now().await;
+        }
     }
 }
 
@@ -90,6 +93,28 @@ mod tests {
             assert_eq!(next, Lsn(ENTRIES));
             most
         })
+    }
+
+    /// A node that answers no probe for half a second is replaced, and one entry may hold many milliseconds of work.
+    #[test]
+    fn other_work_runs_between_any_two_entries() {
+        World::run(0, async |_| {
+            let (unbroken, most) = (Cell::new(0), Cell::new(0));
+            let entry = |lsn| Entry::new(Lsn(lsn), Bytes::new(), Bytes::new());
+            let read = async |unread: Range<Lsn>| Ok((unread.start.0..unread.end.0).map(entry).collect());
+            let replay = |_| {
+                unbroken.set(unbroken.get() + 1);
+                most.set(most.get().max(unbroken.get()));
+                Ok(())
+            };
+            let mut replaying = std::pin::pin!(for_each(Lsn(0)..Lsn(ENTRIES), &read, replay));
+            let in_turns = std::future::poll_fn(|context| {
+                unbroken.set(0);
+                replaying.as_mut().poll(context)
+            });
+            in_turns.await.unwrap();
+            assert_eq!(most.get(), 1);
+        });
     }
 
     #[test]

@@ -217,18 +217,14 @@ impl Leader {
 
     fn summarise(&self, stream: &Stream) -> StreamSummary {
         let (streams, meter, segments) = (&self.state().streams, &self.hosts.meter, &stream.latest.segments);
-        let kept = streams
-            .history(stream)
-            .map(|life| meter.length(life.segment.id, streams).0.saturating_sub(life.start.0));
         StreamSummary {
             name: stream.name.clone(),
             id: stream.id(),
             epoch: stream.latest.epoch,
             segments: segments.len() as u32,
             settings: stream.settings,
-            bytes: kept.sum(),
-            stored_bytes: meter
-                .stored_bytes(stream.id(), streams.history(stream).map(|life| life.segment.container)),
+            bytes: streams.kept_bytes(stream, |segment| meter.length(segment, streams)),
+            stored_bytes: meter.stored_bytes(stream.id(), stream.containers.iter().copied()),
             events_per_s: segments.iter().map(|segment| meter.reading(segment.id).events_per_s).sum(),
         }
     }

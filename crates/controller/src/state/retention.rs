@@ -4,10 +4,10 @@
 //! later, so a reader that has just been told the head has time to start from it. If a reader group still needs
 //! it, as after an abort, a limit of age waits for the group, but not for long.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use anabranch_model::{Epoch, Offset, Place, Position, Retention, Segment, StreamId};
+use anabranch_model::{Epoch, Offset, Place, Position, Retention, Segment, SegmentId, StreamId};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,15 @@ const MAX_MILESTONE_OFFSETS: usize = 512 << 10;
 #[derive(Serialize, Deserialize)]
 pub struct Retained {
     head: Milestone,
+    /// The segments of the head's epoch, in key order, and those that it has passed since the last truncation. With
+    /// these, no record has to go through all that the stream has ever had.
+    head_segments: Vec<SegmentId>,
+    passed: Vec<SegmentId>,
+    /// How many segments the stream had had by the head's epoch.
+    reached: usize,
     /// All before the head has been truncated.
     truncated: bool,
+    pub(super) truncated_bytes: u64,
     /// Past the head, oldest first.
     milestones: VecDeque<Milestone>,
     /// Of the head and the milestones.
@@ -42,9 +49,18 @@ pub struct Milestone {
 }
 
 impl Retained {
-    pub(super) fn from_the_start(segments: usize) -> Self {
-        let head = Milestone { offsets: vec![Offset(0); segments], ..Milestone::default() };
-        Self { encoded_bytes: bytes_of(&head), head, truncated: true, milestones: VecDeque::new() }
+    pub(super) fn from_the_start(segments: &[Segment]) -> Self {
+        let head = Milestone { offsets: vec![Offset(0); segments.len()], ..Milestone::default() };
+        Self {
+            encoded_bytes: bytes_of(&head),
+            head,
+            head_segments: segments.iter().map(|segment| segment.id).collect(),
+            passed: Vec::new(),
+            reached: segments.len(),
+            truncated: true,
+            truncated_bytes: 0,
+            milestones: VecDeque::new(),
+        }
     }
 
     fn newest(&self) -> &Milestone {
@@ -107,29 +123,39 @@ impl Stream {
 
 impl Streams {
     pub fn head(&self, stream: &Stream) -> Position {
-        let Milestone { epoch, offsets, .. } = &stream.retained.head;
-        let mut segments: Vec<_> = (self.history(stream))
-            .filter(|life| {
-                life.created <= *epoch && life.seal.as_ref().is_none_or(|seal| seal.epoch > *epoch)
-            })
-            .map(|life| life.segment)
-            .collect();
-        segments.sort_unstable_by_key(|segment| segment.range);
-        let places = segments.into_iter().zip(offsets);
+        let Retained { head, head_segments, .. } = &stream.retained;
+        let places = self.lives(head_segments).map(|life| life.segment).zip(&head.offsets);
         let places = places.map(|(segment, &offset)| Place { range: segment.range, segment, offset });
         Position { cluster: None, stream: stream.id(), places: places.collect() }
     }
 
-    /// The segments that have events before the head, each with where those end.
+    /// The segments that have events before the head, oldest first, each with where those end.
     fn before_head(&self, stream: &Stream) -> Vec<(Segment, Offset)> {
-        let head = self.head(stream).places.into_iter();
-        let head: BTreeMap<_, _> = head.map(|place| (place.segment.id, place.offset)).collect();
-        let expired = self.history(stream).filter_map(|life| {
-            let passed = life.seal.as_ref().filter(|seal| seal.epoch <= stream.retained.head.epoch);
-            let end = head.get(&life.segment.id).copied().or_else(|| passed?.length)?;
-            (end > life.start).then_some((life.segment, end))
+        let Retained { head, head_segments, passed, .. } = &stream.retained;
+        let passed = self.lives(passed).map(|life| {
+            (life, life.final_length().expect("a cut is taken only once every earlier seal is obeyed"))
         });
-        expired.collect()
+        let ends = passed.chain(self.lives(head_segments).zip(head.offsets.iter().copied()));
+        let mut expired =
+            Vec::from_iter(ends.filter_map(|(life, end)| (end > life.start).then_some((life.segment, end))));
+        expired.sort_unstable_by_key(|(segment, _)| segment.id);
+        expired
+    }
+
+    /// Brings the head's segments up to date with its epoch.
+    fn follow_head(&mut self, id: StreamId) {
+        let stream = self.get(id).expect("an admitted record names a stream that exists");
+        let (epoch, later) = (stream.retained.head.epoch, &stream.segments[stream.retained.reached..]);
+        let created = self.lives(later).take_while(|life| life.created <= epoch);
+        let (passed, mut head): (Vec<_>, Vec<_>) =
+            (self.lives(&stream.retained.head_segments).chain(created))
+                .partition(|life| life.seal.as_ref().is_some_and(|seal| seal.epoch <= epoch));
+        head.sort_unstable_by_key(|life| life.segment.range);
+        let [passed, head]: [Vec<_>; 2] =
+            [passed, head].map(|lives| lives.iter().map(|life| life.segment.id).collect());
+        let retained = &mut self.stream_mut(id).retained;
+        retained.reached += passed.len() + head.len() - retained.head_segments.len();
+        (retained.passed, retained.head_segments) = (passed, head);
     }
 }
 
@@ -160,16 +186,20 @@ impl State {
 
     pub(super) fn retain(&mut self, id: StreamId) {
         let stream = self.streams.get(id).expect("an admitted record names a stream that exists");
+        let mut truncated_bytes = 0;
         for (segment, offset) in self.streams.before_head(stream) {
-            self.streams.segment_mut(segment.id).expect("a stream's segments exist").start = offset;
+            let life = self.streams.segment_mut(segment.id).expect("a stream's segments exist");
+            truncated_bytes += offset.0 - std::mem::replace(&mut life.start, offset).0;
             self.queues.push(segment.container, Order::Truncate { segment: segment.id, offset });
         }
         let Stream { settings, retained, .. } = self.streams.stream_mut(id);
         let expired = retained.expired(settings.retention, self.clock.uptime);
         retained.truncated = expired == 0;
+        retained.truncated_bytes += truncated_bytes;
         for head in retained.milestones.drain(..expired) {
             retained.encoded_bytes -= bytes_of(&std::mem::replace(&mut retained.head, head));
         }
+        self.streams.follow_head(id);
         self.charge_stream(id);
     }
 }

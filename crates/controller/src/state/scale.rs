@@ -115,6 +115,7 @@ impl State {
         stream.steps_left = replaced.len();
         stream.epochs.push(self.clock.wall);
         stream.segments.extend(successors.iter().map(|segment| segment.id));
+        stream.containers.extend(successors.iter().map(|segment| segment.container));
         self.streams.enrol(id, new.epoch, &successors);
 
         for segment in replaced {

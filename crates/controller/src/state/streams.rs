@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anabranch_model::Resource::{self, MetadataBytes};
 use anabranch_model::{
-    Autoscale, ClientName, Epoch, Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId, StreamMap,
-    StreamName, StreamSettings, Timestamp, TxnId,
+    Autoscale, ClientName, ContainerId, Epoch, Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId,
+    StreamMap, StreamName, StreamSettings, Timestamp, TxnId,
 };
 use anabranch_wire::calls::control::{CreateStream, RequestId};
 use anabranch_wire::calls::orders::Order;
@@ -63,6 +63,8 @@ pub struct Stream {
     pub epochs: Vec<Timestamp>,
     /// Past and present, in order.
     pub segments: Vec<SegmentId>,
+    /// Where those are.
+    pub containers: BTreeSet<ContainerId>,
     pub cuts_under_way: usize,
     /// Writers may append to it outside transactions.
     pub is_open: bool,
@@ -154,11 +156,26 @@ impl Streams {
     }
 
     pub fn segment(&self, id: SegmentId) -> Option<&SegmentLife> {
+        #[cfg(test)]
+        super::tests::note_segment_visit();
         self.segments.get(&id)
     }
 
     pub fn history<'a>(&'a self, stream: &'a Stream) -> impl Iterator<Item = &'a SegmentLife> {
-        stream.segments.iter().map(|id| &self.segments[id])
+        self.lives(&stream.segments)
+    }
+
+    pub(super) fn lives<'a>(&'a self, ids: &'a [SegmentId]) -> impl Iterator<Item = &'a SegmentLife> {
+        ids.iter().map(|&id| self.segment(id).expect("a stream's segments exist"))
+    }
+
+    /// What retention has left of a stream. `length` is asked only about segments that have no final one.
+    pub fn kept_bytes(&self, stream: &Stream, length: impl Fn(SegmentId) -> Offset) -> u64 {
+        let recent = stream.published.iter().chain([&stream.latest]).flat_map(|map| &map.segments);
+        let recent = Vec::from_iter(BTreeSet::from_iter(recent.map(|segment| segment.id)));
+        let growing = self.lives(&recent).filter(|life| life.final_length().is_none());
+        let growing_bytes: u64 = growing.map(|life| length(life.segment.id).max(life.start).0).sum();
+        (stream.sealed_bytes + growing_bytes).saturating_sub(stream.retained.truncated_bytes)
     }
 
     pub fn last_segment(&self) -> SegmentId {
@@ -283,12 +300,13 @@ impl State {
             created_by: request.request_id,
             epochs: vec![self.clock.wall],
             segments: segments.iter().map(|segment| segment.id).collect(),
+            containers: segments.iter().map(|segment| segment.container).collect(),
             cuts_under_way: 0,
             is_open: false,
             pulling: 0,
             awaiting_publication: BTreeSet::new(),
             sealed_bytes: 0,
-            retained: Retained::from_the_start(segments.len()),
+            retained: Retained::from_the_start(&segments),
             successors_bytes: 0,
             bill: Bill::new(owner),
             latest: Arc::new(StreamMap { stream: id, epoch: Epoch(0), segments }),

@@ -14,6 +14,8 @@ mod shares;
 mod transactions;
 mod work;
 
+pub(super) use self::work::note_segment_visit;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -7,6 +7,79 @@ use super::retention::{retaining, round};
 use super::*;
 use crate::state::merge_cheapest;
 
+thread_local! {
+    static SEGMENT_VISITS: Cell<usize> = const { Cell::new(0) };
+}
+
+pub fn note_segment_visit() {
+    SEGMENT_VISITS.set(SEGMENT_VISITS.get() + 1);
+}
+
+/// How many segments `work` looks up after a stream has been scaled so many times, and retention has had its say.
+fn visits_after(scales: usize, retention: Retention, work: impl Fn(&mut Story, StreamId)) -> usize {
+    let (mut story, stream) = retaining(retention);
+    story.skips_takeovers = true;
+    (0..scales).for_each(|scale| drop(story.scale(stream, [8, 1][scale % 2])));
+    (0..4).for_each(|_| drop(round(&mut story, stream)));
+    let before = SEGMENT_VISITS.get();
+    work(&mut story, stream);
+    SEGMENT_VISITS.get() - before
+}
+
+fn require_cost_free_of_history(work: impl Fn(&mut Story, StreamId)) {
+    for retention in [Retention::default(), Retention { age: Some(Duration::from_secs(1)), bytes: None }] {
+        let [short, long] = [2, 200].map(|scales| visits_after(scales, retention, &work));
+        assert_eq!(short, long, "the visits after 2 scales and after 200, with {retention:?}");
+    }
+}
+
+#[test]
+fn making_a_group_costs_no_more_after_a_long_history() {
+    require_cost_free_of_history(|story, stream| drop(story.member(stream, "ann")));
+}
+
+#[test]
+fn retention_costs_no_more_after_a_long_history() {
+    require_cost_free_of_history(|story, stream| {
+        story.scale(stream, 4);
+        (0..4).for_each(|_| drop(round(story, stream)));
+    });
+}
+
+/// The status page lists every stream once a second.
+#[test]
+fn measuring_a_stream_costs_no_more_after_a_long_history() {
+    require_cost_free_of_history(|story, stream| {
+        story.state.streams.kept_bytes(story.stream(stream), |_| Offset(0));
+    });
+}
+
+#[test]
+fn head_and_size_agree_with_going_through_the_whole_history() {
+    for mut rng in (0..100).map(fastrand::Rng::with_seed) {
+        let age = Some(Duration::from_secs(rng.u64(1..30)));
+        let (mut story, id) = retaining(Retention { age, bytes: None });
+        for _ in 0..40 {
+            let before = story.segments(id).len() as u32;
+            match rng.u32(1..12) {
+                count @ ..6 if count != before => drop(story.scale(id, count)),
+                _ => drop(round(&mut story, id)),
+            }
+            let (streams, stream) = (&story.state.streams, story.stream(id));
+            let head = streams.head(stream);
+            streams.require_position(id, &head).unwrap();
+            assert_eq!(head.places.iter().map(|it| it.range.width()).sum::<u64>(), KeyRange::ALL.width());
+            let unmeasured = Offset(1 << 20);
+            let kept =
+                streams.history(stream).map(|it| it.final_length().unwrap_or(unmeasured).0 - it.start.0);
+            assert_eq!(streams.kept_bytes(stream, |_| unmeasured), kept.sum::<u64>());
+        }
+        (0..9).for_each(|_| drop(round(&mut story, id)));
+        let mut lives = story.state.streams.history(story.stream(id));
+        assert!(lives.all(|life| life.final_length().is_none_or(|length| life.start == length)));
+    }
+}
+
 #[test]
 fn merging_agrees_with_trying_every_pair_each_time() {
     let mut rng = fastrand::Rng::with_seed(1);
