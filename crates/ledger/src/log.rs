@@ -134,6 +134,12 @@ impl Log {
         self.shared.window.lock().allowance(unsent_bytes)
     }
 
+    /// Whether only an entry that is more urgent than [`Urgency::Control`] would find room. Any other must wait outside
+    /// the log, as data does, or the next urgent one would carry it into the reserve. [`Log::watch`] tells of the end.
+    pub fn is_full(&self) -> bool {
+        self.shared.window.lock().is_full()
+    }
+
     /// Waits until the entry `lsn` is acknowledged.
     pub async fn acknowledgement(&self, lsn: Lsn) -> Result<(), Stopped> {
         let mut progress = self.watch();
@@ -250,15 +256,16 @@ impl Shared {
     /// Changes the window, and tells everyone what has come of it.
     pub fn change_window<T>(&self, change: impl FnOnce(&mut Window) -> T) -> T {
         let mut window = self.window.lock();
-        let trouble_before = window.trouble();
+        let (trouble_before, was_full) = (window.trouble(), window.is_full());
         let result = change(&mut window);
         if window.trouble() != trouble_before {
             self.troubled.notify_one();
         }
         let now = (window.acknowledged(), window.room(), window.has_quorum());
+        let has_room_again = was_full && !window.is_full();
         self.progress.send_if_modified(|progress| {
             let changed = progress.stopped.is_none()
-                && now != (progress.acknowledged, progress.room, progress.has_quorum);
+                && (has_room_again || now != (progress.acknowledged, progress.room, progress.has_quorum));
             if changed {
                 (progress.acknowledged, progress.room, progress.has_quorum) = now;
             }

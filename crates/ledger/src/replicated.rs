@@ -212,6 +212,11 @@ impl<M: Machine> Replicated<M> {
         self.urgency.is_some()
     }
 
+    /// Whether the open batch must wait for room. All that comes meanwhile shares it. See [`Log::is_full`].
+    pub fn is_held_back(&self) -> bool {
+        self.urgency.is_some_and(|urgency| urgency <= Urgency::Control) && self.log.is_full()
+    }
+
     pub fn open_bytes(&self) -> usize {
         self.records.len() + self.bodies.len()
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use anabranch_model::{LedgerNumber, Lsn, NodeName};
 use anabranch_registry::records::{Ledger, Member};
-use anabranch_wire::calls::log_server::{Entry, Room, Urgency};
+use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, Entry, Room, Urgency};
 use bytes::Bytes;
 
 use crate::settings::quorum;
@@ -178,6 +178,16 @@ impl Window {
         let is_roomy = room.free_bytes >= room.total_bytes / 2;
         (waiting_bytes < share_bytes)
             .then(|| if is_roomy { room.free_bytes / 2 - waiting_bytes } else { share_bytes })
+    }
+
+    /// Whether, for want of room, no quorum would take one more entry of [`Urgency::Control`] after those that wait.
+    pub fn is_full(&self) -> bool {
+        let entries = self.next - self.acknowledged + 1;
+        let needed_bytes = self.unacknowledged_bytes() + entries * ENTRY_CHARGE_BYTES;
+        self.ledgers.iter().any(|ledger| {
+            let short = ledger.well().filter(|follower| follower.room.control_bytes < needed_bytes).count();
+            short > 0 && ledger.well().count() - short < ledger.quorum
+        })
     }
 
     pub fn append(&mut self, head: Bytes, body: Bytes, urgency: Urgency) -> Lsn {

@@ -62,7 +62,8 @@ impl Budget {
         let room = |files, usage| self.room_bytes(journal, files, usage, Urgency::Data).unwrap_or(0);
         let unused = Usage { files: 0, free_bytes: 0 };
         Room {
-            free_bytes: room(self.file_limit(journal), journal.usage_after([])),
+            free_bytes: self.free_bytes(journal, Urgency::Data),
+            control_bytes: self.free_bytes(journal, Urgency::Control),
             total_bytes: room(self.file_limit(journal), unused),
             budget_bytes: self.file_limit(journal) as u64 * journal.geometry().file_bytes,
             // Logs are truncated until half is free, and data must fit in that twice. A full disk may be cleared.
@@ -84,19 +85,29 @@ impl Budget {
     /// full, or else many that hold little. A truncation costs its owner a snapshot, so it is not asked idly.
     pub fn pinned_before(&self, journal: &Journal, log: LogId) -> Option<Lsn> {
         let (room, files) = (self.room(journal), &journal.files);
-        if room.free_bytes < room.total_bytes / 2 {
-            let older_half = files.full().take(files.used_count() / 2);
-            return older_half.filter_map(|file| file.pinned_before(log)).max();
-        }
         let nearly_empty =
             |file: &&File| file.pinned_bytes() < journal.geometry().file_bytes / NEARLY_EMPTY_SHARE;
+        let snapshot_bytes = self.snapshot_bytes.get(&log).copied().unwrap_or(0);
+        if room.free_bytes < room.total_bytes / 2 {
+            let older_half = files.full().take(files.used_count() / 2);
+            // No older file may come free while long-term storage is out, and the controller must go on logging
+            // takeovers. These fill files that no other log is in, so it can give that part of the reserve back.
+            let may_recycle =
+                room.free_bytes == 0 && self.free_bytes(journal, Urgency::Relief) > snapshot_bytes;
+            let is_own = |file: &&File| may_recycle && file.logs().all(|it| it == log);
+            let own = files.full().filter(is_own).filter(nearly_empty);
+            return older_half.chain(own).filter_map(|file| file.pinned_before(log)).max();
+        }
         let ends: Vec<_> =
             files.full().filter(nearly_empty).filter_map(|file| file.pinned_before(log)).collect();
-        let worth_bytes =
-            self.snapshot_bytes.get(&log).map_or(0, |it| it.saturating_mul(TOLERATED_SNAPSHOTS));
+        let worth_bytes = snapshot_bytes.saturating_mul(TOLERATED_SNAPSHOTS);
         let worth_files = (worth_bytes / journal.geometry().file_bytes) as usize;
         let tolerated = worth_files.min(self.max_files / 8).clamp(TOLERATED_FILES.0, TOLERATED_FILES.1);
         ends.iter().copied().max().filter(|_| ends.len() > tolerated)
+    }
+
+    fn free_bytes(&self, journal: &Journal, urgency: Urgency) -> u64 {
+        self.room_bytes(journal, self.file_limit(journal), journal.usage_after([]), urgency).unwrap_or(0)
     }
 
     fn file_limit(&self, journal: &Journal) -> usize {

@@ -72,7 +72,8 @@ impl Queue {
     }
 
     pub fn less_waiting(&self, room: Room) -> Room {
-        Room { free_bytes: room.free_bytes.saturating_sub(self.waiting_bytes), ..room }
+        let less = |bytes: u64| bytes.saturating_sub(self.waiting_bytes);
+        Room { free_bytes: less(room.free_bytes), control_bytes: less(room.control_bytes), ..room }
     }
 
     fn admit(&mut self, env: &Env, store: &mut Store) {

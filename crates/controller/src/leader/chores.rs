@@ -36,7 +36,7 @@ impl Leader {
             self.chores.next_tick = self.now + self.around.settings.tick;
             self.journal.hurry();
             self.waits.expire_map_waits(self.now);
-            if self.require_log().is_ok() {
+            if self.has_quorum && self.journal.is_ready() {
                 self.tick();
                 self.follow_changes();
             }

@@ -93,7 +93,8 @@ impl Leader {
             ..
         }: HostReport,
     ) {
-        if self.around.env.is_shielded() && self.state().placement.boots.get(&host) != Some(&boot) {
+        let is_new_boot = self.state().placement.boots.get(&host) != Some(&boot);
+        if self.around.env.is_shielded() && is_new_boot && self.may_place() {
             self.propose(Record::Placement(PlacementChange::HostBooted(host.clone(), boot)));
         }
         self.hosts.roster.caution.note_report(&host, boot, self.now);
@@ -157,10 +158,19 @@ impl Leader {
         }
     }
 
+    /// Only a container that has an owner can free room, so on a full log nothing else is worth the reserve.
+    pub(super) fn may_place(&self) -> bool {
+        !self.journal.is_full() || self.hosts.roster.needs_a_move(&self.state().placement, self.now)
+    }
+
     pub(super) fn place_containers(&mut self) {
         while let Some(change) =
             self.hosts.roster.next_change(&self.journal.state().placement, &self.hosts.spread, self.now)
         {
+            if !self.may_place() {
+                self.hosts.roster.end_outages();
+                break;
+            }
             match &change {
                 PlacementChange::Move { container, host, epoch } => {
                     tracing::info!(%container, %host, %epoch, "moving a container");

@@ -23,6 +23,9 @@ impl Machine for State {
     }
 }
 
+/// Records are still taken on a full log until they come to this much, so that a moment without room turns no call away.
+const GRACE_BYTES: usize = 4096;
+
 type Answer = Box<dyn FnOnce() + Send>;
 
 pub struct Journal {
@@ -34,8 +37,10 @@ pub struct Journal {
     vital: Lsn,
     /// Something waits for the open batch.
     urgent: bool,
-    /// A placement has been proposed since the last flush. Hosts hear of it once all up to that flush is durable.
+    /// A placement has yet to be let into the reserve. Hosts hear of it once all up to that flush is durable.
     placed: bool,
+    /// What has been proposed since the log last had room.
+    bytes_while_full: usize,
     /// An administrator is waiting for the entries before this.
     administrator_awaits: Option<Lsn>,
     /// The latest entry to be given the reserve for an administrator is before this.
@@ -56,6 +61,7 @@ impl Journal {
             vital: durable,
             urgent: false,
             placed: false,
+            bytes_while_full: 0,
             administrator_awaits: None,
             reserve_used: durable,
             held,
@@ -82,6 +88,9 @@ impl Journal {
         let is_note = matches!(record, Record::Clock(_) | Record::Progress(_));
         self.urgent |= !is_note && !matches!(record, Record::HandIn(..) | Record::Close(_));
         self.placed |= matches!(record, Record::Placement(_));
+        if self.is_full() {
+            self.bytes_while_full += codec::encoded_bytes(&record) as usize;
+        }
         self.proposed = self.replicated.propose(record, Urgency::Control).next();
         if !is_note || self.state().changes.iter().any(|change| matches!(change, Change::Stream(_))) {
             self.vital = self.proposed;
@@ -141,18 +150,24 @@ impl Journal {
 
     /// Sends the open batch if that is due, or says when it will be.
     ///
-    /// A log that is far behind gets no more entries that it cannot take, because the next placement would carry them
-    /// all into the servers' reserve. Calls share the open batch meanwhile.
-    pub fn flush(&mut self, now: Instant) -> Option<Instant> {
-        let may_use_reserve = self.placed || self.reserve_used > self.replicated.log().next();
-        if !may_use_reserve && self.require_room().is_err() {
+    /// A log that is full or far behind gets no more entries that it cannot take, because the next placement would carry
+    /// them all into the servers' reserve. Calls share the open batch meanwhile. So do placements, unless `may_place`.
+    pub fn flush(&mut self, now: Instant, may_place: bool) -> Option<Instant> {
+        let (is_full, places) = (self.is_full(), self.placed && may_place);
+        if !is_full {
+            self.bytes_while_full = 0;
+        }
+        let may_use_reserve = places || self.reserve_used > self.replicated.log().next();
+        if !may_use_reserve && (is_full || !self.is_ready()) {
             return None;
         }
+        self.urgent |= places;
         let wait = self.pace.wait_until(now).filter(|_| self.urgent);
         if self.urgent && wait.is_none() {
             self.urgent = false;
             self.pace.spend(1, now);
-            if std::mem::take(&mut self.placed) {
+            if places {
+                self.placed = false;
                 // Only a container that has an owner can free room on the log servers.
                 self.replicated.barrier_at(Urgency::Relief);
             }
@@ -181,14 +196,28 @@ impl Journal {
     /// How long the log has had entries to acknowledge without acknowledging any.
     pub fn stalled_for(&mut self, now: Instant) -> Duration {
         let durable = self.durable();
-        if durable > self.moved.1 || durable == self.replicated.log().next() {
+        let is_idle = durable == self.replicated.log().next() && !self.replicated.is_held_back();
+        if durable > self.moved.1 || is_idle {
             self.moved = (now, durable);
         }
         now - self.moved.0
     }
 
+    /// Whether only the part of the servers' reserve that is kept for administrators and takeovers is left.
+    pub fn is_full(&self) -> bool {
+        self.replicated.log().is_full()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.replicated.log().is_ready()
+    }
+
     pub fn require_room(&self) -> Result<()> {
-        let is_ready = self.replicated.log().is_ready();
-        is_ready.then_some(()).ok_or_else(|| Error::Unavailable("the controller's log is far behind".into()))
+        if self.bytes_while_full > GRACE_BYTES && self.is_full() {
+            return Err(Error::Unavailable("the log servers have no room for the controller's log".into()));
+        }
+        self.is_ready()
+            .then_some(())
+            .ok_or_else(|| Error::Unavailable("the controller's log is far behind".into()))
     }
 }

@@ -253,6 +253,8 @@ impl Leader {
         stopped.map_or(Ok(()), Err)?;
         if has_moved {
             self.journal.compact();
+            // A snapshot sends the open batch, and on a full log there may be no other flush.
+            self.couriers.follow(&self.journal);
         }
         self.has_quorum = has_quorum;
         if has_quorum {
@@ -267,7 +269,7 @@ impl Leader {
         if has_quorum && is_stalled && self.journal.use_reserve_if_allowed() {
             self.around.env.count("administrator_used_reserve");
         }
-        if has_quorum && !is_stalled && self.hosts.roster.is_reachable() {
+        if has_quorum && !is_stalled && !self.journal.is_full() && self.hosts.roster.is_reachable() {
             // A longer gap between turns means that this process was not running.
             self.uptime = self.uptime + Duration::min(self.now - before, 2 * *tick);
         }
@@ -287,7 +289,7 @@ impl Leader {
     /// Gives the time of the next turn, should nothing arrive before it.
     fn end_turn(&mut self) -> Instant {
         let next_tick = self.do_chores();
-        let next_flush = self.journal.flush(self.now);
+        let next_flush = self.journal.flush(self.now, self.may_place());
         self.couriers.follow(&self.journal);
         let is_behind = self.journal.release(TURN_SIZE) || !self.backlog.is_empty();
         // Clients are waiting for the calls in hand, and seldom for merges. So a wave of commits is answered first.

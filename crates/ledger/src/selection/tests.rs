@@ -16,6 +16,7 @@ fn servers(words: &str) -> Vec<Candidate> {
             total_bytes: 100,
             budget_bytes: 200,
             largest_event_bytes: 25,
+            control_bytes: 10,
         },
         shunned: word.ends_with('!'),
     };

@@ -3,8 +3,13 @@ use anabranch_wire::calls::log_server::Identity;
 
 use super::*;
 
-const ROOMY: Room =
-    Room { free_bytes: 1 << 30, total_bytes: 1 << 30, budget_bytes: 1 << 31, largest_event_bytes: 1 << 28 };
+const ROOMY: Room = Room {
+    free_bytes: 1 << 30,
+    total_bytes: 1 << 30,
+    budget_bytes: 1 << 31,
+    largest_event_bytes: 1 << 28,
+    control_bytes: 1 << 30,
+};
 const FULL: Room = Room { free_bytes: 0, ..ROOMY };
 const OLD: LedgerNumber = LedgerNumber(1);
 const NEW: LedgerNumber = LedgerNumber(2);

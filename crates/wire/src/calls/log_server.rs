@@ -94,6 +94,9 @@ pub enum Urgency {
     Relief,
 }
 
+/// The most that a server charges for an entry beyond its bytes, since it writes whole blocks and indexes each entry.
+pub const ENTRY_CHARGE_BYTES: u64 = 4096;
+
 /// A server's room for [`Urgency::Data`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
@@ -103,6 +106,8 @@ pub struct Room {
     pub budget_bytes: u64,
     /// An event of this size will find room sooner or later. A larger one might wait for ever.
     pub largest_event_bytes: u64,
+    /// What is free for [`Urgency::Control`].
+    pub control_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

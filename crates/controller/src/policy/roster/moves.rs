@@ -165,6 +165,23 @@ impl Roster {
         self.contacts[&seat.host].reach.get(&container).copied().filter(|reach| reach.is_enough())
     }
 
+    /// Whether some container is not being served by a host that is well, can truncate its log, and is staying.
+    pub fn needs_a_move(&self, placement: &Placement, now: Instant) -> bool {
+        placement.seats.iter().any(|(&container, seat)| {
+            !matches!(self.phase(container, seat), Some(Phase::Serving | Phase::Halted(_)))
+                || !placement.hosts.contains_key(&seat.host)
+                || placement.verdict_on(&seat.host).is_some()
+                || self.contacts[&seat.host].record.draining
+                || self.is_out_of_reach(container, seat, now)
+                || self.has_long_lacked_registry(&seat.host, now)
+        })
+    }
+
+    /// For when every container is served, and no plans are being made.
+    pub fn end_outages(&mut self) {
+        self.outages.clear();
+    }
+
     /// Whether some container needs another host, and its log has been missed by as many as are tried at once.
     pub fn lacks_an_owner(&self, placement: &Placement, now: Instant) -> bool {
         placement.seats.iter().any(|(&container, seat)| {

@@ -205,6 +205,10 @@ impl Core {
     pub fn barrier(&mut self, urgency: Urgency) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         self.gathering.add(true);
+        // On a full log, callers give up and ask again for as long as that lasts.
+        let is_given_up =
+            |(_, waiter): &mut (Lsn, Waiter)| matches!(waiter, Waiter::Barrier(it) if it.is_closed());
+        while self.waiters.pop_back_if(is_given_up).is_some() {}
         self.waiters.push_back((self.machine.barrier_at(urgency), Waiter::Barrier(sender)));
         receiver
     }
@@ -379,16 +383,22 @@ impl Core {
         }
     }
 
-    /// When the open batch should go to the log, if there is one.
+    /// When the open batch should go to the log, if there is one and the log has room for it.
     pub fn write_at(&self) -> Option<Instant> {
         let is_log_idle = self.machine.log().unacknowledged_bytes() == 0;
         let is_full = !self.admission.is_empty() && self.machine.open_bytes() as u64 >= self.window.bytes();
-        self.machine.has_open_batch().then(|| self.gathering.ends_at(is_log_idle, is_full))
+        (self.machine.has_open_batch() && !self.machine.is_held_back())
+            .then(|| self.gathering.ends_at(is_log_idle, is_full))
     }
 
     /// Sends the open batch to the log, and gives the number of calls that wait for it.
     pub fn write(&mut self) -> usize {
         self.machine.flush();
+        if self.machine.log().is_full() {
+            // The next batch may be opened at once, and stay open until this one has freed room.
+            let next = self.machine.log().next();
+            self.expect_oldest_body(next, next);
+        }
         let log = self.machine.log();
         self.window.note_sent(log.next(), log.unacknowledged_bytes(), self.env.now());
         self.gathering.end(&self.env)
@@ -412,7 +422,7 @@ impl Core {
     }
 
     fn compact(&mut self, durable: Lsn) {
-        if !self.machine.has_open_batch() {
+        if self.machine.open_bytes() == 0 {
             let next = self.machine.log().next();
             self.expect_oldest_body(next, next);
         }
