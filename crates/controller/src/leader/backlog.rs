@@ -16,12 +16,16 @@ use super::{Leader, TURN_SIZE};
 use crate::policy::FairQueue;
 use crate::state::Owner;
 
+/// The bytes of one client's unanswered calls, here or anywhere else in the leader, and of their replies.
+pub type Account = Arc<AtomicU64>;
+
 pub struct Backlog {
     queue: FairQueue<Owner, Work>,
     /// Those that are in the queue.
     jobs: BTreeSet<Job>,
-    /// Of each client's unanswered calls, here or anywhere else in the leader, and of their replies.
-    waiting_bytes: BTreeMap<Owner, Arc<AtomicU64>>,
+    waiting_bytes: BTreeMap<Owner, Account>,
+    /// The clients that have met their limit on those since the last tick.
+    crowded: BTreeSet<Owner>,
 }
 
 enum Work {
@@ -42,7 +46,7 @@ pub enum Job {
 
 impl Backlog {
     pub fn new() -> Self {
-        Self { queue: FairQueue::new(), jobs: BTreeSet::new(), waiting_bytes: BTreeMap::new() }
+        Self { queue: FairQueue::new(), jobs: BTreeSet::new(), waiting_bytes: BTreeMap::new(), crowded: BTreeSet::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -126,7 +130,7 @@ impl Leader {
 
     /// Only a call that adds to the state is turned away by a log that is behind. An abort is not held to a quota
     /// either, since it is what answers a client's waiting commits.
-    fn require_room_for(&self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
+    fn require_room_for(&mut self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
         match call {
             ControlCall::GetStatus(_) => {}
             _ if adds_to_state(call) => self.require_log()?,
@@ -135,10 +139,21 @@ impl Leader {
         let resource = Resource::WaitingCallBytes;
         let bytes = self.backlog.waiting_bytes[&client_of(caller)].load(Relaxed);
         let limit = self.around.settings.limits.total(resource);
-        match caller {
+        let room = match caller {
             _ if matches!(call, ControlCall::Abort(_)) => Ok(()),
             Some(caller) => caller.quotas.require(resource, bytes),
             None => (bytes <= limit).then_some(()).ok_or(Error::ClusterFull { resource, limit }),
+        };
+        room.inspect_err(|_| _ = self.backlog.crowded.insert(client_of(caller)))
+    }
+
+    /// A call may wait for a container for any length of time, and nothing shows that its caller has given up. So such
+    /// calls give way to new ones. Their callers hear that the outcome is unknown, and those that still care ask again.
+    pub(super) fn make_room_for_calls(&mut self) {
+        for client in std::mem::take(&mut self.backlog.crowded) {
+            let account = &self.backlog.waiting_bytes[&client];
+            self.waits.drop_callers_of(account);
+            self.commits.drop_callers_of(account);
         }
     }
 

@@ -36,6 +36,7 @@ impl Leader {
             self.chores.next_tick = self.now + self.around.settings.tick;
             self.journal.hurry();
             self.waits.expire_map_waits(self.now);
+            self.make_room_for_calls();
             if self.has_quorum && self.journal.is_ready() {
                 self.tick();
                 self.follow_changes();

@@ -9,7 +9,7 @@ use anabranch_wire::calls::control::{AwaitMerges, Commit, GetOutcome};
 use anabranch_wire::rpc::Responder;
 
 use super::Leader;
-use super::backlog::Job;
+use super::backlog::{Account, Job};
 use crate::state::{Obstacle, Record};
 
 #[derive(Default)]
@@ -24,6 +24,12 @@ pub struct Commits {
 impl Commits {
     pub fn drop_callers(&mut self) {
         *self = Self { blocked: std::mem::take(&mut self.blocked), ..Self::default() };
+    }
+
+    pub fn drop_callers_of(&mut self, account: &Account) {
+        self.callers.values_mut().for_each(|all| all.retain(|(it, _)| !it.is_charged_to(account)));
+        self.askers.values_mut().for_each(|all| all.retain(|it| !it.is_charged_to(account)));
+        self.awaiting_merges.values_mut().for_each(|all| all.retain(|it| !it.is_charged_to(account)));
     }
 }
 

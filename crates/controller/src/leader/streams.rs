@@ -12,6 +12,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::Leader;
+use super::backlog::Account;
 use crate::state::{CutId, Obstacle, Record, Stream, StreamPart, Subject};
 
 #[derive(Default)]
@@ -35,6 +36,11 @@ impl Waits {
 
     pub fn drop_callers(&mut self) {
         *self = Self::default();
+    }
+
+    pub fn drop_callers_of(&mut self, account: &Account) {
+        self.calls.values_mut().for_each(|calls| calls.retain(|call| !call.is_charged_to(account)));
+        self.cuts.retain(|_, responder| !responder.is_charged_to(account));
     }
 
     fn hold(&mut self, stream: StreamId, call: ControlCall) {

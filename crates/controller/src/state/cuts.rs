@@ -18,6 +18,8 @@ use crate::Limits;
 /// What a cut takes while it is under way: for each stream, and for each segment, with the order to measure it.
 const POSITION_BYTES: u64 = 64;
 const PLACE_BYTES: u64 = 64;
+/// Cuts may take one part in this many of what transactions may. Beyond that, a stream has one at a time.
+const CUTS_SHARE: u64 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CutId(u64);
@@ -27,6 +29,8 @@ pub struct Cuts {
     last: CutId,
     pending: BTreeMap<CutId, PendingCut>,
     orders: BTreeMap<(ContainerId, OrderNumber), CutId>,
+    /// What the pending ones take, for each owner that has any.
+    bytes: BTreeMap<Owner, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,7 +57,22 @@ impl State {
         let owner = bounds.client();
         let bytes = self.cut_bytes(streams, &owner);
         self.accounts.require(&owner, (TransactionBytes, bytes), Purpose::Start, bounds)?;
+        self.require_share_for_cut(streams, &owner, bytes, bounds)?;
         Ok(self.cut_record(streams, owner, bounds))
+    }
+
+    /// A cut stays until it is measured, even if its caller has given up. Those that wait for a stuck container must leave
+    /// room for transactions, and for cuts of other streams.
+    fn require_share_for_cut(&self, streams: &[StreamId], owner: &Owner, bytes: u64, bounds: &Bounds) -> Result<()> {
+        let (own_bytes, all_bytes) = (self.cuts.bytes.get(owner).unwrap_or(&0), self.cuts.bytes.values().sum::<u64>());
+        let fits = own_bytes + bytes <= bounds.most(owner, TransactionBytes) / CUTS_SHARE
+            && all_bytes + bytes <= bounds.limits.total(TransactionBytes) / CUTS_SHARE;
+        match streams.iter().filter_map(|&id| self.streams.get(id).ok()).find(|it| it.cuts_under_way > 0) {
+            Some(Stream { name, cuts_under_way, .. }) if !fits => {
+                Err(Error::Unavailable(format!("{cuts_under_way} cuts of {name} are under way")))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Retention frees room, so no quota holds it up. A stream has only one such cut under way.
@@ -103,6 +122,7 @@ impl State {
     pub(super) fn begin_cut(&mut self, streams: &[StreamId], retention_cuts: usize, owner: Owner) {
         let (bytes, mut bill) = (self.cut_bytes(streams, &owner), Bill::new(owner));
         self.accounts.set(&mut bill, TransactionBytes, bytes);
+        *self.cuts.bytes.entry(bill.owner.clone()).or_default() += bytes;
         let mut cut = PendingCut { positions: Vec::new(), unmeasured: BTreeMap::new(), retention_cuts, bill };
         for (index, &id) in streams.iter().enumerate() {
             let stream = self.streams.stream_mut(id);
@@ -140,6 +160,11 @@ impl State {
         if !cut.unmeasured.is_empty() {
             self.cuts.pending.insert(id, cut);
             return;
+        }
+        let held = self.cuts.bytes.get_mut(&cut.bill.owner).expect("a pending cut is counted");
+        *held -= cut.bill.get(TransactionBytes);
+        if *held == 0 {
+            self.cuts.bytes.remove(&cut.bill.owner);
         }
         self.accounts.clear(&mut cut.bill);
         // A deletion cancels merges and measurements alike, so what was measured of that stream means nothing.

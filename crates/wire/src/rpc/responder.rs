@@ -64,6 +64,10 @@ impl<C: Call> Responder<C> {
         self.charge_more(self.debt.cost.kept_bytes);
     }
 
+    pub fn is_charged_to(&self, account: &Arc<AtomicU64>) -> bool {
+        self.charge.as_ref().is_some_and(|charge| Arc::ptr_eq(&charge.account, account))
+    }
+
     /// For a reply that is kept until it may be sent.
     pub fn charge_more(&mut self, bytes: usize) {
         if let Some(charge) = &mut self.charge {

@@ -53,6 +53,12 @@ macro_rules! service {
                 }
             }
 
+            pub fn is_charged_to(&self, account: &::std::sync::Arc<::std::sync::atomic::AtomicU64>) -> bool {
+                match self {
+                    $(Self::$call(call) => call.responder.is_charged_to(account),)*
+                }
+            }
+
             /// Turns the call away, whichever it is.
             pub fn fail(self, error: &::anabranch_model::Error) {
                 match self {
