@@ -26,6 +26,7 @@ pub(crate) struct Window {
     appended_bytes: u64,
     /// The latest entry of each urgency above the lowest.
     last_control: Option<Lsn>,
+    last_listing: Option<Lsn>,
     last_administration: Option<Lsn>,
     last_relief: Option<Lsn>,
     /// Oldest first. Never empty.
@@ -117,6 +118,7 @@ impl Window {
             acknowledged: ledger.first,
             appended_bytes: 0,
             last_control: None,
+            last_listing: None,
             last_administration: None,
             last_relief: None,
             ledgers: vec![OpenLedger::new(ledger, rooms)],
@@ -195,6 +197,7 @@ impl Window {
         match urgency {
             Urgency::Data => {}
             Urgency::Control => self.last_control = Some(self.next),
+            Urgency::Listing => self.last_listing = Some(self.next),
             Urgency::Administration => self.last_administration = Some(self.next),
             Urgency::Relief => self.last_relief = Some(self.next),
         }
@@ -213,6 +216,7 @@ impl Window {
             _ if lsn < self.acknowledged && self.can_go_on_without_those_that_lack(lsn) => kept.urgency,
             this if this <= self.last_relief => Urgency::Relief,
             this if this <= self.last_administration => Urgency::Administration.max(kept.urgency),
+            this if this <= self.last_listing => Urgency::Listing.max(kept.urgency),
             this if this <= self.last_control => Urgency::Control.max(kept.urgency),
             _ => kept.urgency,
         };

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_model::{LogId, Lsn};
-use anabranch_wire::calls::log_server::{Room, Urgency};
+use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, Room, Urgency};
 
 use crate::journal::{File, Journal, Usage};
 
@@ -92,8 +92,8 @@ impl Budget {
             let older_half = files.full().take(files.used_count() / 2);
             // No older file may come free while long-term storage is out, and the controller must go on logging
             // takeovers. These fill files that no other log is in, so it can give that part of the reserve back.
-            let may_recycle =
-                room.free_bytes == 0 && self.free_bytes(journal, Urgency::Relief) > snapshot_bytes;
+            let may_recycle = self.free_bytes(journal, Urgency::Administration) < ENTRY_CHARGE_BYTES
+                && self.free_bytes(journal, Urgency::Relief) > snapshot_bytes;
             let is_own = |file: &&File| may_recycle && file.logs().all(|it| it == log);
             let own = files.full().filter(is_own).filter(nearly_empty);
             return older_half.chain(own).filter_map(|file| file.pinned_before(log)).max();
@@ -126,6 +126,10 @@ impl Budget {
         let withheld_bytes = match urgency {
             Urgency::Data => with_snapshots,
             Urgency::Control => with_snapshots - reserve_bytes / CONTROL_SHARE,
+            Urgency::Listing => {
+                with_snapshots
+                    - (reserve_bytes / CONTROL_SHARE).midpoint(reserve_bytes / ADMINISTRATION_SHARE)
+            }
             Urgency::Administration => with_snapshots - reserve_bytes / ADMINISTRATION_SHARE,
             Urgency::Relief => 0,
         };

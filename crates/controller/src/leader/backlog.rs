@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use anabranch_ledger::Urgency;
 use anabranch_model::{Error, GroupName, Resource, Result, StreamId, TxnId};
 use anabranch_wire::calls::control::{ControlCall, OnBehalfOf};
 
@@ -46,7 +47,12 @@ pub enum Job {
 
 impl Backlog {
     pub fn new() -> Self {
-        Self { queue: FairQueue::new(), jobs: BTreeSet::new(), waiting_bytes: BTreeMap::new(), crowded: BTreeSet::new() }
+        Self {
+            queue: FairQueue::new(),
+            jobs: BTreeSet::new(),
+            waiting_bytes: BTreeMap::new(),
+            crowded: BTreeSet::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -154,16 +160,30 @@ impl Leader {
             let account = &self.backlog.waiting_bytes[&client];
             self.waits.drop_callers_of(account);
             self.commits.drop_callers_of(account);
+            // The status page's listings wait for a full log, and share their limit with whoever else has a certificate.
+            if client.is_none() && self.journal.is_full() {
+                self.journal.drop_answers();
+            }
         }
     }
 
-    /// Whether the call in hand is one with which an administrator finds out what is wrong, or frees something.
-    pub(super) fn may_use_reserve(&self, call: &ControlCall) -> bool {
+    /// For a call with which an administrator finds out what is wrong, or frees something. The status page and the
+    /// metrics list things for as long as the log is full, so listings must leave room for the rest.
+    pub(super) fn share_of_reserve(&self, call: &ControlCall) -> Option<Urgency> {
         use ControlCall as C;
         let is_from_host = matches!(call, C::Identify(_) | C::GetOwner(_) | C::GetMap(_));
         let has_certificate = self.around.env.is_shielded() && !is_from_host;
-        !adds_to_state(call)
-            && self.caller.as_ref().map_or(has_certificate, |it| it.principal.is_cluster_admin())
+        let is_administrator =
+            self.caller.as_ref().map_or(has_certificate, |it| it.principal.is_cluster_admin());
+        match call {
+            _ if !is_administrator || adds_to_state(call) => None,
+            C::GetStatus(_) => None,
+            C::ListStreams(_) | C::ListGroups(_) | C::ListTxns(_) | C::DescribeStream(_) => {
+                Some(Urgency::Listing)
+            }
+            C::GetPending(_) | C::GetUsage(_) => Some(Urgency::Listing),
+            _ => Some(Urgency::Administration),
+        }
     }
 }
 

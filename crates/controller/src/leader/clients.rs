@@ -1,5 +1,6 @@
 //! Shows what each client holds, and frees what one without a token has left behind.
 
+use anabranch_ledger::Urgency;
 use anabranch_model::{ClientId, ContainerId, Error, OrderNumber, Result};
 use anabranch_registry::{Registry, Tokens};
 use anabranch_wire::calls::control::{ClusterUsage, FreeClient, GetUsage};
@@ -59,7 +60,7 @@ impl Leader {
             }
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }
-        self.journal.allow_reserve();
+        self.journal.allow_reserve(Urgency::Administration);
     }
 
     pub(super) fn answer_freed(&mut self) {
@@ -68,7 +69,7 @@ impl Leader {
         let freed: Vec<_> = self.freeing.extract_if(.., |(_, orders)| orders.iter().all(is_obeyed)).collect();
         for (responder, _) in freed {
             self.journal.answer(responder, Ok(()));
-            self.journal.allow_reserve();
+            self.journal.allow_reserve(Urgency::Administration);
         }
     }
 }

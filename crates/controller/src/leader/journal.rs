@@ -28,6 +28,15 @@ const GRACE_BYTES: usize = 4096;
 
 type Answer = Box<dyn FnOnce() + Send>;
 
+/// A part of the servers' reserve that an administrator's calls may use, with one entry at a time.
+struct ReserveShare {
+    urgency: Urgency,
+    /// Such a call is waiting for the entries before this.
+    awaited: Option<Lsn>,
+    /// The latest entry to be given the share is before this.
+    used: Lsn,
+}
+
 pub struct Journal {
     replicated: Replicated<State>,
     pace: Pace,
@@ -41,10 +50,8 @@ pub struct Journal {
     placed: bool,
     /// What has been proposed since the log last had room.
     bytes_while_full: usize,
-    /// An administrator is waiting for the entries before this.
-    administrator_awaits: Option<Lsn>,
-    /// The latest entry to be given the reserve for an administrator is before this.
-    reserve_used: Lsn,
+    /// The most urgent first.
+    shares: [ReserveShare; 2],
     held: VecDeque<(Lsn, Answer)>,
     /// When the log last moved on, or had nothing to do, and how far it had got.
     moved: (Instant, Lsn),
@@ -62,8 +69,11 @@ impl Journal {
             urgent: false,
             placed: false,
             bytes_while_full: 0,
-            administrator_awaits: None,
-            reserve_used: durable,
+            shares: [Urgency::Administration, Urgency::Listing].map(|urgency| ReserveShare {
+                urgency,
+                awaited: None,
+                used: durable,
+            }),
             held,
             moved: (now, durable),
         }
@@ -128,19 +138,23 @@ impl Journal {
     }
 
     /// Should the log stall short of the answers that are now held, they may have more of the servers' reserve.
-    pub fn allow_reserve(&mut self) {
-        self.administrator_awaits = self.held.back().map(|(lsn, _)| *lsn).max(Some(self.vital));
+    pub fn allow_reserve(&mut self, urgency: Urgency) {
+        for share in self.shares.iter_mut().filter(|share| share.urgency == urgency) {
+            share.awaited = self.held.back().map(|(lsn, _)| *lsn).max(Some(self.vital));
+        }
     }
 
     /// For a log that has stalled. Returns whether it did.
     pub fn use_reserve_if_allowed(&mut self) -> bool {
-        let is_allowed = self.reserve_used <= self.durable()
-            && self.administrator_awaits.take().is_some_and(|lsn| lsn > self.durable());
-        if is_allowed {
-            self.reserve_used = self.replicated.barrier_at(Urgency::Administration).next();
-            self.urgent = true;
+        let durable = self.durable();
+        for share in self.shares.iter_mut().take_while(|share| share.used <= durable) {
+            if share.awaited.take().is_some_and(|lsn| lsn > durable) {
+                share.used = self.replicated.barrier_at(share.urgency).next();
+                self.urgent = true;
+                return true;
+            }
         }
-        is_allowed
+        false
     }
 
     /// Has even what no one is waiting for sent.
@@ -157,7 +171,8 @@ impl Journal {
         if !is_full {
             self.bytes_while_full = 0;
         }
-        let may_use_reserve = places || self.reserve_used > self.replicated.log().next();
+        let may_use_reserve =
+            places || self.shares.iter().any(|share| share.used > self.replicated.log().next());
         if !may_use_reserve && (is_full || !self.is_ready()) {
             return None;
         }
@@ -214,7 +229,9 @@ impl Journal {
 
     pub fn require_room(&self) -> Result<()> {
         if self.bytes_while_full > GRACE_BYTES && self.is_full() {
-            return Err(Error::Unavailable("the log servers have no room for the controller's log".into()));
+            return Err(Error::Unavailable(
+                "the controller's log is far behind, since its servers are full".into(),
+            ));
         }
         self.is_ready()
             .then_some(())

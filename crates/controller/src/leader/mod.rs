@@ -356,7 +356,7 @@ impl Leader {
             return call.fail(&error);
         }
         self.caller = caller;
-        let may_use_reserve = self.may_use_reserve(&call);
+        let urgency = self.share_of_reserve(&call);
         match call {
             ControlCall::CreateStream(call) => self.create_stream(call),
             ControlCall::OpenStream(call) => self.open_stream(call),
@@ -400,8 +400,8 @@ impl Leader {
             ControlCall::GetOwner(call) => self.get_owner(call),
         }
         self.caller = None;
-        if may_use_reserve {
-            self.journal.allow_reserve();
+        if let Some(urgency) = urgency {
+            self.journal.allow_reserve(urgency);
         }
     }
 

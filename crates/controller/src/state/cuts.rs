@@ -63,8 +63,15 @@ impl State {
 
     /// A cut stays until it is measured, even if its caller has given up. Those that wait for a stuck container must leave
     /// room for transactions, and for cuts of other streams.
-    fn require_share_for_cut(&self, streams: &[StreamId], owner: &Owner, bytes: u64, bounds: &Bounds) -> Result<()> {
-        let (own_bytes, all_bytes) = (self.cuts.bytes.get(owner).unwrap_or(&0), self.cuts.bytes.values().sum::<u64>());
+    fn require_share_for_cut(
+        &self,
+        streams: &[StreamId],
+        owner: &Owner,
+        bytes: u64,
+        bounds: &Bounds,
+    ) -> Result<()> {
+        let (own_bytes, all_bytes) =
+            (self.cuts.bytes.get(owner).unwrap_or(&0), self.cuts.bytes.values().sum::<u64>());
         let fits = own_bytes + bytes <= bounds.most(owner, TransactionBytes) / CUTS_SHARE
             && all_bytes + bytes <= bounds.limits.total(TransactionBytes) / CUTS_SHARE;
         match streams.iter().filter_map(|&id| self.streams.get(id).ok()).find(|it| it.cuts_under_way > 0) {

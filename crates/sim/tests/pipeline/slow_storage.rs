@@ -10,6 +10,7 @@ use anabranch_sim::Credential;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
 use anabranch_wire::calls::control::{Attempt, Begin};
+use anabranch_wire::calls::log_server::ENTRY_CHARGE_BYTES;
 use anabranch_wire::calls::orders::Phase;
 use anabranch_wire::rpc::{PeerSettings, Peers};
 use anabranch_world::World;
@@ -102,7 +103,10 @@ impl Load {
         let (env, Rig { client, stream, .. }) = (self.rig.world.env(), &*self.rig);
         while env.timeout(10 * SECOND, stream.tail()).await.is_some() {}
         while env.timeout(10 * SECOND, client.begin(SECOND)).await.is_some() {}
-        assert!(self.rig.world.count("log_server_full") > 0);
+        // An owner sends nothing that would not fit, so no server need have refused anything.
+        let servers = client.status().await.unwrap().log_servers;
+        let full = servers.iter().filter(|it| it.room.unwrap().control_bytes < ENTRY_CHARGE_BYTES);
+        assert!(full.count() >= 2, "{servers:?}");
     }
 
     /// Until one leads, and has more waiting for its log than it may.

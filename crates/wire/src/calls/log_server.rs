@@ -88,7 +88,9 @@ pub enum Urgency {
     Data,
     /// Merges, seals and the controller's records. These may use a quarter of the reserve.
     Control,
-    /// What an administrator is waiting for. It may use half of the reserve, and leaves the rest for getting out again.
+    /// What a listing is waiting for, if an administrator or a node asked. It may use three eighths of the reserve.
+    Listing,
+    /// What else an administrator is waiting for. It may use half of the reserve, and leaves the rest for getting out again.
     Administration,
     /// What lets a log be truncated: tiering's records, snapshots and a takeover's copies. These may use it all.
     Relief,
