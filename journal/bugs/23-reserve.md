@@ -1,0 +1,49 @@
+# Bug 23: An outage of storage used up the reserve, and stopped the cluster for good
+
+## How it showed
+
+With a budget of 256 MB, long-term storage was out and the log was full. Twelve minutes of 5,000 transactions a minute were enough: when storage returned, nothing could be logged, even after restarting every node.
+Hosts' hiccups did the same, and so did 20,000 restarts of a host with no calls at all.
+
+## Cause
+
+An entry that may use the whole reserve carries in all that wait before it. There were three ways to spend the reserve on nothing.
+
+1. A log that was stalled for room went on queueing entries: up to 50,000 in the controller, and one for each repeated call in a container. A server charges up to 4 KB for each.
+2. Every placement might use the whole reserve, even one that only named a successor.
+3. A real move needs an entry, and nothing gave that room back until storage returned.
+
+## Fix
+
+1. Servers say how much room they have for entries that only order things. While no quorum has enough (`Log::is_full`), owners keep such records and barriers in one open batch, and do not send it.
+   So a takeover finds nothing to copy either. After 4 KB of records the controller tells calls that add to its state to try again, and its clock stops.
+2. On a full log, placements are proposed and sent only while some container is unserved, out of reach of its log, or on a host that is down, sick or draining.
+3. Those entries fill files that hold nothing of any other log. Once half of the reserve is gone, a server asks a log to truncate past such a file, if its snapshot fits. The controller takes one, and the file is used again.
+
+## Tests
+
+- `log_hazards`, module `reserve`: the three reproductions, and the 20,000 restarts with their control, which are no longer ignored.
+- `writes_resume_after_an_outage_of_storage_in_which_nodes_of_every_kind_kept_failing` runs two simulated hours. Each has 300,000 transactions, 300 hiccups, 660 restarts of hosts, 200 of controllers and 30 of log servers.
+  For a day: `HOURS=24 BUDGET=256000000 cargo test -p anabranch-sim --test log_hazards every_kind`.
+- `control`, module `reserve`: hiccups, and `a_full_cluster_recovers_though_its_containers_were_called_again_and_again_meanwhile`.
+
+RUNS
+
+`use_up_the_reserve`, in `pipeline/slow_storage.rs`, asserted that some server had refused an entry. Owners now send none that would be refused, so it asserts that a quorum has no room for one.
+
+## Cost
+
+- The log servers' protocol changed: `Room` has `control_bytes`.
+- On a full log a container stays away from its preferred host, a host that has joined or come back is not listed until there is room or a container must move, and no successor is prepared on suspicion.
+- **A limit is left.** Reusing the reserve needs room for two of the controller's snapshots. By arithmetic, that fails once a snapshot is over about a fifteenth of the budget, which is 17 MB at the smallest default.
+  The reserve then lasts for some thousands of takeovers. It was not run. The same goes for a journal of so few files that the reserve is under about four of them.
+
+## What failed on the way
+
+Servers first asked for files back as soon as data had no room. An administrator's listings could then have the controller take snapshots without end, so they now ask only beyond what an administrator may use.
+
+Sending placements to hosts without logging them would spend nothing at all. It was not tried, since a later leader would number its assignments behind those that hosts already have.
+
+## Attempt to break it
+
+Not yet made.
