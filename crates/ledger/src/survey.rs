@@ -25,8 +25,8 @@ const HURRIED_WAIT: Duration = Duration::from_millis(10);
 pub(crate) type Answers = BTreeMap<NodeName, Holdings>;
 
 impl LogClient {
-    /// Surveys `servers`, until all have answered or failed, or `enough` have answered and a moment has passed.
-    /// That moment is not spent on servers that are avoided, if a ledger can do without them.
+    /// Surveys `servers`, until all have answered or failed, or `enough` machines have answered and a moment has
+    /// passed. That moment is not spent on servers that are avoided, if a ledger can do without them.
     pub(crate) async fn survey(&self, survey: Survey, servers: Vec<NodeName>, enough: usize) -> Answers {
         let call = |name: NodeName| {
             let reply = self.prompt_peer(&name).ok()?.call(&survey);
@@ -34,7 +34,7 @@ impl LogClient {
         };
         let mut awaited = BTreeSet::from_iter(servers.iter().filter(|it| !self.is_avoided(it)).cloned());
         let mut calls: FuturesUnordered<_> = servers.into_iter().filter_map(call).collect();
-        let mut answers = Answers::new();
+        let (mut answers, mut machines) = (Answers::new(), BTreeSet::new());
         let [mut stragglers_wait, mut hurried_wait] =
             [STRAGGLERS_WAIT, HURRIED_WAIT].map(|span| self.env.sleep(span));
         let copies = self.settings.copies;
@@ -46,14 +46,15 @@ impl LogClient {
                     awaited.remove(&name);
                     if let Some(holdings) = reply.ok().filter(|it| self.is_current(&name, it.identity)) {
                         self.witnesses.note(&name, holdings.confirmed);
+                        machines.extend(self.roster.borrow().get(&name).map(|it| it.machine.clone()));
                         answers.insert(name, holdings);
                     }
-                    if awaited.is_empty() && answers.len() >= enough.max(copies) {
+                    if awaited.is_empty() && machines.len() >= enough.max(copies) {
                         return answers;
                     }
                 }
-                () = &mut stragglers_wait, if answers.len() >= enough => return answers,
-                () = &mut hurried_wait, if enough < copies && answers.len() >= copies => return answers,
+                () = &mut stragglers_wait, if machines.len() >= enough => return answers,
+                () = &mut hurried_wait, if enough < copies && machines.len() >= copies => return answers,
             }
         }
     }
