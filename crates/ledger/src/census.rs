@@ -53,10 +53,13 @@ impl LogClient {
             return Some(format!("log server {server} to catch up with log {log}"));
         }
         let short = record.closed_ledgers().filter(|(ledger, entries)| {
-            let held =
-                ledger.servers().filter(|server| stays(server)).filter_map(|server| answers.get(server));
-            let whole = held.filter(|held| missing_from(held, ledger.number, entries.clone()).is_empty());
-            !entries.is_empty() && whole.count() < wanted(ledger)
+            let is_whole = |server: &&NodeName| {
+                answers
+                    .get(*server)
+                    .is_some_and(|held| missing_from(held, ledger.number, entries.clone()).is_empty())
+            };
+            let whole = ledger.servers().filter(|server| stays(server)).filter(is_whole);
+            !entries.is_empty() && self.machines_of(whole) < wanted(ledger)
         });
         let entries: u64 = short.map(|(_, entries)| entries.end - entries.start).sum();
         (entries > 0).then(|| format!("log {log} to be copied or truncated (entries left: {entries})"))

@@ -145,6 +145,13 @@ impl LogClient {
         self.roster.borrow().get(server).is_some_and(|record| !record.draining)
     }
 
+    /// How many machines these servers are on. Servers that fail together count as one copy.
+    pub(crate) fn machines_of<'a>(&self, servers: impl IntoIterator<Item = &'a NodeName>) -> usize {
+        let roster = self.roster();
+        let records = servers.into_iter().filter_map(|server| roster.get(server));
+        BTreeSet::from_iter(records.map(|record| &record.machine)).len()
+    }
+
     /// Only the boot in the registry takes its calls. Another might belong to a cluster of which this one is a copy, and
     /// a fence or a truncation would do it harm.
     fn peer(&self, peers: &Peers, server: &NodeName) -> Result<Peer> {

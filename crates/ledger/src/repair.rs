@@ -1,12 +1,14 @@
 //! Brings closed ledgers back to their full number of copies, unasked.
 //!
-//! A server that is there but short is given what it lacks. One that is away or draining gets a stand-in, which is
-//! named in the registry before it is given anything, so that no copy is ever out of a reader's sight.
+//! A server that is there but short is given what it lacks. One that is away, is draining, takes no copies or shares
+//! a machine with another holder gets a stand-in, which is named in the registry before it is given anything, so that no
+//! copy is ever out of a reader's sight.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_model::{Error, Lsn, NodeName, Result};
 use anabranch_registry::records::{Ledger, LogRecord, Member};
@@ -25,7 +27,7 @@ const COPY_PATIENCES: u32 = 10;
 
 pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped> {
     let LogClient { env, settings, .. } = &log.client;
-    let mut short_since = BTreeMap::new();
+    let (mut short_since, mut refusals) = (BTreeMap::new(), Refusals::default());
     loop {
         env.sleep(settings.upkeep_interval).await;
         let record = log.record();
@@ -35,23 +37,56 @@ pub(crate) async fn keep_copies(log: &Arc<Shared>) -> Result<Infallible, Stopped
         }
         // One survey serves the whole round, since each waits for every server that is away.
         let answers = log.client.survey_all(log.survey_request(), usize::MAX).await;
+        refusals.begin_round();
         for (ledger, entries) in record.closed_ledgers() {
             let is_whole = |server: &&NodeName| {
                 answers
                     .get(*server)
                     .is_some_and(|held| missing_from(held, ledger.number, entries.clone()).is_empty())
             };
-            let whole = ledger.servers().filter(|it| log.client.is_staying(it)).filter(is_whole).count();
+            let whole = log
+                .client
+                .machines_of(ledger.servers().filter(|it| log.client.is_staying(it)).filter(is_whole));
             if whole >= ledger.copies {
                 short_since.remove(&ledger.number);
                 continue;
             }
             let since = *short_since.entry(ledger.number).or_insert(env.now());
             if whole < quorum(ledger.copies) || env.now() >= since + settings.repair_after {
-                repair(log, ledger, entries, &answers).await?;
+                repair(log, ledger, entries, &answers, &mut refusals).await?;
             }
         }
     }
+}
+
+/// Servers that answer surveys but take no copies, as with a disk that is stuck or full.
+#[derive(Default)]
+struct Refusals {
+    since: BTreeMap<NodeName, Instant>,
+    /// Each failure can take long, so a server gets one in a round.
+    this_round: BTreeSet<NodeName>,
+}
+
+impl Refusals {
+    /// Forgets the servers that did not fail in the last round.
+    fn begin_round(&mut self) {
+        let failed = std::mem::take(&mut self.this_round);
+        self.since.retain(|server, _| failed.contains(server));
+    }
+
+    fn note(&mut self, server: &NodeName, tried_at: Instant) {
+        self.this_round.insert(server.clone());
+        self.since.entry(server.clone()).or_insert(tried_at);
+    }
+
+    fn is_lasting(&self, server: &NodeName, client: &LogClient) -> bool {
+        self.since.get(server).is_some_and(|since| client.env.now() >= *since + client.settings.repair_after)
+    }
+}
+
+enum Unfilled {
+    Unreadable(Error),
+    Refused(Error),
 }
 
 async fn repair(
@@ -59,37 +94,48 @@ async fn repair(
     ledger: &Ledger,
     entries: Range<Lsn>,
     answers: &Answers,
+    refusals: &mut Refusals,
 ) -> Result<(), Stopped> {
-    let present: Vec<_> =
-        ledger.servers().filter_map(|server| Some((server, answers.get(server)?))).collect();
-    if present.iter().filter(|(server, _)| log.client.is_staying(server)).count() < ledger.copies {
-        add_stand_ins(log, ledger, answers).await?;
-    }
-    for (server, holdings) in present {
+    let client = &log.client;
+    let mut usable = answers.clone();
+    usable.retain(|server, holdings| {
+        let is_whole = || missing_from(holdings, ledger.number, entries.clone()).is_empty();
+        client.is_staying(server) && (!refusals.is_lasting(server, client) || is_whole())
+    });
+    add_stand_ins(log, ledger, &usable).await?;
+    for (server, holdings) in ledger.servers().filter_map(|server| Some((server, answers.get(server)?))) {
         let member = Member { server: server.clone(), identity: holdings.identity };
         for gap in missing_from(holdings, ledger.number, entries.clone()) {
-            if let Err(error) = fill(log, ledger, &member, gap).await {
-                tracing::warn!(log = %log.id, %server, %error, "cannot repair a ledger yet");
+            if refusals.this_round.contains(server) {
+                break;
             }
+            let began = client.env.now();
+            let error = match fill(log, ledger, &member, gap).await {
+                Ok(()) => {
+                    refusals.since.remove(server);
+                    continue;
+                }
+                Err(Unfilled::Unreadable(error)) => error,
+                Err(Unfilled::Refused(error)) => {
+                    refusals.note(server, began);
+                    error
+                }
+            };
+            tracing::warn!(log = %log.id, %server, %error, "cannot repair a ledger yet");
         }
     }
     Ok(())
 }
 
-/// Names enough stand-ins to make up for the servers that are away or draining. The next round fills them.
-async fn add_stand_ins(log: &Shared, ledger: &Ledger, answers: &Answers) -> Result<(), Stopped> {
+/// Names enough stand-ins for the ledger to have a `usable` server on a machine for each copy. The next round fills them.
+async fn add_stand_ins(log: &Shared, ledger: &Ledger, usable: &Answers) -> Result<(), Stopped> {
     let client = &log.client;
-    let is_new = |server: &NodeName| ledger.servers().all(|holder| holder != server);
-    let roster = client.roster();
-    let holders = ledger.servers().filter_map(|server| roster.get(server));
-    let taken: Vec<_> = holders.filter(|holder| !holder.draining).map(|holder| &holder.machine).collect();
-    let mut spares = client.candidates(answers);
-    spares.retain(|spare| !spare.shunned);
-    let wanted =
-        ledger.copies.saturating_sub(spares.iter().filter(|spare| !is_new(&spare.member.server)).count());
-    spares.retain(|spare| {
-        is_new(&spare.member.server) && !taken.contains(&&spare.machine) && !is_cramped(spare.room)
-    });
+    let is_holder = |server: &NodeName| ledger.servers().any(|holder| holder == server);
+    let (holders, mut spares): (Vec<_>, Vec<_>) =
+        client.candidates(usable).into_iter().partition(|it| is_holder(&it.member.server));
+    let taken = BTreeSet::from_iter(holders.iter().map(|holder| &holder.machine));
+    let wanted = ledger.copies.saturating_sub(taken.len());
+    spares.retain(|spare| !taken.contains(&spare.machine) && !is_cramped(spare.room));
     let spares = on_distinct_machines(spares, |spare| spare.machine.clone());
     let added: Vec<_> = spares.into_iter().take(wanted).map(|spare| spare.member.server).collect();
     if added.is_empty() {
@@ -104,7 +150,12 @@ async fn add_stand_ins(log: &Shared, ledger: &Ledger, answers: &Answers) -> Resu
     log.update(&mut *log.ownership.lock().await, add).await
 }
 
-async fn fill(log: &Arc<Shared>, ledger: &Ledger, target: &Member, mut gap: Range<Lsn>) -> Result<()> {
+async fn fill(
+    log: &Arc<Shared>,
+    ledger: &Ledger,
+    target: &Member,
+    mut gap: Range<Lsn>,
+) -> Result<(), Unfilled> {
     let client = &log.client;
     let copier = Copier {
         client,
@@ -119,12 +170,14 @@ async fn fill(log: &Arc<Shared>, ledger: &Ledger, target: &Member, mut gap: Rang
         if gap.is_empty() {
             return Ok(());
         }
-        let entries = LogReader::new(log).read(gap.clone(), Parts::Whole).await?;
+        let entries =
+            LogReader::new(log).read(gap.clone(), Parts::Whole).await.map_err(Unfilled::Unreadable)?;
         let sent = client
             .env
             .timeout(client.settings.patience * COPY_PATIENCES, copier.send(target, &entries))
             .await;
-        sent.unwrap_or_else(|| Err(Error::Unavailable("the server is too slow".into())))?;
+        sent.unwrap_or_else(|| Err(Error::Unavailable("the server is too slow".into())))
+            .map_err(Unfilled::Refused)?;
         client.env.count("ledger_repaired");
         gap.start += entries.len() as u64;
     }

@@ -1,0 +1,29 @@
+# Bug 69: two copies stayed on one machine after a disk was moved
+
+## How it showed
+
+A log server was restarted with the `--machine` of another. Closed ledgers kept two of their three copies on that machine, though a fourth server was free, and `node wait` said that the cluster was whole.
+
+## Cause
+
+Repair and the census counted servers.
+
+## Fix
+
+Both count machines, and so does the choice of stand-ins ([bug 60](60-repair-with-spares.md)).
+
+## Tests
+
+`cargo test -p anabranch-sim --test log_hazards racks::a_disk_that_is_moved`
+
+## Cost
+
+None in speed, format or protocol.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.
