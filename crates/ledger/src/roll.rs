@@ -10,15 +10,21 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{Lsn, NodeName};
 use anabranch_platform::Task;
-use anabranch_registry::records::Ledger;
+use anabranch_registry::records::{Ledger, LogRecord};
 
 use crate::log::Shared;
+use crate::ranges::missing_from;
 use crate::selection::{Candidate, choose, is_better, is_cramped, on_distinct_machines};
+use crate::survey::Answers;
 use crate::window::{Follower, Health};
 use crate::{LogClient, Stopped, feed};
 
 /// A server that fails to keep up again and again is shunned for up to this many upkeep intervals.
 const MAX_SHUN_INTERVALS: u32 = 16;
+/// A server may leave this many ledgers short before it must wait longer to be tried again.
+const TOLERATED_SHORT_LEDGERS: usize = 3;
+/// With the usual interval, that comes to about twelve days.
+const MAX_PROBATION_DOUBLINGS: usize = 20;
 /// Keeps a flapping server from flooding the registry with rolls.
 const LOOKS_PER_INTERVAL: u32 = 20;
 
@@ -85,12 +91,19 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         shunned.add(follower.member.server.clone(), env.now(), client.settings.upkeep_interval);
     }
     let mut answering = client.candidates_with(&answers, &followers);
-    let mut candidates = shunning(answering.clone(), |server| shunned.contains(server, env.now()));
+    let record = log.record();
+    let is_unproven = |server: &NodeName| {
+        shunned.has_ever_failed(server)
+            && shunned.failed_within(server, probation(client, &record, &answers, server), env.now())
+    };
+    let mut candidates =
+        shunning(answering.clone(), |server| shunned.contains(server, env.now()) || is_unproven(server));
     // Without a third copy, trouble at either of the others stalls the log. So a doubtful one is soon tried again.
     let fit = candidates.iter().filter(|candidate| !candidate.shunned);
     if on_distinct_machines(fit, |candidate| candidate.machine.clone()).len() < copies {
-        let is_shunned =
-            |server: &NodeName| shunned.failed_within(server, client.settings.upkeep_interval, env.now());
+        let is_shunned = |server: &NodeName| {
+            shunned.failed_within(server, client.settings.upkeep_interval, env.now()) || is_unproven(server)
+        };
         // It only makes up the number, or servers that are stuck could keep out the few that work.
         answering.sort_by_key(|candidate| shunned.contains(&candidate.member.server, env.now()));
         candidates = shunning(answering, is_shunned);
@@ -100,6 +113,20 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
     };
     let usable: Vec<_> = candidates.iter().filter(is_usable).cloned().collect();
     choose(candidates, copies).filter(|chosen| is_better(chosen, &usable, followers.len(), copies))
+}
+
+/// How long after a failure a server is left out. Each try of one that stores nothing adds ledgers to the record, so this
+/// doubles with every ledger that it has left short. Repair keeps offering it those, so it ends soon after the disk works.
+fn probation(client: &LogClient, record: &LogRecord, answers: &Answers, server: &NodeName) -> Duration {
+    let Some(holdings) = answers.get(server) else { return Duration::ZERO };
+    let short = record.closed_ledgers().filter(|(ledger, entries)| {
+        ledger.members.iter().any(|member| member.server == *server)
+            && !missing_from(holdings, ledger.number, entries.clone()).is_empty()
+    });
+    match short.count().saturating_sub(TOLERATED_SHORT_LEDGERS) {
+        0 => Duration::ZERO,
+        excess => client.settings.upkeep_interval * (1 << excess.min(MAX_PROBATION_DOUBLINGS)),
+    }
 }
 
 /// Whether no survey could find anything better.
@@ -170,6 +197,10 @@ impl Shunned {
 
     fn contains(&self, server: &NodeName, now: Instant) -> bool {
         self.0.get(server).is_some_and(|lapse| now < lapse.at + lapse.span)
+    }
+
+    fn has_ever_failed(&self, server: &NodeName) -> bool {
+        self.0.contains_key(server)
     }
 
     fn failed_within(&self, server: &NodeName, span: Duration, now: Instant) -> bool {

@@ -116,10 +116,10 @@ impl Log {
         std::mem::replace(&mut self.start, start) != start
     }
 
-    /// Forgets what earlier ledgers have from where `later` begins. Tells whether they had anything.
-    pub fn supersede(&mut self, later: LogStart) -> bool {
+    /// Forgets what the ledgers from `from` up to `later` have from where `later` begins. Tells whether they had anything.
+    pub fn supersede(&mut self, from: LedgerNumber, later: LogStart) -> bool {
         let mut had_any = false;
-        for ledger in self.ledgers.range_mut(..later.ledger).map(|(_, ledger)| ledger) {
+        for ledger in self.ledgers.range_mut(from.min(later.ledger)..later.ledger).map(|(_, ledger)| ledger) {
             had_any |= ledger.accepted.overlaps(&(later.lsn..Lsn(u64::MAX)));
             ledger.forget(later.lsn..Lsn(u64::MAX));
             ledger.superseded_from = Some(ledger.superseded_from.map_or(later.lsn, |lsn| lsn.min(later.lsn)));

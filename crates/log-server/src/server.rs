@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{ClusterId, Error, LogId, NodeName, Result};
+use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogRecord;
@@ -198,7 +198,10 @@ impl State {
     fn survey(&mut self, survey: &Survey) -> Holdings {
         self.surveyed.insert(survey.log);
         self.store.truncate(survey.log, survey.start);
-        survey.later_ledgers.iter().for_each(|later| self.store.supersede(survey.log, *later));
+        let mut previous = LedgerNumber(0);
+        for later in &survey.later_ledgers {
+            self.store.supersede(survey.log, std::mem::replace(&mut previous, later.ledger), *later);
+        }
         self.store.expect_snapshot(survey.log, survey.snapshot_bytes);
         let holdings = self.store.holdings(survey.log);
         Holdings { room: self.queue.less_waiting(holdings.room), ..holdings }

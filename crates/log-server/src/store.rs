@@ -163,9 +163,10 @@ impl Store {
     }
 
     /// A roll sends what is unacknowledged again. The first copies would otherwise take room for as long as the second.
-    pub fn supersede(&mut self, id: LogId, later: LogStart) {
+    /// The ledgers before `from` have been cut short already, at the same entry or an earlier one.
+    pub fn supersede(&mut self, id: LogId, from: LedgerNumber, later: LogStart) {
         let log = self.index.log(id);
-        if log.supersede(later) {
+        if log.supersede(from, later) {
             self.journal.files.supersede(id, later);
             self.journal.files.truncate(id, log.start);
         }
