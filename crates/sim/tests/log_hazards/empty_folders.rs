@@ -72,7 +72,9 @@ fn a_second_server_does_not_disown_the_last_copy_of_an_entry() {
         last.lose_power();
         last.node.disk().restore(&disk);
         last.start();
-        assert_eq!(contents(&scene.own(&client, 5).await).await, ["on two disks"]);
+        let log = scene.own(&client, 5).await;
+        assert_eq!(scene.await_all_copies(&client, 60 * SECOND).await, Ok(()));
+        assert_eq!(contents(&log).await, ["on two disks"]);
     });
 }
 
