@@ -21,7 +21,7 @@ A stage that walks a batch as a slice, stops half way, and then asks for the nex
 
 ## Tests
 
-`cargo test --workspace --test edges workers::`. The storms of `edges` now cancel workers' writes, let them fail, ignore both, and drop loops in the middle of a batch.
+`cargo test --workspace --test edges workers::`. The storms of `edges` now cancel workers' writes, let them fail, ignore both, and drop loops in the middle of a batch. With the abort of incomplete work taken out, they fail at their first seed, and so do six of the other tests.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A transaction's id is a bare number, so a new client that is given one of anothe
 
 ## Tests
 
-`cargo test --workspace --test edges strangers` and `cargo test --workspace --test another_cluster`. The storms of `edges` now put another cluster's host at a known address.
+`cargo test --workspace --test edges strangers` and `cargo test --workspace --test another_cluster`. The storms of `edges` now put another cluster's host at a known address, and fail at their second seed if connections name no cluster.
 On real processes, `anabranch write` was kept running while its cluster was replaced by another at the same address. It exited with 4 and named both clusters, and the other cluster's stream stayed empty.
 
 ## Cost
