@@ -29,6 +29,8 @@ This does not cover a copy that is made from snapshots of a running cluster whos
 - `cargo test -p anabranch-cli --test operators restored_copy::`, which now also has the original's leader at the address that the backup names.
 - `cargo test -p anabranch-sim --test log_hazards restored_copy::`
 
+The three that are not controls fail without the fix.
+
 ## Cost
 
 The hello, `Report` and the registry's `Owner` changed. A node that cannot read the registry cannot reach a host or log server that has
@@ -37,7 +39,7 @@ declared down, which takes about a second.
 
 ## What failed on the way
 
-Nothing.
+A hello with the longest heartbeat interval and no cluster was at first taken to name boot 0, and turned away. An id of 0 now always means anyone.
 
 ## Attempt to break it
 

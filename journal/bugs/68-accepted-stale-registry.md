@@ -35,6 +35,9 @@ A log that has been truncated since the backup still cannot be replayed. If it i
 - `cargo test -p anabranch-sim --test log_hazards out_of_step::`
 - `cargo test -p anabranch-log-server --test simulated a_different_entry`
 
+All of them fail without the fix. The scripts that first showed the bug were run again on etcd. Every write, commit and creation was refused,
+`node wait` never ended, and a reader got the same events before and after two takeovers and a restart without the flag.
+
 ## Cost
 
 A cluster that accepts a stale registry can no longer be used, but only copied. A new leader's first order to each container waits for one round
