@@ -74,11 +74,13 @@ impl Container {
             let mut chunks = Vec::with_capacity(located.1.len());
             let error = match self.fetch(origin, &located, range.end..ahead_to, &mut chunks).await {
                 Ok(()) => return Ok(chunks),
-                Err(error) if error.is_refusal() && !chunks.is_empty() => return Ok(chunks),
                 Err(error) => error,
             };
             let moved = self.locate(origin, &range)?;
             if moved == located {
+                if error.is_refusal() && !chunks.is_empty() {
+                    return Ok(chunks);
+                }
                 // A later owner may have collected an object whose record never became durable.
                 if error.is_refusal() {
                     self.durably(Urgency::Control, |_| Ok(())).await?;

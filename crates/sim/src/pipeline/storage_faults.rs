@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
+use futures::FutureExt;
+use futures::future::ready;
 
 use super::Deployment;
 use crate::Chance;
@@ -11,7 +13,7 @@ use crate::Chance;
 pub(super) const BAD_READ: &str = "fault_bad_read_from_storage";
 pub(super) const VANISHED_MOUNT: &str = "fault_vanished_mount";
 
-/// Each of the two faults strikes in about a third of the seeds. It never ends, and [`put_right`] must follow it.
+/// Each seed may leave out either fault. It never ends, and [`put_right`] must follow it.
 pub(super) async fn mislead(deployment: &Deployment, within: Duration, mut rng: Rng) {
     futures::join!(spoil_reads(deployment, rng.fork()), lose_mount(deployment, within, rng.fork()));
     std::future::pending().await
@@ -23,24 +25,31 @@ pub(super) fn put_right(deployment: &Deployment) {
     assert!(astray.is_empty(), "{astray:?} were put under the bare mount point");
 }
 
-/// Some reads have a flipped bit, or are cut short.
+/// Some reads have a flipped bit, or are cut short. They may also be slow while puts are not, so that what a host is
+/// reading moves from its log to an object meanwhile.
 async fn spoil_reads(deployment: &Deployment, mut rng: Rng) {
-    if !rng.one_in(3) {
+    if rng.one_in(3) {
         return;
     }
     let world = deployment.world();
     loop {
-        world.sleep(Duration::from_millis(rng.up_to(4000, 4))).await;
+        world.sleep(Duration::from_millis(rng.up_to(2000, 4))).await;
         let (env, odds, mut chance) = (world.env(), rng.pick(&[1, 2, 10]), rng.fork());
-        deployment.shelf.spoil_reads(move |bytes| {
+        let delay = Duration::from_millis(rng.pick(&[0, 500, 2000, 2000]));
+        deployment.shelf.spoil_reads(move |read| {
             // A single byte is a look for the badge, whose contents do not count.
-            if bytes.len() > 1 && chance.one_in(odds) {
+            if read.len() <= 1 {
+                return ready(read).boxed();
+            }
+            let mut bytes = read.to_vec();
+            if chance.one_in(odds) {
                 env.count(BAD_READ);
                 let at = chance.usize(..bytes.len());
                 if chance.bool() { bytes.truncate(at) } else { bytes[at] ^= 1 << chance.u8(..8) }
             }
+            env.sleep(delay).map(|()| bytes.into()).boxed()
         });
-        world.sleep(Duration::from_millis(rng.up_to(8000, 4))).await;
+        world.sleep(Duration::from_millis(rng.up_to(8000, 3))).await;
         deployment.shelf.mend_reads();
     }
 }

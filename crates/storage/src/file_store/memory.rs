@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 
 use super::{Draft, Shelf};
 use crate::Listing;
 
 type Volume = Arc<Mutex<BTreeMap<String, Bytes>>>;
-type Harm = Box<dyn FnMut(&mut Vec<u8>) + Send>;
+type Harm = Box<dyn FnMut(Bytes) -> BoxFuture<'static, Bytes> + Send>;
 
 /// Clones share their contents.
 #[derive(Clone, Default)]
@@ -39,8 +40,8 @@ impl MemoryShelf {
         self.stand_in.lock().take().map(|volume| volume.lock().clone()).unwrap_or_default()
     }
 
-    /// Lets `harm` change what each read gives from now on. The objects stay as they are.
-    pub fn spoil_reads(&self, harm: impl FnMut(&mut Vec<u8>) + Send + 'static) {
+    /// Lets `harm` delay and change what each read gives from now on. The objects stay as they are.
+    pub fn spoil_reads(&self, harm: impl FnMut(Bytes) -> BoxFuture<'static, Bytes> + Send + 'static) {
         *self.harm_to_reads.lock() = Some(Box::new(harm));
     }
 
@@ -78,10 +79,8 @@ impl Shelf for MemoryShelf {
         let object = self.served().lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
         let end = range.end.min(object.len() as u64);
         let read = object.slice(range.start.min(end) as usize..end as usize);
-        let Some(harm) = &mut *self.harm_to_reads.lock() else { return Ok(read) };
-        let mut bytes = read.to_vec();
-        harm(&mut bytes);
-        Ok(bytes.into())
+        let harmed = self.harm_to_reads.lock().as_mut().map(|harm| harm(read.clone()));
+        Ok(OptionFuture::from(harmed).await.unwrap_or(read))
     }
 
     async fn list(&self, prefix: &str) -> io::Result<Listing> {
