@@ -84,7 +84,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             Action::GiveUp { id } => {
                 client.give_up_pieces(TxnId(id)).await?;
                 let text = "Its pieces that are still unreadable will be replaced by markers of loss";
-                return output.show(&json!({ "id": id, "given_up": true }), text);
+                return output.confirm(&json!({ "id": id, "given_up": true }), text);
             }
             Action::Abort { id } => client.abort(TxnId(id)).await.map(|()| id)?,
             Action::Renew { id, timeout: Timeout { timeout } } => {
