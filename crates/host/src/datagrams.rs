@@ -3,6 +3,7 @@
 //! Anything doubtful is dropped without a word, since its sender will try a connection. In a secure cluster each packet
 //! first passes through [`crate::tickets`], and each answer passes through it last.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,7 +18,6 @@ use anabranch_wire::datagram::{
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 
 use crate::host::Host;
 use crate::state::Holdings;
@@ -35,7 +35,7 @@ pub(crate) struct Datagrams {
 
 #[derive(Default)]
 struct Unanswered {
-    ids: FxHashSet<DatagramId>,
+    ids: BTreeSet<DatagramId>,
     by_client: Holdings,
 }
 
@@ -274,23 +274,23 @@ enum Novelty {
     Unknown,
 }
 
-/// The datagrams of the last [`REPEATS_IGNORED_FOR`], and some earlier ones.
+/// The datagrams of the last [`REPEATS_IGNORED_FOR`], and some earlier ones. Without security a client chooses these
+/// ids, and could make them collide in a hash table.
 struct Seen {
-    newer: FxHashSet<DatagramId>,
+    newer: BTreeSet<DatagramId>,
     newer_since: Instant,
     /// `None` until this process has run for that long.
-    older: Option<FxHashSet<DatagramId>>,
+    older: Option<BTreeSet<DatagramId>>,
 }
 
 impl Seen {
     fn new(now: Instant) -> Self {
-        Self { newer: FxHashSet::default(), newer_since: now, older: None }
+        Self { newer: BTreeSet::new(), newer_since: now, older: None }
     }
 
     fn note(&mut self, id: DatagramId, now: Instant) -> Novelty {
         if now >= self.newer_since + REPEATS_IGNORED_FOR {
-            let room = FxHashSet::with_capacity_and_hasher(self.newer.len(), Default::default());
-            (self.older, self.newer_since) = (Some(std::mem::replace(&mut self.newer, room)), now);
+            (self.older, self.newer_since) = (Some(std::mem::take(&mut self.newer)), now);
         }
         match (self.newer.insert(id), &self.older) {
             (true, None) => Novelty::Unknown,

@@ -217,7 +217,7 @@ pub enum WriterId {
 }
 
 /// The hash of a writer's name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WriterName(pub [u8; 16]);
 
 impl WriterName {

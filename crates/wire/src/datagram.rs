@@ -38,7 +38,7 @@ pub const WATCH_PADDING: Bytes = Bytes::from_static(&[0; 400]);
 const CHECKSUM_BYTES: usize = 4;
 
 /// Drawn at random for each datagram, and repeated in its answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DatagramId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! A server's account of one connection: what it owes the caller, and how much each stream may still send.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -8,7 +9,6 @@ use std::time::Duration;
 use anabranch_platform::{Damper, Env, Lull};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 
 use super::crowd::Seat;
@@ -67,7 +67,8 @@ struct Debts {
     /// A node's call may count for no bytes, and is owed heartbeats all the same.
     calls: usize,
     calls_not_at_leisure: usize,
-    streams: FxHashMap<CallId, Credit>,
+    /// The caller chooses these ids, and could make them collide in a hash table.
+    streams: BTreeMap<CallId, Credit>,
 }
 
 impl Session {
@@ -136,7 +137,8 @@ impl Session {
     pub fn close(&self) {
         self.outbox.close();
         self.seat.iter().for_each(|seat| seat.evict());
-        for (_, credit) in self.debts.lock().streams.drain() {
+        let streams = std::mem::take(&mut self.debts.lock().streams);
+        for credit in streams.into_values() {
             credit.send_replace(None);
         }
     }

@@ -1,72 +1,111 @@
-//! Writers, kept stream by stream, so that a stream's can be dropped without looking at any other's.
+//! Writers, in the order of their streams, so that a stream's can be dropped without looking at any other's.
+//!
+//! Clients choose the ids. In a hash table they could choose ones that collide, and every takeover would then take
+//! quadratic time. No choice makes a tree slow.
 
-use std::collections::hash_map::Entry;
-use std::hash::Hash;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use anabranch_model::StreamId;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-/// No stream is here without a writer.
+/// The default `Id` must be the lowest.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ByStream<Id: Eq + Hash, Writer>(FxHashMap<StreamId, FxHashMap<Id, Writer>>);
+pub(super) struct ByStream<Id: Ord, Writer>(BTreeMap<(StreamId, Id), Writer>);
 
-impl<Id: Eq + Hash, Writer> Default for ByStream<Id, Writer> {
+impl<Id: Ord, Writer> Default for ByStream<Id, Writer> {
     fn default() -> Self {
-        Self(FxHashMap::default())
+        Self(BTreeMap::new())
     }
 }
 
-impl<Id: Eq + Hash, Writer> ByStream<Id, Writer> {
+impl<Id: Ord + Default, Writer> ByStream<Id, Writer> {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Writer> {
-        self.0.values().flat_map(FxHashMap::values)
+        self.0.values()
     }
 
-    pub fn get(&self, (stream, id): &(StreamId, Id)) -> Option<&Writer> {
-        self.0.get(stream)?.get(id)
+    pub fn get(&self, key: &(StreamId, Id)) -> Option<&Writer> {
+        self.0.get(key)
     }
 
-    pub fn get_mut(&mut self, (stream, id): &(StreamId, Id)) -> Option<&mut Writer> {
-        self.0.get_mut(stream)?.get_mut(id)
+    pub fn get_mut(&mut self, key: &(StreamId, Id)) -> Option<&mut Writer> {
+        self.0.get_mut(key)
     }
 
-    /// The caller must fill it, if it is vacant.
-    pub fn entry(&mut self, (stream, id): (StreamId, Id)) -> Entry<'_, Id, Writer> {
-        self.0.entry(stream).or_default().entry(id)
+    pub fn entry(&mut self, key: (StreamId, Id)) -> Entry<'_, (StreamId, Id), Writer> {
+        self.0.entry(key)
     }
 
-    pub fn insert(&mut self, (stream, id): (StreamId, Id), writer: Writer) -> Option<Writer> {
-        self.0.entry(stream).or_default().insert(id, writer)
+    pub fn insert(&mut self, key: (StreamId, Id), writer: Writer) -> Option<Writer> {
+        self.0.insert(key, writer)
     }
 
-    pub fn remove(&mut self, (stream, id): &(StreamId, Id)) -> Option<Writer> {
-        let writers = self.0.get_mut(stream)?;
-        let removed = writers.remove(id);
-        if !shrink(writers) {
-            self.0.remove(stream);
-        }
-        removed
+    pub fn remove(&mut self, key: &(StreamId, Id)) -> Option<Writer> {
+        self.0.remove(key)
     }
 
+    /// Each is removed only as the iterator gives it.
     pub fn remove_stream(&mut self, stream: StreamId) -> impl Iterator<Item = Writer> {
-        self.0.remove(&stream).unwrap_or_default().into_values()
+        let keys = (stream, Id::default())..(StreamId(stream.0.saturating_add(1)), Id::default());
+        self.0.extract_if(keys, |_, _| true).map(|(_, writer)| writer)
     }
 
     pub fn remove_if(&mut self, goes: impl Fn(&Writer) -> bool, mut removed: impl FnMut(Writer)) {
-        self.0.retain(|_, writers| {
-            writers.extract_if(|_, writer| goes(writer)).for_each(|(_, writer)| removed(writer));
-            shrink(writers)
-        });
-        shrink(&mut self.0);
+        self.0.extract_if(.., |_, writer| goes(writer)).for_each(|(_, writer)| removed(writer));
     }
 }
 
-/// Gives back the memory that no quota accounts for any more, and says whether anything is left.
-fn shrink<K: Eq + Hash, V>(map: &mut FxHashMap<K, V>) -> bool {
-    map.shrink_to(2 * map.len());
-    !map.is_empty()
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::cmp::Ordering;
+    use std::hash::{Hash, Hasher};
+
+    use anabranch_model::codec;
+
+    use super::*;
+
+    thread_local!(static COMPARISONS: Cell<u64> = const { Cell::new(0) });
+
+    /// All have one hash, as ids that a client has searched for would. Comparing two is counted.
+    #[derive(Clone, Copy, Default, Eq, Serialize, Deserialize)]
+    struct ChosenId(u64);
+
+    impl Hash for ChosenId {
+        fn hash<H: Hasher>(&self, _: &mut H) {}
+    }
+
+    impl Ord for ChosenId {
+        fn cmp(&self, other: &Self) -> Ordering {
+            COMPARISONS.set(COMPARISONS.get() + 1);
+            self.0.cmp(&other.0)
+        }
+    }
+
+    impl PartialOrd for ChosenId {
+        fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+            Some(self.cmp(other))
+        }
+    }
+
+    impl PartialEq for ChosenId {
+        fn eq(&self, other: &Self) -> bool {
+            self.cmp(other).is_eq()
+        }
+    }
+
+    #[test]
+    fn writers_whose_ids_were_chosen_to_collide_take_little_work_to_replay_and_to_restore() {
+        const WRITERS: u64 = 10_000;
+        let mut writers = ByStream::default();
+        (0..WRITERS).for_each(|id| *writers.entry((StreamId(1), ChosenId(id))).or_default() = id);
+        let restored: ByStream<ChosenId, u64> = codec::decode(&codec::encode(&writers)).unwrap();
+        assert_eq!(restored.values().count() as u64, WRITERS);
+        let each = COMPARISONS.get() / WRITERS;
+        assert!(each < 100, "each writer took {each} comparisons");
+    }
 }
