@@ -29,6 +29,9 @@ Counters with the stamps and the expiry of anonymous writers' marks were conside
 - `lives_that_write_at_once_count_exactly_unless_they_are_too_many_and_never_count_too_much` has up to 14 openings, with lost and reordered answers, and scales.
 - `an_event_is_left_uncounted_only_if_its_answer_was_lost_and_its_counter_dropped` and `a_name_keeps_counters_for_only_its_latest_openings_and_says_what_it_has_dropped` test the bound.
 - The simulator's named terminals now have a twin that races them under the same name. Each opening gives its events a time of its own, so the checker sees who stored each, and judges every count (`check/counts.rs`).
+  It passed 600 fresh seeds: `anabranch-sim pipeline --seed 9200000 --seeds 300` and `anabranch-sim redelivery --seed 9300000 --seeds 300`.
+
+No test makes the command, Python or HTTP meet an uncounted event.
 
 ## Cost
 
