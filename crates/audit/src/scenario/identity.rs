@@ -3,8 +3,9 @@
 use anyhow::Result;
 
 use super::rig::Rig;
-use crate::cluster::{Cover, Role, copy};
+use crate::cluster::{Cover, End, Role, copy};
 use crate::event::Topic;
+use crate::schedule::Harm;
 
 /// The registry goes back some seconds under running nodes, of which some log servers are idle. Then the operator
 /// stops everything and puts the newest registry back, as the runbook says.
@@ -47,13 +48,19 @@ pub fn stranger(rig: &mut Rig) -> Result<()> {
 
 /// A backup of the stopped cluster is restored beside it, with a copy of the storage, and a stream is deleted there.
 pub fn restored_copy(rig: &mut Rig) -> Result<()> {
+    // The original's hosts would pass over the copy's orders if they had had others since the backup.
+    rig.pass_ms(3000)?;
+    let to = rig.all(&[Role::Host]).into_iter().map(End::Node).collect();
+    rig.inflict(&Harm::Cut { from: vec![End::Clients], to, both_ways: true })?;
+    rig.pass_ms(25_000)?;
     let (leader, mut others) = (rig.leader()?, rig.everything());
     rig.kill(&others)?;
     let backup = rig.storm.cluster.back_up()?;
     // The copy would stand by for a leader that is still where the backup says.
     others.retain(|&node| node != leader);
     rig.start(&others)?;
-    rig.progress()?;
+    rig.leader()?;
+    rig.pass_ms(3000)?;
     rig.note("a restored copy");
     let copy = rig.storm.cluster.start_copy(backup)?;
     rig.pass_ms(12_000)?;
@@ -62,6 +69,7 @@ pub fn restored_copy(rig: &mut Rig) -> Result<()> {
     rig.note(&format!("the copy was told to delete a stream, and said that it had: {deleted}"));
     rig.pass_ms(3000)?;
     drop(copy);
+    rig.mend()?;
     rig.start(&[leader])?;
     rig.recover()
 }
