@@ -63,6 +63,10 @@ impl Job {
         for event in &events {
             worker.write(&output, event.key(), tag).await?;
         }
+        // Without this, leaving should fail and commit nothing.
+        if !life.one_in(8) {
+            worker.finish_batch();
+        }
         life.pause(0..500).await;
         if let Some(txn) = worker.transaction().map(Transaction::id).filter(|_| life.one_in(3)) {
             life.client.abort(txn).await.ok();
