@@ -102,7 +102,7 @@ async fn run(world: World) {
     tokio::select! {
         biased;
         () = storm.run(&cluster) => {}
-        () = trial.take_over_at_random() => {}
+        () = trial.contend_for(storm.length) => {}
     }
     trial.require_recovery().await;
 }
@@ -159,6 +159,16 @@ impl Trial {
     fn take_over_the_abandoned(&mut self) {
         for contest in self.contests.clone().iter().filter(|contest| contest.is_abandoned()) {
             self.take_over(contest, false);
+        }
+    }
+
+    /// A long pause outlasts the storm. Takeovers are then left to finish, or none would ever wait as long as it lasts.
+    async fn contend_for(&mut self, length: Duration) {
+        let world = self.cluster.world.clone();
+        world.env().timeout(length, self.take_over_at_random()).await;
+        loop {
+            world.sleep(LOOK_EVERY).await;
+            self.take_over_the_abandoned();
         }
     }
 
