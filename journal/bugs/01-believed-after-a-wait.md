@@ -44,6 +44,9 @@ Format: the registry has a new kind of record. No cost in speed.
 
 Counting a declared server as a witness that lacks everything was rejected on paper: with one other witness it would overrule a third member that is only slow.
 
+The new fault at first found nothing with the old default put back, because the `ledger` scenario kept starting takeovers during the pause, and none waited 30 s.
+Takeovers are now left to finish once the storm's own time is over. With the old default, 4 of its first 2,000 seeds then lost entries.
+
 ## Attempt to break it
 
 Not yet made.

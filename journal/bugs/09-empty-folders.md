@@ -17,7 +17,7 @@ an end on which all members agreed, even if every one of them had an empty disk.
   other servers show that every log is intact without it: they hold every entry of its closed ledgers, and a quorum of its open ledger has an unbroken lineage.
   So one wiped server rejoins unaided, and a majority never does. That also keeps an owner that is still running from acknowledging events onto the wrong folders.
 - Otherwise it waits for `anabranch node declare-lost`, and says so in its log and in `/readyz`.
-- The simulator has the new fault `empty_folders`.
+- The simulator has the new fault `empty_folders`. With the wait taken out, 6 of the first 31 seeds of `ledger` failed.
 
 ## Tests
 
