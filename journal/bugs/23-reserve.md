@@ -25,7 +25,11 @@ An entry that may use the whole reserve carries in all that wait before it. Ther
 - `log_hazards`, module `reserve`: the three reproductions, and the 20,000 restarts with their control, which are no longer ignored.
 - `writes_resume_after_an_outage_of_storage_in_which_nodes_of_every_kind_kept_failing` runs two simulated hours. Each has 300,000 transactions, 300 hiccups, 660 restarts of hosts, 200 of controllers and 30 of log servers.
   For a day: `HOURS=24 BUDGET=256000000 cargo test -p anabranch-sim --test log_hazards every_kind`.
-- `control`, module `reserve`: hiccups, and `a_full_cluster_recovers_though_its_containers_were_called_again_and_again_meanwhile`.
+- `writes_resume_after_an_outage_of_storage_in_which_a_container_was_called_again_and_again` fails if containers do not hold their batches back.
+- `control`, module `reserve`: the hiccups.
+
+**No whole day has been run to its end.** Eight hours with a budget of 1 GiB passed. At 256 MB, an earlier form of the fix went on moving containers for 23 hours, 30,359 times in all, under 4,166 leaders.
+That run then met the simulator's limit of one day, before storage was to return. The test now raises that limit. The largest default budget, 16 GB, was not run, since it needs 48 GB of memory.
 
 On a machine with three runnable threads for each core, the 20,000 restarts took 556 s, their control 497 s and the two hours 423 s. With two for each core, the first two took 225 s and 178 s.
 On real processes, the streams were listed for 100 s on a full log, and a host was restarted. Before the fix no write succeeded within 120 s of storage's return, and with it the write did.
@@ -42,6 +46,8 @@ On real processes, the streams were listed for 100 s on a full log, and a host w
 ## What failed on the way
 
 Servers first asked for files back as soon as data had no room. An administrator's listings could then have the controller take snapshots without end, so they now ask only beyond what an administrator may use.
+
+The test of containers was first written with a budget of 2 MB, where a server charges little for a small entry, and passed without the fix.
 
 Sending placements to hosts without logging them would spend nothing at all. It was not tried, since a later leader would number its assignments behind those that hosts already have.
 
