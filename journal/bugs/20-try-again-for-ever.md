@@ -10,20 +10,20 @@ The cause for which the events were dropped was kept, and given as the error of 
 
 ## Fix
 
-The participant will never hand in a receipt, so the transaction cannot commit. It is now reported as aborted, with the new reason `WriteDeadline`, and the cause is logged. The controller is told in the background.
+The participant will never hand in a receipt, so the transaction cannot commit. The client aborts it, with the new reason `WriteDeadline`, and logs the cause. Until the controller has confirmed that, the error is `GivenUp`, which is a refusal too.
 The same holds if a host says that the transaction has ended, and the controller cannot be asked why within the deadline.
 
 ## Tests
 
-`cargo test --workspace --test edges can_never_succeed`
+`cargo test --workspace --test edges can_never_succeed`, and `a_transaction_is_called_aborted_only_once_the_store_would_say_so_too`.
 
 ## Cost
 
-`AbortReason` has a new variant, which changes the fingerprints of the protocol and of the controller's records. The command exits with 1 in this case, where it exited with 3.
+The call may take a second deadline to tell the controller. `AbortReason` and `Error` each have a new variant, which changes the fingerprints of the protocol and of the controller's records. The command exits with 1 in this case, where it exited with 3.
 
 ## What failed on the way
 
-Nothing.
+The first fix said "aborted" at once, and told the controller in the background. `anabranch-audit scenarios applications` found that the outcome could then still be "open".
 
 ## Attempt to break it
 

@@ -93,6 +93,11 @@ pub enum Error {
          an administrator find who holds them with `anabranch client show`"
     )]
     ClusterFull { resource: Resource, limit: u64 },
+    #[error(
+        "transaction {txn} can never commit ({reason}), though the store could not be told and may call it open until \
+         it times out; do its work again"
+    )]
+    GivenUp { txn: TxnId, reason: AbortReason },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -148,6 +153,7 @@ impl Error {
             | Self::StreamExists(_)
             | Self::Truncated { .. }
             | Self::Aborted { .. }
+            | Self::GivenUp { .. }
             | Self::Closed(_)
             | Self::Replaced { .. }
             | Self::WriterForgotten

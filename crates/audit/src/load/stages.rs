@@ -123,7 +123,7 @@ async fn end_round(life: &mut Life, worker: &mut Worker, began: Time) -> Result<
         None => worker.commit().await.map(drop),
     };
     match result {
-        Err(Error::Aborted { .. } | Error::Closed(_)) => Ok(()),
+        Err(Error::Aborted { .. } | Error::GivenUp { .. } | Error::Closed(_)) => Ok(()),
         // The next step is a tick again.
         Err(error) if !error.is_refusal() && life.rng.bool() => Ok(()),
         other => other,

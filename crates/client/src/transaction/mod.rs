@@ -48,6 +48,8 @@ enum Phase {
     Writing,
     /// The receipt may have reached the controller, so it can no longer change.
     Final(Receipt, Voucher),
+    /// It will never have this participant's receipt, but the store may not know that yet.
+    GivenUp(AbortReason),
     Aborted(AbortReason),
 }
 
@@ -106,6 +108,7 @@ impl Transaction {
         match self.phase {
             Phase::Writing => {}
             Phase::Final(..) => return Err(Error::Closed(self.id())),
+            Phase::GivenUp(reason) => return Err(self.confirm_abort(reason).await),
             Phase::Aborted(reason) => return Err(Error::Aborted { txn: self.id(), reason }),
         }
         let atlas = &stream.0.atlas;
@@ -124,12 +127,14 @@ impl Transaction {
 
     /// Waits until the store holds all that has been written. None of it can be read before the commit.
     ///
-    /// If [`Settings::write_deadline`] passes first, here or in any other call, the transaction is aborted.
+    /// If [`Settings::write_deadline`] passes first, here or in any other call, the transaction is aborted. The error is
+    /// [`Error::GivenUp`] if the store could not be told that either.
     pub async fn flush(&mut self) -> Result<()> {
         match self.phase {
             Phase::Writing => {}
             // All was acknowledged. A late copy of an append may since have been told that the transaction has ended.
             Phase::Final(..) => return Ok(()),
+            Phase::GivenUp(reason) => return Err(self.confirm_abort(reason).await),
             Phase::Aborted(reason) => return Err(Error::Aborted { txn: self.id(), reason }),
         }
         self.streams.values().for_each(|pump| pump.change(Shadows::flush));
@@ -175,10 +180,14 @@ impl Transaction {
     /// Aborts the whole transaction. Gives [`Error::Closed`] if it is too late.
     pub async fn abort(&mut self) -> Result<()> {
         if let Phase::Writing = self.phase {
-            self.phase = Phase::Aborted(AbortReason::Requested);
+            self.phase = Phase::GivenUp(AbortReason::Requested);
             self.stop();
         }
-        self.aborted.track(self.hosts.insist(&Abort { txn: self.id() })).await
+        self.aborted.track(self.hosts.insist(&Abort { txn: self.id() })).await?;
+        if let Phase::GivenUp(reason) = self.phase {
+            self.phase = Phase::Aborted(reason);
+        }
+        Ok(())
     }
 
     /// Says when the flush or the commit will come. Call it before writing. Until shortly before then, events take a
@@ -242,7 +251,7 @@ impl Transaction {
     async fn explain(&mut self, halt: Halt) -> Error {
         let txn = self.id();
         if let Halt::Failed(error) = halt {
-            return if error.is_refusal() { error } else { self.give_up(&error) };
+            return if error.is_refusal() { error } else { self.give_up(&error).await };
         }
         self.hosts.env.count("client_wrote_to_ended_transaction");
         let deadline = self.hosts.settings.write_deadline;
@@ -252,22 +261,27 @@ impl Transaction {
             Ok(TxnStatus::Forgotten) => AbortReason::TimedOut,
             Ok(_) => return Error::Closed(txn),
             Err(error) if error.is_refusal() => return error,
-            Err(error) => return self.give_up(&error),
+            Err(error) => return self.give_up(&error).await,
         };
         self.phase = Phase::Aborted(reason);
         self.stop();
         Error::Aborted { txn, reason }
     }
 
-    /// What was unacknowledged has been dropped, so this participant will never hand in a receipt, and the transaction
-    /// cannot commit. The controller is told only so that the other participants need not wait for the timeout.
-    fn give_up(&mut self, cause: &Error) -> Error {
-        let (hosts, txn, reason) = (self.hosts.clone(), self.id(), AbortReason::WriteDeadline);
-        tracing::warn!(%txn, cause = cause.reason(), "giving up a transaction");
-        self.phase = Phase::Aborted(reason);
+    /// What was unacknowledged has been dropped, so this participant will never hand in a receipt.
+    async fn give_up(&mut self, cause: &Error) -> Error {
+        tracing::warn!(txn = %self.id(), cause = cause.reason(), "giving up a transaction");
+        self.phase = Phase::GivenUp(AbortReason::WriteDeadline);
         self.stop();
-        self.hosts.env.spawn(async move { _ = hosts.insist(&Abort { txn }).await }).detach();
-        Error::Aborted { txn, reason }
+        self.confirm_abort(AbortReason::WriteDeadline).await
+    }
+
+    /// It is called aborted only once the store agrees, or someone who then asked would be told that it is open.
+    async fn confirm_abort(&mut self, reason: AbortReason) -> Error {
+        match self.abort().await {
+            Ok(()) | Err(Error::Forgotten(_)) => Error::Aborted { txn: self.id(), reason },
+            Err(_) => Error::GivenUp { txn: self.id(), reason },
+        }
     }
 
     fn stop(&self) {

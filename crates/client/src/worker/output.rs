@@ -55,7 +55,7 @@ impl Worker {
     /// Calling this says that the last batch has been dealt with, so it is refused in the middle of a loop over one.
     /// As with [`Transaction::commit`], readers may get the events a little later.
     ///
-    /// After [`Error::Aborted`] the worker goes on from its committed position. If this is cancelled, was not applied
+    /// After [`Error::Aborted`] or [`Error::GivenUp`] the worker goes on from its committed position. If this is cancelled, was not applied
     /// or has an unknown outcome, it can be called again.
     pub async fn commit(&mut self) -> Result<Option<CommitNumber>> {
         if self.work.is_none() {
@@ -96,7 +96,7 @@ impl Worker {
                 self.committed = self.committed.take().map(|_| position);
                 self.end_work();
             }
-            Err(Error::Aborted { .. }) => self.rewind(),
+            Err(Error::Aborted { .. } | Error::GivenUp { .. }) => self.rewind(),
             Err(error @ Error::Forgotten(_)) => {
                 self.owe(error);
                 self.rewind();
@@ -161,7 +161,7 @@ impl Worker {
     pub(super) async fn commit_or_redo(&mut self) -> Result<()> {
         let has_input = self.work.as_ref().is_some_and(|work| work.tick.events > 0);
         let Err(error) = self.commit().await else { return Ok(()) };
-        if !matches!(error, Error::Aborted { .. } | Error::Forgotten(_)) {
+        if !matches!(error, Error::Aborted { .. } | Error::GivenUp { .. } | Error::Forgotten(_)) {
             return Err(error);
         }
         tracing::warn!(%error, "going back to the committed position");
@@ -170,8 +170,8 @@ impl Worker {
         }
         match error {
             // The caller has said how long to go on trying.
-            Error::Aborted { reason: reason @ AbortReason::WriteDeadline, .. } => {
-                Err(Error::Unavailable(format!("the worker went back to its last commit, since {reason}")))
+            Error::Aborted { reason: AbortReason::WriteDeadline, .. } | Error::GivenUp { .. } => {
+                Err(out_of_time())
             }
             _ => Ok(()),
         }
@@ -251,6 +251,14 @@ impl Worker {
 fn unless_aborted(result: Result<()>) -> Result<()> {
     match result {
         Err(Error::Aborted { .. }) => Ok(()),
+        Err(Error::GivenUp { .. }) => Err(out_of_time()),
         other => other,
     }
+}
+
+/// Unlike its transaction, the worker can go on.
+fn out_of_time() -> Error {
+    Error::Unavailable(
+        "the deadline for writes passed, so the input since the last commit will come again".into(),
+    )
 }

@@ -230,7 +230,7 @@ impl History {
     pub fn end(&self, txn: TxnId, answer: &Result<CommitNumber>) {
         match answer {
             Ok(commit) => self.note_ending(txn, Ending::Committed(*commit, self.now())),
-            Err(Error::Aborted { .. }) => self.note_aborted(txn),
+            Err(Error::Aborted { .. } | Error::GivenUp { .. }) => self.note_aborted(txn),
             Err(_) => {}
         }
     }
