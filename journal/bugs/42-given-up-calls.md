@@ -24,7 +24,7 @@ The format of the controller's snapshot changed: it has each owner's total for c
 
 ## What failed on the way
 
-Nothing.
+`participants_and_cuts_under_way_count_too` filled most of a quota with two cuts of one stream, which is now refused. Its second cut is of another stream, with the same sizes and limits.
 
 ## Attempt to break it
 

@@ -106,10 +106,11 @@ fn remembered_outcomes_count_and_leave_room_for_the_receipts_of_what_is_open() {
 #[test]
 fn participants_and_cuts_under_way_count_too() {
     let mut story = Story::default();
-    let stream = story.create("payments", 20);
+    let [stream, other] = ["payments", "refunds"].map(|name| story.create(name, 20));
     story.call_as("ann", &[(TransactionBytes, 4000)]);
     story.begin_cut(&[stream]);
-    story.begin_cut(&[stream]);
+    assert!(matches!(story.state.admit_cut(&[stream], &story.bounds()), Err(Error::Unavailable(_))));
+    story.begin_cut(&[other]);
     assert_eq!(
         story.state.admit_cut(&[stream], &story.bounds()).map(drop),
         over_quota(TransactionBytes, 4000)
