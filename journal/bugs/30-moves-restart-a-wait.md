@@ -23,6 +23,8 @@ A related fault showed in the new tests. When the log servers alone lost power a
 - `a_container_that_waits_for_a_log_server_stays_until_another_host_reaches_that_server`
 - `no_log_is_taken_from_its_owner_when_the_log_servers_lose_power_and_one_stays_off`
 
+On real processes with `--believe-after 90s`, a controller led again after 92 s, and a write that waited then succeeded. Seed 18501379 passes, but other changes have shifted its course, so that proves nothing. The tests in which the leader keeps changing repeat its cause.
+
 ## Cost
 
 `HostReport` has a new field. Each waiting container adds one small record to the controller's log every 10 to 80 s. If only one host of many reaches the missing server, its turn may be long in coming. A leader that has lost its quorum while a member is away is replaced about 2.4 s later, or more.

@@ -12,17 +12,25 @@ A verdict moved a container without waiting for its successor, and a host with a
 
 After a verdict, a container moves only once its successor has replayed the log. No container goes to a host that has lost the registry. If its host is declared down just after others have failed to reach the log, it waits for one that can, and the host keeps it if it returns meanwhile. Once a container has gone unserved for 5 s and the other hosts have missed its log, hosts with a verdict take their turn too.
 
+Runs with faults that last showed the same fault among controllers. A leader that reached only hosts which could not serve was not replaced if its standby had no link to it, or if the one good host had no other link to show its health by. If it was replaced, it at once took the log back on the word of its own hosts. A standby now infers an unheard leader's standing from its status, and a controller that lacked an owner spares its successor for 10 s, and twice as long each time.
+
 ## Tests
 
 - `appends_go_on_without_the_registry_after_a_host_has_paused_for_half_a_second`
 - `a_host_keeps_its_container_when_its_accusers_cannot_reach_the_registry`
 - `appends_go_on_without_the_registry_after_a_host_has_been_declared_down_and_is_back`
+- `a_leader_gives_way_to_one_that_reaches_the_only_host_that_can_take_a_container_over`
+- `work_goes_on_whenever_a_working_set_is_left`, in which random faults are never mended
+
+On real processes, with the registry stopped and a host paused for 0.6 s, the host was found sick, nothing moved, and all 120 events were written.
 
 The unit test of a suspect's container asserted the move without waiting. It now asserts that nothing moves until the successor is ready, and then the same move.
 
 ## Cost
 
-A frozen host's container waits for its successor's replay before the fence, and not beside it. The successor is named when the host is first suspected, so it is usually ready by the verdict. A host that crashes is replaced as quickly as before.
+A frozen host's container waits for its successor's replay before the fence, and not beside it. The successor is named when the host is first suspected, so it is usually ready by the verdict. Over 16 seeds of `a_frozen_host_stalls_writes_for_under_700_ms`, the median time from the freeze to the takeover went from 360 to 366 ms, and the longest from 389 to 421 ms. A host that crashes is replaced as before.
+
+Two controllers that each reach different hosts may still take turns to lead, ever more seldom, with progress only in the turns of one.
 
 ## What failed on the way
 

@@ -16,13 +16,14 @@ Every owner already follows the list of log servers in the registry, and now not
 
 - `writes_go_on_when_one_host_alone_cannot_reach_the_registry`
 - `writes_go_on_when_the_leader_alone_cannot_reach_the_registry`
+- `writes_go_on_when_the_leader_reaches_neither_the_registry_nor_its_standbys`
 - `one_host_that_cannot_reach_the_registry_does_not_stop_the_cluster`
 - `a_leader_that_cannot_reach_the_registry_does_not_stop_the_cluster`
 - `an_outage_of_the_registry_moves_no_container_and_deposes_no_leader`
 
 ## Cost
 
-`HostReport` has a new field, and `Standing` a new case. There is no new traffic.
+`HostReport` has a new field, and `Standing` a new case. A standby that has no link to the leader asks for the status through the hosts every 5 s.
 
 ## What failed on the way
 

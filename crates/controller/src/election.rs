@@ -53,6 +53,8 @@ struct Candidate {
     duels: u32,
     /// How many of its takeovers have been broken off since it last knew of a leader.
     failed_takeovers: u32,
+    /// Whether its last term ended while no host that it reached could serve some container.
+    lacked_an_owner: bool,
     slow_leaders: SlowLeaders,
 }
 
@@ -126,8 +128,16 @@ pub async fn run(
             }
         });
     let slow_leaders = SlowLeaders { spared_until: env.now(), pause: Duration::ZERO };
-    let mut candidate =
-        Candidate { around, node, term, post: Post::new(env), duels: 0, failed_takeovers: 0, slow_leaders };
+    let mut candidate = Candidate {
+        around,
+        node,
+        term,
+        post: Post::new(env),
+        duels: 0,
+        failed_takeovers: 0,
+        lacked_an_owner: false,
+        slow_leaders,
+    };
     tokio::select! {
         biased;
         never = server.run(listener) => match never {},
@@ -167,7 +177,11 @@ impl Candidate {
                 Err(stopped) = self.serve_term(epoch, inbox, &mut has_led) => stopped,
                 later = owner_after(&self.around, epoch) => Stopped::Superseded(later?.epoch),
             };
-            self.term.send_replace(None);
+            let last = self.term.send_replace(None);
+            self.lacked_an_owner = last.is_some_and(|term| term.standing == Standing::WithoutOwner);
+            if self.lacked_an_owner {
+                self.slow_leaders.record(Verdict::CutOffFromHosts, &self.around);
+            }
             self.post.take_up(Duty::Seeking);
             let successor = match stopped {
                 Stopped::Superseded(successor) => successor,
@@ -287,10 +301,17 @@ impl Candidate {
     async fn follow(&mut self, owner: &Owner) -> Option<Verdict> {
         let (around, standing) = (self.around.clone(), watch::Sender::new(Standing::Sound));
         let (slow_from, is_heard) = (self.slow_leaders.spared_until, watch::Sender::new(true));
+        let lacked_an_owner = self.lacked_an_owner;
         // Whatever is wrong with the leader, a claim that could not be followed through would be worse.
         let find_fault = async || loop {
-            let verdict =
-                witnesses::find_fault(&around, &owner.address, standing.subscribe(), slow_from).await;
+            let verdict = witnesses::find_fault(
+                &around,
+                &owner.address,
+                standing.subscribe(),
+                slow_from,
+                lacked_an_owner,
+            )
+            .await;
             if around.logs.reaches(LogId::Controller).await {
                 return verdict;
             }

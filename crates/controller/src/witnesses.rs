@@ -32,11 +32,14 @@ fn choose(hosts: impl IntoIterator<Item = HostRecord>) -> Vec<(NodeName, Address
 /// Waits until most witnesses find that the leader should be replaced, and says why.
 ///
 /// A leader that is only slow, or cut off from a few, is spared before `slow_from`, and while this controller is no better.
+/// If this controller `lacked_an_owner` for some container when it last led, the majority that it reaches is known
+/// to be of little use. Then a leader that may reach the other hosts is spared too.
 pub async fn find_fault(
     around: &Surroundings,
     leader: &Address,
     standing: watch::Receiver<Standing>,
     slow_from: Instant,
+    lacked_an_owner: bool,
 ) -> Verdict {
     let Surroundings { env, settings, snapshot_bytes, logs, .. } = around;
     let (mut records, (sender, mut reports)) =
@@ -73,20 +76,26 @@ pub async fn find_fault(
             let (since, _) = own_probes.get_or_insert_with(|| (now, have_probed(logs.address(), &witnesses)));
             let is_quicker =
                 now > *since + 2 * settings.report_interval && is_majority(evidence.votes(&itself).in_favour);
-            if let Some(verdict) =
-                evidence.verdict(&leader).filter(|it| !it.still_serves() || (is_quicker && now >= slow_from))
-            {
-                return verdict;
+            let may_serve_a_few = evidence.is_answering(&leader) || evidence.observers() < witnesses.len();
+            match evidence.verdict(&leader) {
+                Some(Verdict::Silent) if lacked_an_owner && may_serve_a_few && now < slow_from => {}
+                Some(Verdict::Silent) if lacked_an_owner && may_serve_a_few => {
+                    return Verdict::CutOffFromHosts;
+                }
+                Some(verdict) if !verdict.still_serves() || (is_quicker && now >= slow_from) => {
+                    return verdict;
+                }
+                _ => {}
             }
         } else {
             own_probes = None;
         }
         // This controller must reach more of them than the leader does, unless those of the leader are no use to it.
-        let unheard = match *standing.borrow() {
-            Standing::WithoutOwner => 0,
-            _ => witnesses.len().saturating_sub(evidence.observers()),
+        let reaches_more = match *standing.borrow() {
+            Standing::WithoutOwner => evidence.unanswered_links(&leader) > 0,
+            _ => evidence.cut_links(&leader) > witnesses.len().saturating_sub(evidence.observers()),
         };
-        if evidence.cut_links(&leader) > unheard && now >= slow_from {
+        if reaches_more && now >= slow_from {
             return Verdict::CutOffFromHosts;
         }
         // When hosts return, a leader may hear them a moment later than a standby.

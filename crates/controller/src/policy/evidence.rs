@@ -277,6 +277,18 @@ impl<'a> Evidence<'a> {
         self.inbound(node).into_iter().filter(|it| self.is_calm(node) && is_cut(it)).count()
     }
 
+    /// How many observers have long had no answer from it, whether or not their other links show that they are well.
+    pub fn unanswered_links(&self, node: &Component) -> usize {
+        let is_unanswered = |it: &&Edge<'a>| it.link.report.unanswered_age >= Some(2 * self.silence_timeout);
+        self.inbound(node).iter().filter(is_unanswered).count()
+    }
+
+    /// Whether it has just answered some observer.
+    pub fn is_answering(&self, node: &Component) -> bool {
+        let is_recent = |age| age < self.suspicion_timeout();
+        self.inbound(node).iter().any(|it| it.link.report.answered_age.is_some_and(is_recent))
+    }
+
     fn is_calm(&self, node: &Component) -> bool {
         self.background(node).complaints < CALM_COMPLAINTS
     }

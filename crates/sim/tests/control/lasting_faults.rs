@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use anabranch_client::{Client, ScalePlan, Settings};
+use anabranch_client::ScalePlan;
 use anabranch_world::{Node, World};
 
 use crate::rig::{AGES, Rig, SECOND};
@@ -52,20 +52,6 @@ async fn strike(rig: &Rig) -> Vec<String> {
     faults
 }
 
-/// Changes to a new client, which begins at a host that is in touch with the leader.
-async fn reconnect(rig: &mut Rig) {
-    let (env, settings) = (rig.world.env(), Settings { call_deadline: None, ..Settings::default() });
-    for host in rig.deployment.host_addresses().into_iter().cycle().take(60) {
-        let connect = async {
-            let client = Client::connect_with(&env, &[host], settings.clone()).await.ok()?;
-            Some((client.stream("payments").await.ok()?, client))
-        };
-        if let Some(Some(connected)) = env.timeout(5 * SECOND, connect).await {
-            return (rig.stream, rig.client) = connected;
-        }
-    }
-}
-
 /// Gives what did not end. The scale makes the commit need pulls.
 async fn work(rig: &Rig, segments: u32) -> Result<(), &'static str> {
     let env = rig.world.env();
@@ -83,10 +69,8 @@ async fn work(rig: &Rig, segments: u32) -> Result<(), &'static str> {
 fn work_goes_on_whenever_a_working_set_is_left() {
     let run = |seed| {
         World::run(seed, async |world| {
-            let mut rig = start(&world, sized(world.rng().usize(2..=5), 3)).await;
+            let rig = start(&world, sized(world.rng().usize(2..=5), 3)).await;
             let faults = strike(&rig).await;
-            world.sleep(15 * SECOND).await;
-            reconnect(&mut rig).await;
             for segments in [7, 12] {
                 if let Err(what) = work(&rig, segments).await {
                     return Some(format!(
