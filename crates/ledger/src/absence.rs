@@ -87,6 +87,8 @@ impl<'a> Evidence<'a> {
     /// The entries that belong to the ledger but may lack a quorum. The ledger ends where they do.
     pub fn unsettled(&self, has_waited: bool) -> Option<Range<Lsn>> {
         let certain = self.lacked_by(quorum(self.ledger.copies), Standing::Unrestarted);
+        // A member that has gone since it answered has been heard all the same, so what it had is waited for.
+        let unanimous = self.lacked_by(self.ledger.copies, Standing::Believable);
         let is_heard = |Member { server, .. }: &Member| match self.given_up.contains(server) {
             true => self.is_declared_lost(server),
             false => self.tails.contains_key(server),
@@ -95,7 +97,8 @@ impl<'a> Evidence<'a> {
         let believed = self.believed_end().filter(|_| has_waited || all_heard);
         let remaining = (all_heard && !self.declared_lost.is_empty() && self.doubted().next().is_none())
             .then(|| self.first_unheld_from(self.acknowledged));
-        [certain, believed, remaining].into_iter().flatten().min().map(|end| self.acknowledged..end)
+        let ends = [certain, unanimous, believed, remaining];
+        ends.into_iter().flatten().min().map(|end| self.acknowledged..end)
     }
 
     /// Where the ledger ends if restarted servers are believed.
