@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use anabranch_client::{CommitMode, Error, Result, Step, StoredEvent, Transaction, Worker, WorkerOptions};
+use anabranch_client::{
+    AbortReason, CommitMode, Error, Result, Step, StoredEvent, Transaction, Worker, WorkerOptions,
+};
 
 use super::actor::{Actor, Life, Temper};
 use super::transactions::{abort, commit};
@@ -123,6 +125,8 @@ async fn end_round(life: &mut Life, worker: &mut Worker, began: Time) -> Result<
         None => worker.commit().await.map(drop),
     };
     match result {
+        // As after any missed deadline, or one that is too short to meet would be kept for ever.
+        Err(Error::Aborted { reason: AbortReason::WriteDeadline, .. } | Error::GivenUp { .. }) if life.rng.bool() => result,
         Err(Error::Aborted { .. } | Error::GivenUp { .. } | Error::Closed(_)) => Ok(()),
         // The next step is a tick again.
         Err(error) if !error.is_refusal() && life.rng.bool() => Ok(()),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Client, CommitNumber, ErrorKind, Result, Transaction, TxnId, TxnStatus};
+use anabranch_client::{AbortReason, Client, CommitNumber, ErrorKind, Result, Transaction, TxnId, TxnStatus};
 
 use super::actor::{Actor, Life, Temper};
 use crate::event::{EventId, Topic};
@@ -41,8 +41,12 @@ impl Actor for Transactor {
                 // The same clients go on, to show that a failure leaves them sound.
                 Ok(()) => {}
                 // Whichever call says so, it must be the one outcome.
-                Err(error @ anabranch_client::Error::Aborted { txn, .. }) => {
-                    life.ask(Request::Outcome(txn)).answer::<()>(Err(error), |()| Answer::Done).ok();
+                Err(error @ anabranch_client::Error::Aborted { txn, reason }) => {
+                    let told = life.ask(Request::Outcome(txn)).answer::<()>(Err(error), |()| Answer::Done);
+                    // As after any missed deadline, or one that is too short to meet would be kept for ever.
+                    if reason == AbortReason::WriteDeadline && life.one_in(4) {
+                        return told;
+                    }
                 }
                 Err(_) if life.temper == Temper::Hasty && !life.one_in(4) => life.pause(50..100).await,
                 Err(error) => return Err(error),
