@@ -1,33 +1,31 @@
 # Bug 72: a transaction that has been called aborted is still open
 
-**This bug is open.**
-
 ## How it showed
 
 `anabranch-audit scenarios applications --security on --seed 3` broke `OneOutcome` twice. A client with a short `write_deadline` was told that its transaction
 had been aborted, and its process ended. Another client asked for the outcome 16 s later in one case and 30 s later in the other, and was told "open".
-Neither transaction committed. Promise T8 says that commits, aborts and enquiries all agree. The audit's storms have the same clients and the same rule, so they can fail for this too.
+Neither transaction committed. Promise T8 says that commits, aborts and enquiries all agree. A storm and six more runs of scenarios failed in the same way.
 
 ## Cause
 
-The fix of [bug 20](20-try-again-for-ever.md) reports `Aborted` on the client's own word, and tells the controller in the background. Until that call arrives, or the transaction
-times out, the controller says that it is open.
+The fix of [bug 20](20-try-again-for-ever.md) at first reported `Aborted` on the client's own word, and told the controller in the background. Until that call arrived, or the transaction
+timed out, the controller said that it was open.
 
 ## Fix
 
-None yet. The client could say "aborted" only once the controller has said so, and until then refuse with an error that says that the transaction cannot commit.
+The client says "aborted" only once the controller agrees. Until then its error is `GivenUp`, a refusal which says that the transaction can never commit.
 
 ## Tests
 
-`cargo test --workspace --test edges has_been_called_aborted` is expected to fail.
+`cargo test --workspace --test edges called_aborted`
 
 ## Cost
 
-None yet.
+It is recorded with bug 20.
 
 ## What failed on the way
 
-Nothing has been tried.
+Nothing.
 
 ## Attempt to break it
 

@@ -126,7 +126,11 @@ async fn end_round(life: &mut Life, worker: &mut Worker, began: Time) -> Result<
     };
     match result {
         // As after any missed deadline, or one that is too short to meet would be kept for ever.
-        Err(Error::Aborted { reason: AbortReason::WriteDeadline, .. } | Error::GivenUp { .. }) if life.rng.bool() => result,
+        Err(Error::Aborted { reason: AbortReason::WriteDeadline, .. } | Error::GivenUp { .. })
+            if life.rng.bool() =>
+        {
+            result
+        }
         Err(Error::Aborted { .. } | Error::GivenUp { .. } | Error::Closed(_)) => Ok(()),
         // The next step is a tick again.
         Err(error) if !error.is_refusal() && life.rng.bool() => Ok(()),
