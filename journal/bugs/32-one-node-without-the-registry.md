@@ -31,4 +31,6 @@ Reporting a write to the registry that waits was rejected. A registry that can b
 
 ## Attempt to break it
 
-Not yet made.
+An independent check broke it. In `anabranch-audit scenarios leader-without-registry`, all packets between the leader and a real etcd are dropped. At 1f157b7 the leader logged
+that it was waiting for the registry, no standby took over, the logs filled, and writers were still stalled 150 s later. **So the bug is still open for the leader.** The cause is not known.
+That was with `--security off --seed 4`. In a second run, with `--security on --seed 5`, a standby took over after 20 s. The scenario `host-without-registry` passed.
