@@ -1,19 +1,19 @@
-# Bug 72: a transaction that has been called aborted is still open
+# Bug 72: a transaction that had been called aborted was still open
 
 ## How it showed
 
 `anabranch-audit scenarios applications --security on --seed 3` broke `OneOutcome` twice. A client with a short `write_deadline` was told that its transaction
 had been aborted, and its process ended. Another client asked for the outcome 16 s later in one case and 30 s later in the other, and was told "open".
-Neither transaction committed. Promise T8 says that commits, aborts and enquiries all agree. A storm and six more runs of scenarios failed in the same way.
+Neither transaction committed. Promise T8 says that commits, aborts and enquiries all agree.
 
 ## Cause
 
-The fix of [bug 20](20-try-again-for-ever.md) at first reported `Aborted` on the client's own word, and told the controller in the background. Until that call arrived, or the transaction
-timed out, the controller said that it was open.
+The first fix of [bug 20](20-try-again-for-ever.md) reported `Aborted` on the client's own word, and told the controller in the background. Until that call arrived, or the transaction
+timed out, the controller said that it was open. An `abort` that had failed had the same fault: later calls said `Aborted`.
 
 ## Fix
 
-The client says "aborted" only once the controller agrees. Until then its error is `GivenUp`, a refusal which says that the transaction can never commit.
+The client says `Aborted` only once the controller has taken the abort. Until then each call tries to tell it, and fails with `GivenUp`, a refusal that says that the transaction can never commit but may still be called open.
 
 ## Tests
 
@@ -21,7 +21,7 @@ The client says "aborted" only once the controller agrees. Until then its error 
 
 ## Cost
 
-It is recorded with bug 20.
+A call may take a second deadline to tell the controller. `Error` has a new variant, which changes the protocol.
 
 ## What failed on the way
 
