@@ -17,6 +17,7 @@ demo: build
 
 # Everything is built first, since a build would replace programs that other tests are running.
 test: tools lint lint-python
+	cargo build --locked
 	cargo test --workspace --locked --doc
 	scripts/run-tests 'cd python && $(VENV)/pytest' \
 		'target/debug/anabranch-audit run --python $(VENV)/python --seed 2 --faults 6'
