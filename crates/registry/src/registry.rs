@@ -12,6 +12,9 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::records::{Cluster, Drainable};
 use crate::{Backend, Listing, Revision, Swap, Versioned};
 
+/// Takes the place of a deleted record. No record is empty, since each begins with its version.
+const TOMBSTONE: Bytes = Bytes::new();
+
 /// A kind of value, kept under `FOLDER` by its key.
 pub trait Record: Serialize + DeserializeOwned + Send + Sync + 'static {
     const FOLDER: &str;
@@ -44,7 +47,7 @@ impl Registry {
     }
 
     pub async fn get<R: Record>(&self, key: &R::Key) -> Result<Option<Versioned<R>>> {
-        self.backend.get(&path::<R>(key)).await?.map(decode).transpose()
+        self.backend.get(&path::<R>(key)).await?.filter(is_record).map(decode).transpose()
     }
 
     /// As [`Registry::get`], but waits for the registry for as long as it takes.
@@ -55,8 +58,8 @@ impl Registry {
     /// Every record of one kind. The listing's keys lack the folder.
     pub async fn list<R: Record>(&self) -> Result<Listing<R>> {
         let Listing { entries, revision } = self.backend.list(R::FOLDER).await?;
-        let entries =
-            entries.into_iter().map(|(key, value)| Ok((key[R::FOLDER.len()..].into(), decode(value)?)));
+        let entries = entries.into_iter().filter(|(_, value)| is_record(value));
+        let entries = entries.map(|(key, value)| Ok((key[R::FOLDER.len()..].into(), decode(value)?)));
         Ok(Listing { entries: entries.collect::<Result<_>>()?, revision })
     }
 
@@ -76,35 +79,50 @@ impl Registry {
         expected: Option<Revision>,
         value: &R,
     ) -> Result<Swap<R>> {
+        Ok(match self.swap_encoded(key, expected, value).await? {
+            Swap::Written(revision) => Swap::Written(revision),
+            Swap::Conflict(found) => Swap::Conflict(found.filter(is_record).map(decode).transpose()?),
+        })
+    }
+
+    async fn swap_encoded<R: Record>(
+        &self,
+        key: &R::Key,
+        expected: Option<Revision>,
+        value: &R,
+    ) -> Result<Swap<Bytes>> {
         let (path, bytes) = (path::<R>(key), Bytes::from(codec::encode_versioned(REGISTRY.version, value)));
         Ok(match self.persevere(|| self.backend.swap(&path, expected, Some(bytes.clone()))).await? {
-            Swap::Written(revision) => Swap::Written(revision),
             Swap::Conflict(Some(found)) if found.value == bytes => {
                 self.env.count("registry_write_found_in_place");
                 Swap::Written(found.revision)
             }
-            Swap::Conflict(found) => Swap::Conflict(found.map(decode).transpose()?),
+            outcome => outcome,
         })
     }
 
     /// Writes the record of a node that has started, over any earlier one. A drain outlasts that.
     pub async fn register<R: Drainable>(&self, name: &NodeName, mut record: R) -> Result<()> {
-        // It reads first, since a late copy of a write that expects no record would undo the node's removal.
-        let mut found = self.get_patiently::<R>(name).await?;
+        let path = path::<R>(name);
+        let mut found = self.persevere(|| self.backend.get(&path)).await?;
         loop {
-            *record.draining() = found.as_mut().is_some_and(|found| *found.value.draining());
-            match self.swap(name, found.map(|found| found.revision), &record).await? {
+            let expected = found.as_ref().map(|found| found.revision);
+            let earlier = found.filter(is_record).map(decode::<R>).transpose()?;
+            *record.draining() = earlier.is_some_and(|mut earlier| *earlier.value.draining());
+            match self.swap_encoded(name, expected, &record).await? {
                 Swap::Written(_) => return Ok(()),
                 Swap::Conflict(later) => found = later,
             }
         }
     }
 
-    /// Deletes a record unless it has been written since `revision`, and tells whether it is gone.
-    pub async fn delete<R: Record>(&self, key: &R::Key, revision: Revision) -> Result<bool> {
-        let path = path::<R>(key);
-        let swap = self.persevere(|| self.backend.swap(&path, Some(revision), None)).await?;
-        Ok(!matches!(swap, Swap::Conflict(Some(_))))
+    /// Deletes a node's record unless it has been written since `revision`, and tells whether it is gone.
+    ///
+    /// It leaves a tombstone, or a late copy of the node's first registration would again find nothing in its way.
+    pub async fn delete<R: Drainable>(&self, name: &NodeName, revision: Revision) -> Result<bool> {
+        let path = path::<R>(name);
+        let swap = self.persevere(|| self.backend.swap(&path, Some(revision), Some(TOMBSTONE))).await?;
+        Ok(!matches!(swap, Swap::Conflict(Some(found)) if is_record(&found)))
     }
 
     /// Waits until some record of this kind has changed since `revision`. It may return early.
@@ -132,6 +150,10 @@ impl Registry {
             }
         }
     }
+}
+
+fn is_record(stored: &Versioned<Bytes>) -> bool {
+    stored.value != TOMBSTONE
 }
 
 fn path<R: Record>(key: &R::Key) -> String {

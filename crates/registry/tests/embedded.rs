@@ -164,8 +164,7 @@ impl Backend for Echoing {
     }
 }
 
-#[test]
-fn a_late_copy_of_a_restarted_nodes_registration_does_not_undo_its_removal() {
+fn remove_a_node_before_a_late_copy(has_restarted: bool) {
     World::run(0, async |world| {
         let node = world.node("registry");
         let _stopped = start(&node, MemoryStore::default().open(&node.env())).await;
@@ -180,8 +179,10 @@ fn a_late_copy_of_a_restarted_nodes_registration_does_not_undo_its_removal() {
             containers: 1,
             draining: false,
         };
-        registry.register(&name, record(1)).await.unwrap();
-        backend.1.lock().clear();
+        if has_restarted {
+            registry.register(&name, record(1)).await.unwrap();
+            backend.1.lock().clear();
+        }
         registry.register(&name, record(2)).await.unwrap();
         let copies = backend.1.lock().clone();
 
@@ -190,6 +191,22 @@ fn a_late_copy_of_a_restarted_nodes_registration_does_not_undo_its_removal() {
         for (key, expected, value) in copies {
             backend.0.swap(&key, expected, value).await.unwrap();
         }
-        assert!(registry.get::<HostRecord>(&name).await.unwrap().is_none());
+        assert!(registry.get::<HostRecord>(&name).await.unwrap().is_none(), "the node is back");
+        assert!(registry.list::<HostRecord>().await.unwrap().entries.is_empty());
+        assert!(registry.delete::<HostRecord>(&name, revision).await.unwrap(), "a repeat finds it gone");
+
+        registry.register(&name, record(3)).await.unwrap();
+        assert!(!registry.delete::<HostRecord>(&name, revision).await.unwrap());
+        assert_eq!(registry.get::<HostRecord>(&name).await.unwrap().unwrap().value.boot, BootId(3));
     });
+}
+
+#[test]
+fn a_late_copy_of_a_restarted_nodes_registration_does_not_undo_its_removal() {
+    remove_a_node_before_a_late_copy(true);
+}
+
+#[test]
+fn a_late_copy_of_a_nodes_first_registration_does_not_undo_its_removal() {
+    remove_a_node_before_a_late_copy(false);
 }
