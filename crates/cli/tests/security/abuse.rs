@@ -173,9 +173,15 @@ fn readers_that_never_read_leave_owners_and_relays_bounded_and_serving() -> Resu
         let reads =
             |count, credit_bytes| (1..=count).flat_map(|id| read.frame(id, credit_bytes)).collect::<Vec<_>>();
         for node in rig.cluster.nodes.iter().filter(|node| node.role == Role::Host) {
-            let mut deaf = crowd(&env, &node.address, 200, &reads(2, u32::MAX)).await?;
-            deaf.extend(crowd(&env, &node.address, 100, &reads(40, 1)).await?);
-            for socket in &mut deaf {
+            let mut greedy = crowd(&env, &node.address, 200, &reads(2, u32::MAX)).await?;
+            let mut stingy = crowd(&env, &node.address, 100, &reads(40, 1)).await?;
+            for socket in &mut greedy {
+                // A relay fails its subscriptions if their owner stalls or moves, and a reader then asks again.
+                while !raw::read_unless_all_fail(socket, 1000, 2).await {
+                    *socket = raw::open(&env, &node.address, &reads(2, u32::MAX)).await?;
+                }
+            }
+            for socket in &mut stingy {
                 raw::read(socket, 1000).await.ok();
             }
             assert_serving(rig, &node.address).await?;

@@ -73,3 +73,30 @@ pub async fn read(socket: &mut Socket, bytes: usize) -> std::io::Result<Vec<u8>>
     let mut buffer = vec![0; bytes];
     socket.reader.read_exact(&mut buffer).await.map(|_| buffer)
 }
+
+/// Reads the first `bytes` of a connection, unless it ends. Gives `false` if all its `calls` fail in fewer, since a
+/// server that owes no answer sends nothing more.
+pub async fn read_unless_all_fail(socket: &mut Socket, bytes: usize, calls: usize) -> bool {
+    let mut received = Vec::new();
+    while received.len() < bytes {
+        let mut buffer = vec![0; bytes - received.len()];
+        match socket.reader.read(&mut buffer).await {
+            Ok(0) | Err(_) => break,
+            Ok(count) => received.extend(&buffer[..count]),
+        }
+        if received.len() < bytes && count_failures(&received) == calls {
+            return false;
+        }
+    }
+    true
+}
+
+/// Among the frames that come before any reply.
+fn count_failures(received: &[u8]) -> usize {
+    let (mut at, mut failures) = (hello().len(), 0);
+    while let Some(header) = received.get(at..at + 32).filter(|it| [FAILURE, HEARTBEAT].contains(&it[4])) {
+        failures += usize::from(header[4] == FAILURE);
+        at += 32 + u32::from_le_bytes(header[20..24].try_into().expect("it is four bytes")) as usize;
+    }
+    failures
+}
