@@ -16,8 +16,8 @@ The answer to a fence says what the registry has confirmed to the server, as the
 these from every server (`ledger/witnesses.rs`), and a takeover checks them all. Idle servers are witnesses too: see [bug 8](08-roll-on-a-stale-registry.md).
 
 A sibling, found by reading: a node's registration began with a write that expected no record. A late copy of that write brought back a
-node that had been removed. It now reads the record first. A late copy of a node's very first registration can still do so, which loses
-nothing: `node wait` names the node, and it can be removed again.
+node that had been removed. It now reads the record first. A late copy of a node's very first registration could still do so,
+which is [bug 75](75-late-first-registration.md).
 
 ## Tests
 
@@ -35,4 +35,8 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review looked for a false "stale registry", and found none. By reading: no mark is deleted or lowered, a list is one linearizable read in etcd,
+the embedded registry shows only what it has saved, and each check notes what it expects before it reads. On real processes, with three members of etcd and five log servers,
+one or two members were frozen or killed 46 times in 150 s, mostly while another node was frozen or restarted. No node exited, and a reader got as many events as the 859 commits had.
+
+It got a takeover to go on from a stale registry when none of the running log servers was a witness. That is [bug 73](73-no-witness.md), which is open.

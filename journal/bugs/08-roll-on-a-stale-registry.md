@@ -41,4 +41,8 @@ Having idle servers write a mark every second is simpler, but an idle cluster wo
 
 ## Attempt to break it
 
-Not yet made.
+An independent review made the attacks of [bug 7](07-takeover-on-a-stale-registry.md), and found [bug 73](73-no-witness.md). It read the roll's two checks, and how the storage's
+badge is renewed on a stale registry, and found nothing there that spoils the return of the right one.
+
+It checked the change to the simulator, which now lets a log server exit over a stale registry. That is allowed only for this one error, and only in a run that has
+said that it restored the registry. In every other run such an exit still fails the test.

@@ -22,7 +22,7 @@ nodes answers the copy. One rule covers all the ways in which the copy could rea
 Hosts relay to each other, and send clients on, by the addresses in their assignment. So a host gets its first assignment only once the leader
 has heard from every host in it, or has declared it down.
 
-This does not cover a copy that is made from snapshots of a running cluster whose nodes have not restarted since. The runbook says to stop them.
+This does not cover a copy that is made from snapshots of a running cluster whose nodes have not restarted since. That is [bug 74](74-copy-of-a-running-cluster.md).
 
 ## Tests
 
@@ -43,4 +43,8 @@ A hello with the longest heartbeat interval and no cluster was at first taken to
 
 ## Attempt to break it
 
-Not yet made.
+An independent review showed that a copy of a running cluster still fences the original: [bug 74](74-copy-of-a-running-cluster.md), which is open. The rest it only read.
+The calls that still name no boot are relays, which follow the assignment, and questions that change nothing. A node that lacks the registry loses no appends by this fix,
+since a log server that has restarted already refused appends to its old ledgers. The wait for a first assignment ends on a full log too, since a container without an owner lets placements into the reserve.
+
+It checked the change to the helper in `operators/restored_copy.rs`. The older tests start the same nodes in the same order and assert the same. They only wait once more for the cluster to settle.

@@ -25,7 +25,7 @@ The flag only excused the checks. Each log went back to its last takeover before
   at once, and sends no order of its own before the first answer. If an answer fails the test, and the leader then finds that it still leads, it makes the cluster read-only.
 
 The last two matter only when a log has gone back unnoticed. A commit waits for no host, so one that is decided before the container's first
-answer is still acknowledged. A leader also takes the orders that it found in its log as sent.
+answer is still acknowledged. A leader also takes the orders that it found in its log as sent. Both are part of [bug 73](73-no-witness.md).
 
 A log that has been truncated since the backup still cannot be replayed. If it is the controller's, nothing can be salvaged.
 
@@ -49,4 +49,12 @@ At first only a new leader asked the containers. A container whose log went back
 
 ## Attempt to break it
 
-Not yet made.
+An independent review tried to make a sound cluster read-only, and could not. It froze leaders and hosts under commits, with orders in flight, and woke them after they had been replaced,
+with and without their links to the log servers, on 124 seeds. Deposed leaders do hear of orders that they never sent (136 times in the first 20 seeds), and none acted on that. Eight seeds are kept as
+`a_leader_that_has_been_deposed_unawares_does_not_make_the_cluster_read_only`. The run on etcd that is described under [bug 7](07-takeover-on-a-stale-registry.md) did not do it either.
+
+In a secure cluster that became read-only while it ran, writes, commits and every call to the controller that changes something were refused, even with every right, and a token that may only read
+could salvage a stream: `cargo test -p anabranch-cli --test security read_only::`. Tokens and quotas can still be changed, since they are in the registry.
+
+Both gaps that are named above do lose a commit, and now have tests under [bug 73](73-no-witness.md). Declaring a log server lost after a second disk has failed can also make the cluster
+read-only, by reading. The runbook now says so.

@@ -8,5 +8,6 @@ mod datagrams;
 mod every_call;
 mod neighbours;
 mod raw;
+mod read_only;
 mod rig;
 mod setup;

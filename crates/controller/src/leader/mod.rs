@@ -325,6 +325,7 @@ impl Leader {
             Event::Obeyed(container, sortie, accepted, answer) => {
                 if let Err(evidence) = self.couriers.require_in_step(container, sortie, accepted, &answer) {
                     // A leader that has been deposed unawares hears of its successor's orders, and is never confirmed.
+                    self.around.env.count("answer_out_of_step");
                     let events = self.events.clone();
                     return self
                         .journal

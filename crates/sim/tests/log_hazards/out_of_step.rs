@@ -1,13 +1,13 @@
 //! One log goes back to before its last takeover, in a way that the log servers' marks do not show. The controller and
-//! a container then disagree about which orders there have been.
+//! a container then disagree about which orders there have been. So do a deposed leader and a container in a sound cluster.
 
 use std::sync::Arc;
 
 use anabranch_model::{LogId, Result};
 use anabranch_registry::Location;
 use anabranch_registry::records::LogRecord;
-use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
+use anabranch_sim::{Chance, Process};
 use anabranch_world::World;
 
 use crate::rig::{AGES, Rig, SECOND};
@@ -71,4 +71,59 @@ fn a_cluster_takes_nothing_more_once_a_container_has_orders_that_the_controllers
 #[test]
 fn a_cluster_takes_nothing_more_once_a_container_has_lost_orders_that_it_had_accepted() {
     (0..5).for_each(|seed| set_back(seed, false));
+}
+
+/// Freezes leaders and hosts under load. Gives how often a leader heard of orders that it had not sent.
+fn depose_unawares(seed: u64) -> u64 {
+    World::run(seed, async |world| {
+        let (rig, mut rng) = (Rig::start(&world, Tuning::default(), 3).await, world.rng());
+        let (cluster, hosts) = (&rig.deployment.cluster, rig.deployment.hosts());
+        let commit_for_ever = async || loop {
+            commit(&rig).await.ok();
+            world.sleep(SECOND / 10).await;
+        };
+        let depose = async {
+            for _ in 0..6 {
+                let victim = if rng.u8(..3) > 0 { rig.leader().await } else { rng.pick(&hosts) };
+                let others = cluster.processes().into_iter().filter(|it| it.name() != victim.name());
+                // Orders for this host pile up, and are sent again when the victim wakes.
+                world.cut(&victim.node, &rng.pick(&hosts).node);
+                world.sleep(SECOND / 2).await;
+                victim.node.pause_after(rng.u64(1..200)).await;
+                world.heal();
+                // It may hear from hosts again before it can learn of its successor from anyone else.
+                let informers = others.filter(|it| hosts.iter().all(|host| host.name() != it.name()));
+                if rng.bool() {
+                    informers.for_each(|it| world.cut(&victim.node, &it.node));
+                }
+                world.sleep(SECOND * rng.u32(2..6)).await;
+                if rng.bool() {
+                    let host = rng.pick(&hosts);
+                    if host.name() != victim.name() {
+                        host.crash();
+                        host.start();
+                    }
+                }
+                victim.node.resume();
+                world.sleep(2 * SECOND).await;
+                world.heal();
+                world.sleep(2 * SECOND).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = depose => {}
+            _ = futures::future::join(commit_for_ever(), commit_for_ever()) => {}
+        }
+        let status = rig.deployment.finish("status", rig.client.status()).await;
+        assert_eq!((status.read_only, world.count("logs_out_of_step")), (None, 0), "seed {seed}");
+        rig.deployment.finish("a write", rig.write(3, 10)).await;
+        world.count("answer_out_of_step")
+    })
+}
+
+#[test]
+fn a_leader_that_has_been_deposed_unawares_does_not_make_the_cluster_read_only() {
+    let doubts: u64 = (0..8).map(depose_unawares).sum();
+    assert!(doubts > 0, "no deposed leader heard of its successor's orders");
 }

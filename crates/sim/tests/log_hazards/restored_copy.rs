@@ -8,14 +8,15 @@ use bytes::Bytes;
 use crate::rig::SECOND;
 use crate::scene::{Scene, append, restart};
 
-#[test]
-fn a_takeover_in_a_restored_copy_does_not_fence_the_original() {
+fn take_over_in_a_copy(original_restarts: bool) {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 3).await;
         let owner = scene.client("owner").await;
         append(&scene.own(&owner, 1).await, "before the backup").await;
         let backup = scene.cluster.registry_store.copy();
-        scene.cluster.log_servers.iter().for_each(restart);
+        if original_restarts {
+            scene.cluster.log_servers.iter().for_each(restart);
+        }
         let log = scene.own(&owner, 2).await;
 
         let (node, address) = (world.node("copy"), world.node("copy").address(1));
@@ -27,6 +28,17 @@ fn a_takeover_in_a_restored_copy_does_not_fence_the_original() {
         assert!(scene.take_over(&copy, 9, 10 * SECOND).await.is_err());
 
         let lsn = log.append(Bytes::new(), Bytes::new(), Urgency::Data);
-        assert_eq!(log.acknowledgement(lsn).await, Ok(()));
+        assert_eq!(log.acknowledgement(lsn).await, Ok(()), "the copy has stopped the original");
     });
+}
+
+#[test]
+fn a_takeover_in_a_restored_copy_does_not_fence_the_original() {
+    take_over_in_a_copy(true);
+}
+
+#[test]
+#[should_panic(expected = "the copy has stopped the original")] // Known bug 74
+fn a_takeover_in_a_copy_of_a_running_cluster_does_not_fence_the_original() {
+    take_over_in_a_copy(false);
 }
