@@ -20,8 +20,7 @@ The HTTP gateway's caches of streams and writers hold 64 and 1,024 entries for a
 
 `writers_whose_ids_were_chosen_to_collide_take_little_work_to_replay_and_to_restore` counts the comparisons of 10,000 ids with one hash. Each took 9,999 before the fix, and may take no more than 100.
 
-It replaces `a_container_with_as_many_writers_whose_ids_were_chosen_to_collide_is_taken_over_quickly` and its control, which searched for ids for eight minutes of CPU and then timed real processes.
-That test was run once with the fix, and passed: the longest stall was 178 ms. The tables of calls and datagrams have no test of their own.
+`a_container_with_as_many_writers_whose_ids_were_chosen_to_collide_is_taken_over_quickly` and its control time real processes. The search for its ids takes eight minutes of CPU, so they are kept in a file of 400 KB. The tables of calls and datagrams have no test of their own.
 
 ## Cost
 
@@ -33,4 +32,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review checked the test that counts comparisons, which had replaced the one on real processes. It is sound, and catches a hash table with any hash, but it sees only this one table and no takeover.
+So the review put the original back, with its workload and limit unchanged. It takes 76 s, mostly asleep. The longest stall was 179 ms with colliding ids, and 272 ms with ordinary ones, on a busy machine. Nothing else was run.
