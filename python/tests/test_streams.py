@@ -121,6 +121,29 @@ def test_a_store_that_cannot_be_reached_has_applied_nothing() -> None:
         anabranch.connect(f"127.0.0.1:{closed.getsockname()[1]}", call_deadline=0.1)
 
 
+def test_an_event_that_cannot_be_counted_is_in_neither_count(own_cluster: Cluster) -> None:
+    client = anabranch.connect(own_cluster.address)
+    client.create_stream("crowded")
+    writer = client.named_writer("crowded", "till")
+    writer.write(1, "key", "own").wait()
+    for number in range(2, 11):
+        with client.named_writer("crowded", "till") as other:
+            other.write(number, "key", "other")
+    hosts = own_cluster.hosts().values()
+    try:
+        for pid in hosts:
+            os.kill(pid, signal.SIGSTOP)
+            wait_until(lambda: state(pid) == "T")  # noqa: B023
+        # The client gives up on its first copy meanwhile.
+        with pytest.raises(TimeoutError):
+            writer.write(2, "key", "own").wait(timeout=5)
+    finally:
+        for pid in hosts:
+            os.kill(pid, signal.SIGCONT)
+    writer.flush()
+    assert writer.counts() == anabranch.WriteCounts(stored=1, skipped=0, uncounted=1)
+
+
 def test_a_write_to_frozen_hosts_times_out_or_ends_unknown(own_cluster: Cluster) -> None:
     anabranch.connect(own_cluster.address).create_stream("frozen")
     patient = anabranch.connect(own_cluster.address).writer("frozen")

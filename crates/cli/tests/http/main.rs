@@ -12,6 +12,7 @@ mod monitoring;
 mod openapi;
 mod page;
 mod security;
+mod uncounted;
 
 use anabranch_drills::Site;
 use anabranch_processes::{Plan, Role};
