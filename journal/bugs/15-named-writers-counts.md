@@ -31,15 +31,16 @@ Counters with the stamps and the expiry of anonymous writers' marks were conside
 - The simulator's named terminals now have a twin that races them under the same name. Each opening gives its events a time of its own, so the checker sees who stored each, and judges every count (`check/counts.rs`).
   It passed 600 fresh seeds: `anabranch-sim pipeline --seed 9200000 --seeds 300` and `anabranch-sim redelivery --seed 9300000 --seeds 300`.
 
-No test makes the command, Python or HTTP meet an uncounted event.
+`http/uncounted.rs` makes HTTP and the command meet an uncounted event on real processes, and `test_an_event_that_cannot_be_counted_is_in_neither_count` does so for Python.
 
 ## Cost
 
 The protocol and the container's log and snapshots changed. A named writer's append is about 11 bytes longer and its answer about 5, and an anonymous writer's are 1 longer.
 A name takes up to 256 bytes more of a container's memory once eight openings have written there, which is inside the 2 KB that each writer is allowed. Speed was not measured.
-Counts that are read before a flush can lag behind the acknowledgements, and the difference is in `uncounted`.
+A container accepts one name for every 8 KB of a log server's budget, where it was 2 KB. That lowers the total of 400,000 if the budget is under 3.2 GB.
+Counts that are read while some events are on their way can lag behind the acknowledgements, and the difference is in `uncounted`.
 
-The planted bug `http-counts-presumed` went with the code that it changed. `appends-counted-for-events` is new.
+The planted bug `http-counts-presumed` went with the code that it changed. `http-counts-guessed` takes its place, and `appends-counted-for-events` is new.
 
 ## What failed on the way
 
@@ -47,4 +48,10 @@ The first random test never had a counter dropped, since one opening ran ahead a
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the counters and the writer's sums against lost, repeated and late answers, scales and dropped counters, and found no wrong count. It added the tests of HTTP, the command and Python, which passed as they were.
+The counts are published before an event is acknowledged, so a caller who waits for each event before the next never sees them lag. One who has others on their way may, and then `uncounted` is not 0.
+
+It found that the limit on names no longer kept snapshots within a log server's budget. That limit allowed for 40 to 60 bytes each, and with its counters and used numbers a name can take 550.
+Three full containers would have had snapshots of four fifths of the budget, where a log may stop above a quarter. The limit is lower now. `three_containers_that_are_full_of_the_largest_names_fit_in_a_log_servers_budget` fails with the old one.
+
+The review also checked the model of the store in the writers' tests. It has gained counters, and its rules on marks and the tests' seeds are as they were.

@@ -7,7 +7,7 @@ use anabranch_model::{ClientId, Error, QuotaTable, Resource, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::tuning::{BUDGET_BYTES_PER_ENTRY, MIN_ENTRIES};
+use crate::tuning::{BUDGET_BYTES_PER_ENTRY, BUDGET_BYTES_PER_NAME, MIN_ENTRIES};
 
 /// What a container may hold, in total and for each client.
 pub(crate) struct Limits {
@@ -30,7 +30,11 @@ pub(crate) struct Limit {
 impl Limits {
     pub fn of(&self, client: ClientId, resource: Resource) -> Limit {
         let total = if resource == Resource::Shadows { self.max_shadows } else { self.max_writers };
-        let total = (total as u64).min((self.budget_bytes / BUDGET_BYTES_PER_ENTRY).max(MIN_ENTRIES));
+        let affordable = match resource {
+            Resource::NamedWriters => self.budget_bytes / BUDGET_BYTES_PER_NAME,
+            _ => self.budget_bytes / BUDGET_BYTES_PER_ENTRY,
+        };
+        let total = (total as u64).min(affordable.max(MIN_ENTRIES));
         let quotas = self.quotas.as_ref().filter(|_| client != ClientId::default());
         let quota = quotas.map(|quotas| quotas.borrow().limit(client, resource));
         Limit { resource, total, quota }
