@@ -11,6 +11,7 @@ use anabranch_model::*;
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::*;
+use anabranch_wire::used_numbers::UsedNumbers;
 use anabranch_wire::voucher::Voucher;
 use anabranch_world::World;
 use futures::FutureExt;
@@ -114,7 +115,7 @@ impl<'a> Scene<'a> {
             }
             _ => Source::Writer(Sequenced {
                 writer,
-                opening: Some(Opening { id: OpeningId(self.calls % 11), first: Sequence(1) }),
+                opening: Some(Opening { id: OpeningId(self.calls % 11), used_from: Sequence(1) }),
                 previous: Sequence(0),
                 first: Sequence(self.calls),
                 last: Sequence(self.calls),
@@ -157,15 +158,13 @@ impl<'a> Scene<'a> {
                     generation: WriterGeneration(0),
                     seen: WritersRevision(self.calls),
                 };
+                let mut numbers = UsedNumbers::default();
+                numbers.add(Sequence(self.calls), Sequence(self.calls));
                 let change = caller.dice.pick(&[
                     register,
                     register,
                     WriterChange::Forget { before: WriterGeneration(1) },
-                    WriterChange::Flushed {
-                        generation: WriterGeneration(0),
-                        from: Sequence(self.calls),
-                        through: Sequence(self.calls),
-                    },
+                    WriterChange::Flushed { generation: WriterGeneration(0), numbers },
                 ]);
                 let client = ClientId::default();
                 caller

@@ -21,6 +21,7 @@ use anabranch_wire::calls::control::GetSegments;
 use anabranch_wire::calls::events::{
     ChangeWriter, GetMarks, MAX_CALL_ITEMS, Mark, Registration, WriterChange,
 };
+use anabranch_wire::used_numbers::UsedNumbers;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -161,10 +162,9 @@ impl Named {
         registered.get_or_try_init(register).await.copied().map_err(Error::without_effect)
     }
 
-    /// Tells the primary that all of one opening's events are stored, and gives their first and last numbers.
-    pub async fn record_flush(&self, from: Sequence, through: Sequence) -> Result<()> {
-        let (name, change) =
-            (&self.name, WriterChange::Flushed { generation: self.generation, from, through });
+    /// Tells the primary that all of one opening's events are stored, and gives their numbers.
+    pub async fn record_flush(&self, numbers: UsedNumbers) -> Result<()> {
+        let (name, change) = (&self.name, WriterChange::Flushed { generation: self.generation, numbers });
         let Hosts { env, settings, waits, .. } = &**name.hosts();
         let record = retry_query(env, settings.write_deadline, || name.change(name.primary, change));
         match waits.watch(Awaited::Writes, |_| true, record).await {

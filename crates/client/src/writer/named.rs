@@ -17,12 +17,12 @@ use crate::append::Named;
 /// event, since a new event under a used number is skipped too. [`NamedWriter::counts`] shows when that has happened.
 ///
 /// A number that was flushed before the writer was opened is skipped whatever its key. One that was stored since, or
-/// never flushed, may be recognised only under the key that it had.
+/// never flushed, or that has eight or more gaps in the flushed numbers above it, may be recognised only under the key
+/// that it had.
 pub struct NamedWriter {
     writer: Writer,
     named: Arc<Named>,
     highest_stored: Option<Sequence>,
-    first: Option<Sequence>,
     /// How far the store has been told of its flushes.
     recorded: Sequence,
 }
@@ -47,7 +47,7 @@ impl NamedWriter {
         let outlet = Outlet::new(atlas, &beside.buffer, Some(named.clone()), layout);
         let writer =
             Writer { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() };
-        Ok(Self { writer, named, highest_stored, first: None, recorded: Sequence(0) })
+        Ok(Self { writer, named, highest_stored, recorded: Sequence(0) })
     }
 
     /// Asks the store for the highest number that any process has flushed under this name, and from now on skips every
@@ -64,8 +64,8 @@ impl NamedWriter {
         self.highest_stored
     }
 
-    /// Since the writer was opened. After a flush they include every event, but for any that are
-    /// [uncounted](Self::uncounted).
+    /// Since the writer was opened. Once every event is acknowledged, as after a flush, they include all but any that
+    /// are [uncounted](Self::uncounted). While some are on their way, they may leave out acknowledged ones too.
     pub fn counts(&self) -> WriteCounts {
         let Fates { stored, skipped, .. } = &*self.writer.failure;
         WriteCounts { stored: stored.load(Relaxed), skipped: skipped.load(Relaxed) }
@@ -104,16 +104,14 @@ impl NamedWriter {
             let last = self.writer.last;
             return Err(Error::Invalid(format!("sequence number {sequence} must be higher than {last}")));
         }
-        let ack = self.writer.accept(sequence, event).await?;
-        self.first.get_or_insert(sequence);
-        Ok(ack)
+        self.writer.accept(sequence, event).await
     }
 
-    /// As [`Writer::flush`]. It then has the store record that all numbers from this writer's first to its last are used.
+    /// As [`Writer::flush`]. It then has the store record that this writer's numbers are used.
     pub async fn flush(&mut self) -> Result<()> {
         self.writer.flush().await?;
-        if let Some(first) = self.first.filter(|_| self.recorded < self.writer.last && !self.is_undivided()) {
-            self.named.record_flush(first, self.writer.last).await?;
+        if self.recorded < self.writer.last && !self.is_undivided() {
+            self.named.record_flush(self.writer.outlet.pump.look(Writers::written)).await?;
             self.recorded = self.writer.last;
         }
         Ok(())

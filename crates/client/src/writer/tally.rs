@@ -12,12 +12,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_model::{ContainerId, OpeningId, Sequence};
 use anabranch_wire::calls::events::{COUNTERS_PER_NAME, Counter, Mark, Opening, Sequenced};
+use anabranch_wire::used_numbers::UsedNumbers;
 
 use super::lane::Pending;
 use super::queue::Fates;
 
 pub struct Tally {
-    pub opening: Opening,
+    id: OpeningId,
+    /// The numbers of the latest events that it has been given.
+    pub written: UsedNumbers,
     /// The number of each container's next counter when the writer was opened. None of ours is lower.
     first_counters: BTreeMap<ContainerId, u64>,
     /// The latest that each container has given.
@@ -31,8 +34,13 @@ pub struct Tally {
 
 impl Tally {
     pub fn new(id: OpeningId, first_counters: BTreeMap<ContainerId, u64>) -> Self {
-        let opening = Opening { id, first: Sequence(0) };
-        Self { opening, first_counters, counters: BTreeMap::new(), stored: 0, unsent: 0, unaccounted: 0 }
+        let (written, counters) = Default::default();
+        Self { id, written, first_counters, counters, stored: 0, unsent: 0, unaccounted: 0 }
+    }
+
+    /// For an append that says that all events up to the one numbered `acknowledged` are stored.
+    pub fn opening(&self, acknowledged: Sequence) -> Opening {
+        Opening { id: self.id, used_from: self.written.start_of(acknowledged).unwrap_or(acknowledged) }
     }
 
     /// Counts an event that was known to be stored without being sent.

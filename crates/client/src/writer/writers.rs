@@ -9,6 +9,7 @@ use anabranch_model::{
     ContainerId, Epoch, Error, ErrorKind, OpeningId, Segment, SegmentId, Sequence, WriterId,
 };
 use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Outcome, Sequenced, Source};
+use anabranch_wire::used_numbers::UsedNumbers;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -66,8 +67,8 @@ impl Writers {
     /// Takes an event that is numbered higher than its writer's last. The writer must not have failed.
     pub fn push(&mut self, writer: WriterId, failure: &Failure, pending: Pending) {
         let now = pending.accepted_at;
-        if let (Some(tally), Sequence(0)) = (&mut self.terrain.tally, pending.after) {
-            tally.opening.first = pending.sequence;
+        if let Some(tally) = &mut self.terrain.tally {
+            tally.written.add(pending.sequence, pending.sequence);
         }
         self.lingering_bytes += pending.event.encoded().len();
         let pace = self.pace.unwrap_or(now).max(now) + self.linger / BUSY_WRITER_FACTOR;
@@ -89,6 +90,11 @@ impl Writers {
     /// Has a named writer skip every event up to this one that it has not yet sent, and any that it later finds flushed.
     pub fn skip_through(&mut self, sequence: Sequence) {
         self.terrain.skip_through = self.terrain.skip_through.max(Some(sequence));
+    }
+
+    /// The numbers of a named writer's latest events, stored or not.
+    pub fn written(&self) -> UsedNumbers {
+        self.terrain.tally.as_ref().map(|tally| tally.written).unwrap_or_default()
     }
 
     /// Whether the stream has only ever had one segment, as far as is known. Its mark then speaks for every key.
@@ -150,12 +156,13 @@ impl Appender for Writers {
     }
 
     fn take(&mut self, now: Instant) -> Vec<Parcel> {
-        let (mut parcels, opening) = (Vec::new(), self.terrain.tally.as_ref().map(|tally| tally.opening));
+        let mut parcels = Vec::new();
         self.gates.release(now, |(writer, segment), dose| {
             let Some(queue) = self.queues.get_mut(&writer).filter(|queue| !queue.is_stopped()) else {
                 return 0;
             };
             let acknowledged = queue.acknowledged();
+            let opening = self.terrain.tally.as_ref().map(|tally| tally.opening(acknowledged));
             let Some(lane) = queue.lane(segment) else { return 0 };
             let stamp = self.clocks.get(&lane.segment.container).unwrap_or(&self.first_clock).stamp(now);
             let appends = std::iter::from_fn(|| lane.send(writer, opening, acknowledged, dose, stamp));

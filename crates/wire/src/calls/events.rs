@@ -122,8 +122,8 @@ pub struct Sequenced {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
     pub id: OpeningId,
-    /// Its first event. The numbers from there to [`Sequenced::acknowledged`] are [used](UsedNumbers).
-    pub first: Sequence,
+    /// It has written every number from this one to [`Sequenced::acknowledged`], so those are [used](UsedNumbers).
+    pub used_from: Sequence,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -242,9 +242,9 @@ pub enum WriterChange {
     Register { generation: WriterGeneration, seen: WritersRevision },
     /// Drops the name's marks if its generation is lower than `before`, so a late copy spares the name's next use.
     Forget { before: WriterGeneration },
-    /// One opening has seen all its events stored, and these were its first and last. That stays true for the rest of the
+    /// One opening has seen all its events stored, and these were among their numbers. That stays true for the rest of the
     /// generation, and nothing happens in any other.
-    Flushed { generation: WriterGeneration, from: Sequence, through: Sequence },
+    Flushed { generation: WriterGeneration, numbers: UsedNumbers },
 }
 
 /// A stream of [`Delivery`]s: a segment's events in `range`, from `from` on, as they become durable.

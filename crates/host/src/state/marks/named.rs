@@ -90,9 +90,9 @@ impl NamedWriters {
         let (generation, seen) = match change {
             WriterChange::Register { generation, seen } => (generation, seen),
             WriterChange::Forget { .. } => return Ok(true),
-            WriterChange::Flushed { generation, from, through } => {
+            WriterChange::Flushed { generation, numbers } => {
                 let flushed = writer.filter(|writer| writer.generation == generation);
-                return Ok(flushed.is_some_and(|writer| writer.used.with(from, through) != writer.used));
+                return Ok(flushed.is_some_and(|writer| writer.used.with(numbers) != writer.used));
             }
         };
         let forgotten_at = self.forgotten_at.get(&(client, key.1.0[0])).unwrap_or(&self.all_forgotten_at);
@@ -116,9 +116,9 @@ impl NamedWriters {
                     Writer { client, generation, registered_at: self.revision, marks, counters, used },
                 )
             }
-            WriterChange::Flushed { from, through, .. } => {
+            WriterChange::Flushed { numbers, .. } => {
                 let writer = self.writers.get_mut(&key).expect("a flush was validated");
-                writer.used = writer.used.with(from, through);
+                writer.used = writer.used.with(numbers);
                 None
             }
             WriterChange::Forget { before } => {
@@ -137,7 +137,7 @@ impl NamedWriters {
         writer.marks.update(segment, update);
         if let Some((opening, events)) = update.opening {
             writer.counters.add(opening.id, events, update.mark);
-            writer.used = writer.used.with(opening.first, update.acknowledged);
+            writer.used.add(opening.used_from, update.acknowledged);
         }
         self.held.change(writer.client, before, writer.marks.weight());
     }

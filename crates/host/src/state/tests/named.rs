@@ -8,9 +8,10 @@ use anabranch_wire::calls::events::{
     COUNTERS_PER_NAME, Opening, Outcome, Registration, Sequenced, Source, WriterChange,
 };
 use anabranch_wire::calls::orders::Order;
+use anabranch_wire::used_numbers::UsedNumbers;
 
 use super::marks::{mark, sequenced};
-use super::{Bench, Record, STREAM, event};
+use super::{Bench, Limits, Record, STREAM, event};
 
 const TILL: WriterName = WriterName([0; 16]);
 
@@ -59,7 +60,7 @@ fn a_name_keeps_counters_for_only_its_latest_openings_and_says_what_it_has_dropp
     let mut bench = Bench::with_segments(1);
     let writer = WriterId::Named(TILL, bench.open(TILL).unwrap());
     let write_two = |bench: &mut Bench, opening: u64, last: u64| {
-        let opening = Some(Opening { id: OpeningId(opening), first: Sequence(last - 1) });
+        let opening = Some(Opening { id: OpeningId(opening), used_from: Sequence(last - 1) });
         let source = Source::Writer(Sequenced { writer, opening, ..sequenced(0, 0, last - 1..=last, 0) });
         let Ok(Outcome::Mark(mark)) = bench.append(1, source, &event(b"event").repeat(2)) else { panic!() };
         bench.restart_from_snapshot();
@@ -73,6 +74,29 @@ fn a_name_keeps_counters_for_only_its_latest_openings_and_says_what_it_has_dropp
     assert_eq!(write_two(&mut bench, 0, 4), (COUNTERS_PER_NAME + 1, 0, 4));
     (100..1100).for_each(|opening| _ = write_two(&mut bench, opening, 2 * opening));
     assert!(codec::encode(bench.state.marks()).len() < 200);
+}
+
+/// A server needs a budget of four times the snapshots of its logs.
+#[test]
+fn three_containers_that_are_full_of_the_largest_names_fit_in_a_log_servers_budget() {
+    const BUDGET_BYTES: u64 = 256_000_000;
+    let mut bench = Bench::with_segments(8);
+    let writer = WriterId::Named(TILL, bench.open(TILL).unwrap());
+    let mut write = |segment: u64, step: u64, acknowledged: u64| {
+        let (number, acknowledged) = (u64::MAX - 1000 + 10 * step, u64::MAX - 1005 + 10 * acknowledged);
+        let (id, acknowledged) = (OpeningId(u64::MAX - step), Sequence(acknowledged));
+        let opening = Some(Opening { id, used_from: acknowledged });
+        let append = Sequenced { writer, opening, acknowledged, ..sequenced(0, 0, number..=number, 0) };
+        bench.append(segment, Source::Writer(append), &event(b"event")).unwrap();
+    };
+    (0..30).for_each(|step| write(1, step, step));
+    (1..=8).for_each(|segment| write(segment, 30 + segment, 0));
+    assert_eq!(bench.state.marks().named.held().total(), 1);
+
+    let limits = Limits { max_writers: usize::MAX, budget_bytes: BUDGET_BYTES, ..bench.limits() };
+    let names = limits.of(ClientId::default(), Resource::NamedWriters).total;
+    let name_bytes = codec::encode(bench.state.marks()).len() as u64;
+    assert!(4 * 3 * names * name_bytes <= BUDGET_BYTES, "{names} names of {name_bytes} bytes");
 }
 
 #[test]
@@ -94,11 +118,9 @@ fn a_late_append_is_refused_after_its_writer_is_forgotten_and_in_the_names_next_
 #[test]
 fn a_late_flush_uses_up_no_number_of_the_names_next_use() {
     let mut bench = Bench::with_segments(1);
-    let late = WriterChange::Flushed {
-        generation: bench.open(TILL).unwrap(),
-        from: Sequence(1),
-        through: Sequence(9),
-    };
+    let mut numbers = UsedNumbers::default();
+    numbers.add(Sequence(1), Sequence(9));
+    let late = WriterChange::Flushed { generation: bench.open(TILL).unwrap(), numbers };
     bench.change(TILL, late).unwrap();
     bench.restart_from_snapshot();
     assert_eq!(bench.registration(TILL).used.highest(), Sequence(9));

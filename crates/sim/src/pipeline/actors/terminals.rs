@@ -3,6 +3,7 @@
 use anabranch_client::{Ack, NamedWriter};
 use anabranch_model::{Error, Event, Result, Sequence};
 use anabranch_platform::Task;
+use anabranch_wire::used_numbers::MAX_RANGES;
 use fastrand::Rng;
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -121,7 +122,11 @@ impl Actor {
                 play.outboxes.lock().entry(self.name.clone()).and_modify(|it| it.events.push(event.clone()));
                 event
             });
-            if flushed.contains(&draft.id) && self.env.random().is_multiple_of(8) {
+            // The store keeps only so many ranges of used numbers, and each later event may have its own.
+            if flushed.contains(&draft.id)
+                && replayed.len() < MAX_RANGES
+                && self.env.random().is_multiple_of(8)
+            {
                 let key = self.env.random() as u32 % play.workload.keys;
                 draft = Draft { id: draft.id, ..history.draft_hidden(history.new_author(), &stream, key, 0) };
                 self.env.count("used_number_given_another_event");
