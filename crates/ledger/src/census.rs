@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anabranch_model::{LogId, Lsn, NodeName, Result};
 use anabranch_registry::records::{Ledger, LogRecord, Member};
-use anabranch_wire::calls::log_server::Survey;
+use anabranch_wire::calls::log_server::{Holdings, Survey};
 use futures::future::join_all;
 
 use crate::LogClient;
@@ -69,26 +69,34 @@ impl LogClient {
     /// member is always a moment behind, so they get a while to catch up.
     async fn lagging_member(&self, log: LogId, record: &LogRecord, mut answers: Answers) -> Option<NodeName> {
         let open = record.ledgers.last()?;
-        let end_of = |server| {
-            let runs = answers.get(server)?.held.iter().filter(|(of, _)| *of == open.number);
+        let end_of = |held: &Holdings| {
+            let runs = held.held.iter().filter(|(of, _)| *of == open.number);
             runs.map(|(_, run)| run.end).max()
         };
         let mut lagging = Vec::from_iter(open.members.iter().map(|member| member.server.clone()));
-        let mut ends: Vec<Lsn> = lagging.iter().filter_map(end_of).collect();
+        let mut ends: Vec<Lsn> = lagging.iter().filter_map(|server| end_of(answers.get(server)?)).collect();
         ends.sort_unstable();
-        let entries = open.first.max(record.start)..*ends.iter().nth_back(quorum(open.copies) - 1)?;
+        let (mut start, end) =
+            (open.first.max(record.start), *ends.iter().nth_back(quorum(open.copies) - 1)?);
+        if start >= end {
+            return None;
+        }
         let deadline = self.env.now() + self.settings.patience;
         loop {
-            lagging.retain(|server| {
-                answers
-                    .get(server)
-                    .is_none_or(|held| !missing_from(held, open.number, entries.clone()).is_empty())
-            });
+            // A truncation excuses what it removes, but does not show that a member is storing anything.
+            let has_caught_up = |held: &Holdings| {
+                end_of(held) >= Some(end) && missing_from(held, open.number, start..end).is_empty()
+            };
+            lagging.retain(|server| !answers.get(server).is_some_and(has_caught_up));
             if lagging.is_empty() || self.env.now() >= deadline {
                 return lagging.pop();
             }
             self.env.sleep(ASK_AGAIN_AFTER).await;
             answers = self.survey(Survey::of(log), lagging.clone(), usize::MAX).await;
+            // Servers hear of a truncation after the registry, so this covers all that they had let go of by then.
+            if let Ok(Some(latest)) = self.registry.get::<LogRecord>(&log).await {
+                start = start.max(latest.value.start);
+            }
         }
     }
 }
