@@ -71,9 +71,9 @@ impl<'a> Evidence<'a> {
         self.given_up.insert(server.clone());
     }
 
-    /// It is still asked, and whatever it answers with is kept. It is done without once it has been given up on.
-    pub fn declare_lost(&mut self, server: NodeName) {
-        self.declared_lost.insert(server);
+    /// They are still asked, and whatever they answer with is kept. Each is done without once it has been given up on.
+    pub fn set_declared_lost(&mut self, servers: BTreeSet<NodeName>) {
+        self.declared_lost = servers;
     }
 
     pub fn is_declared_lost(&self, server: &NodeName) -> bool {

@@ -1,25 +1,36 @@
 //! An operator's word that a log server's data is gone for good. Nothing else lets a takeover give that data up.
 //!
 //! It needs only the registry, since the controller's own log may be among those that wait. It names the ledgers that it
-//! is about, so it says nothing of what the server stores later.
+//! is about, so it says nothing of later ones. It lapses if the server turns out to have its disk after all, since those
+//! ledgers may then stay open, and the server go on acknowledging entries, for any length of time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anabranch_model::{Error, LogId, NodeName, Result};
 use anabranch_platform::Env;
-use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, LostDisk};
+use anabranch_registry::records::{JournalMark, Ledger, LogRecord, LogServerRecord, LostDisk, Member};
 use anabranch_registry::{Registry, Swap};
 use anabranch_wire::calls::log_server::{Identity, Survey};
 use anabranch_wire::rpc::{PeerSettings, Peers};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Gives the logs whose takeovers will no longer wait for `server`. Refuses if it answers, and has lost nothing.
+/// Gives the logs whose takeovers will no longer wait for `server`. Refuses if it is running, and has lost nothing.
 pub async fn declare_lost(env: &Env, registry: &Registry, server: &NodeName) -> Result<Vec<LogId>> {
     let mark = registry.get_patiently::<JournalMark>(server).await?;
     let mark = mark.ok_or_else(|| Error::NotFound(format!("log server {server}")))?.value.number;
     let logs = registry.list_patiently::<LogRecord>().await?.entries;
     let answer = ask_identity(env, registry, server).await?;
+    if answer.is_none() {
+        let latest = registry.get_patiently::<JournalMark>(server).await?;
+        if latest.is_some_and(|latest| latest.value.number != mark) {
+            return Err(Error::Invalid(format!(
+                "log server {server} cannot be reached from here, but has just written to the registry; nothing has \
+                 been changed. If its data is really gone, stop it and run this again"
+            )));
+        }
+    }
     let mut ledgers = Vec::new();
     for (log, record) in logs {
         let Some(open) = record.value.ledgers.last() else { continue };
@@ -38,6 +49,28 @@ pub async fn declare_lost(env: &Env, registry: &Registry, server: &NodeName) -> 
         expected = found.map(|found| found.revision);
     }
     Ok(declaration.ledgers.into_iter().map(|(log, _)| log).collect())
+}
+
+/// The members without which `ledger` may be ended.
+pub(crate) async fn lost_members(
+    registry: &Registry,
+    log: LogId,
+    ledger: &Ledger,
+) -> Result<BTreeSet<NodeName>> {
+    let mut lost = BTreeSet::new();
+    for (name, declaration) in registry.list::<LostDisk>().await?.entries {
+        let LostDisk { mark: declared_at, ledgers } = declaration.value;
+        let member = ledger.members.iter().find(|member| member.server.as_str() == name);
+        let Some(Member { server, identity }) = member.filter(|_| ledgers.contains(&(log, ledger.number)))
+        else {
+            continue;
+        };
+        let mark = registry.get::<JournalMark>(server).await?.map(|mark| mark.value);
+        if !mark.is_some_and(|mark| mark.number > declared_at && mark.identity.lineage == identity.lineage) {
+            lost.insert(server.clone());
+        }
+    }
+    Ok(lost)
 }
 
 /// Gives `None` if the server does not answer.

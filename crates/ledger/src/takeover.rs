@@ -4,6 +4,7 @@
 //! are as safe as acknowledged ones; then close it and open a new ledger in one write to the registry. No step
 //! waits for more servers than it needs.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use futures::{FutureExt, StreamExt};
 
 use crate::absence::Evidence;
 use crate::copier::Copier;
+use crate::lost_disk::lost_members;
 use crate::ownership::Ownership;
 use crate::ranges::missing;
 use crate::read::LedgerRead;
@@ -110,7 +112,9 @@ impl Takeover<'_> {
             let (answer, server) = tokio::select! {
                 biased;
                 servers = &mut declarations => {
-                    servers.into_iter().for_each(|server| evidence.declare_lost(server));
+                    if let Ok(servers) = servers {
+                        evidence.set_declared_lost(servers);
+                    }
                     declarations = Box::pin(self.declared_lost(ledger));
                     continue;
                 }
@@ -148,12 +152,9 @@ impl Takeover<'_> {
     }
 
     /// After a pause, gives the servers without which an operator has said that `ledger` may be ended.
-    async fn declared_lost(&self, ledger: &Ledger) -> Vec<NodeName> {
+    async fn declared_lost(&self, ledger: &Ledger) -> Result<BTreeSet<NodeName>> {
         self.client.env.sleep(DECLARATIONS_EVERY).await;
-        let Ok(listing) = self.client.registry.list::<LostDisk>().await else { return Vec::new() };
-        let mut declarations = listing.entries;
-        declarations.retain(|(_, lost)| lost.value.ledgers.contains(&(self.log, ledger.number)));
-        declarations.into_iter().filter_map(|(server, _)| server.parse().ok()).collect()
+        lost_members(&self.client.registry, self.log, ledger).await
     }
 
     async fn fence(

@@ -92,7 +92,7 @@ impl Record for JournalMark {
 pub struct LostDisk {
     /// The server's latest mark at the time. A server that has made another since has a disk that this is not about.
     pub mark: MarkNumber,
-    /// The open ledgers that may be ended without it.
+    /// The open ledgers that may be ended without it, unless a later mark shows that it still has their lineage.
     pub ledgers: Vec<(LogId, LedgerNumber)>,
 }
 

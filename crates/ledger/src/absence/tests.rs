@@ -107,7 +107,7 @@ fn a_holder_that_was_given_up_before_the_others_answered_is_still_waited_for() {
 fn end_without(lost: &[usize], answers: &[(Standing, u64)]) -> Option<u64> {
     let ledger = ledger(3, 3);
     let mut evidence = evidence(&ledger, answers);
-    lost.iter().for_each(|number| evidence.declare_lost(name(*number)));
+    evidence.set_declared_lost(lost.iter().map(|number| name(*number)).collect());
     (answers.len()..3).for_each(|number| evidence.give_up_on(&name(number)));
     evidence.unsettled(false).map(|entries| entries.end.0)
 }
@@ -130,6 +130,6 @@ fn a_declaration_speaks_for_no_other_member() {
 fn a_server_that_is_declared_lost_is_asked_all_the_same() {
     let ledger = ledger(3, 3);
     let mut evidence = evidence(&ledger, &[(Believable, 4), (Believable, 4)]);
-    evidence.declare_lost(name(2));
+    evidence.set_declared_lost([name(2)].into());
     assert_eq!(evidence.unsettled(false), None);
 }

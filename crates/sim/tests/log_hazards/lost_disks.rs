@@ -1,7 +1,8 @@
 //! Only an operator gives up what a log server had.
 
 use anabranch_ledger::LogClient;
-use anabranch_model::Error;
+use anabranch_model::{Error, LogId, Result};
+use anabranch_registry::Location;
 use anabranch_world::World;
 
 use crate::rig::SECOND;
@@ -95,4 +96,96 @@ fn a_journal_that_ends_before_its_mark_holds_up_no_takeover_until_its_next_resta
             );
         });
     }
+}
+
+/// Declares `log-1` lost, from a machine that reaches the registry but not that server.
+async fn declare_from_behind_a_firewall(scene: &Scene) -> Result<Vec<LogId>> {
+    scene.client("operator").await;
+    let (operator, server) = (scene.world.node("operator"), scene.server(1));
+    scene.world.cut(&operator, &server.node);
+    let env = operator.env();
+    let registry = Location::Embedded(scene.world.node("registry").address(7400)).connect(&env);
+    anabranch_ledger::declare_lost(&env, &registry, &server.name()).await
+}
+
+/// The owner never misses the server, so the ledger that the declaration names stays open.
+#[test]
+fn a_mistaken_declaration_lapses_when_the_server_goes_on_with_its_disk() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (owner, successor) = (scene.client("owner").await, scene.client("successor").await);
+        let log = scene.own(&owner, 1).await;
+        world.sleep(3 * SECOND).await;
+        assert_eq!(declare_from_behind_a_firewall(&scene).await.unwrap(), [LOG]);
+        append(&log, "one").await;
+        world.sleep(600 * SECOND).await;
+
+        world.cut(&world.node("owner"), &scene.server(2).node);
+        let (victim, sleeper) = (scene.server(0), &scene.server(1).node);
+        let copy = victim.node.disk().copy();
+        append(&log, "two").await;
+        drop(log);
+        victim.lose_power();
+        victim.node.disk().restore(&copy);
+        victim.start();
+        sleeper.pause();
+        let resume = async {
+            world.sleep(40 * SECOND).await;
+            sleeper.resume();
+        };
+        let log = futures::join!(scene.own(&successor, 2), resume).0;
+        assert_eq!(contents(&log).await, ["one", "two"]);
+    });
+}
+
+/// The takeover is waiting for `log-0`, and has seen the declaration, when the declared server comes and goes.
+#[test]
+fn a_takeover_that_is_under_way_notices_that_a_declared_server_has_returned() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (owner, successor) = (scene.client("owner").await, scene.client("successor").await);
+        let log = scene.own(&owner, 1).await;
+        append(&log, "one").await;
+        world.sleep(3 * SECOND).await;
+        world.cut(&world.node("owner"), &scene.server(2).node);
+        let (victim, declared) = (scene.server(0), scene.server(1));
+        let copy = victim.node.disk().copy();
+        append(&log, "two").await;
+        drop(log);
+        scene.cluster.log_servers.iter().for_each(|server| server.lose_power());
+        victim.node.disk().restore(&copy);
+        scene.server(2).start();
+        scene.cluster.declare_lost(declared).await.unwrap();
+
+        let events = async {
+            world.sleep(10 * SECOND).await;
+            declared.start();
+            world.sleep(10 * SECOND).await;
+            declared.node.pause();
+            victim.start();
+            world.sleep(20 * SECOND).await;
+            declared.node.resume();
+        };
+        let log = futures::join!(scene.own(&successor, 2), events).0;
+        assert_eq!(contents(&log).await, ["one", "two"]);
+    });
+}
+
+#[test]
+fn a_server_that_is_storing_entries_cannot_be_declared_lost_by_one_who_cannot_reach_it() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        let write = async {
+            loop {
+                append(&log, "one of many").await;
+                world.sleep(SECOND / 10).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = write => {}
+            said = declare_from_behind_a_firewall(&scene) => assert!(matches!(said, Err(Error::Invalid(_))), "{said:?}"),
+        }
+    });
 }
