@@ -15,7 +15,7 @@ proves nothing about the tail. A timer thus turned a pause into a second failure
 
 - The default is `never`. A takeover that cannot prove where the log ends waits. A duration is still accepted, and its help says that it can lose events.
 - `anabranch node declare-lost NAME --registry LOCATION` is the operator's one step. It writes a `LostDisk` record, so it needs no controller.
-  The record names the open ledgers that the server was in, so it says nothing of later ones. It is refused for a server that answers with its disk.
+  The record names the open ledgers that the server was in, so it says nothing of later ones, and it lapses if the server goes on with its disk. It is refused for a server that answers with its disk.
   A takeover still asks a declared server, keeps whatever it answers with, and waits for every other member.
 - The takeover's message (in `status`, `/readyz` and the log), the error of a `status` that finds no leader, and `AnabranchRecoveryWaits` name the command.
 - What an empty, old or damaged disk lacks no longer counts, even if every member lacks it. A restart used to turn "damaged" into "old", and so
@@ -49,4 +49,17 @@ Takeovers are now left to finish once the storm's own time is over. With the old
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found one hole, and closed it.
+
+- **A mistaken declaration never ended.** One made from behind a firewall was accepted for a server that was running. Its owner never missed it, so the ledgers stayed open, and ten minutes later
+  one bad disk and one pause lost an acknowledged entry again. A takeover also kept a declaration after the server had come back and answered. Now a declaration lapses once the server has made a later mark
+  with the lineage that the ledger is bound to, a takeover follows that, and the command refuses a server that makes a mark while it is being asked. The last three tests of `lost_disks::` failed before this.
+  What remains is that a declaration holds until that mark, which takes about a second if the server reaches the registry. Declaring a live *majority* lost, while it is cut off with the old owner, can still lose what that owner acknowledges.
+- The unit test `a_holder_that_was_given_up_before_the_others_answered_is_still_waited_for` failed, because the rule by which all members agree had been removed whole.
+  It is back for members of unbroken lineage, and the test is unchanged. The takeover waited in either case.
+- A throwaway test ran 1,000 seeds of four rounds each, with three or five copies and up to two spares. A minority of disks was wiped, put back or flipped, after stuck disks and cuts,
+  and any servers were restarted, paused or off for up to 50 s. No entry was lost, and no takeover hung. Two seeds first failed on a single read after restarts, which succeeded when repeated.
+
+The review also checked the changed tests. The two that ask for 30 s run with the setting that they always had, the preloading test only adds the operator's step, and the unit test is stricter.
+The `ledger` scenario starts random takeovers for as long as it did, since a storm used to end at its own time. `LOSS_IS_EXPLAINED` is stricter about empty disks and weaker about declarations.
+That is the operator's new power, and no slack: without the new excuse seven of the model's tests fail, and the property that a minority of failures loses nothing is unchanged.

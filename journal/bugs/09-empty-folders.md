@@ -37,4 +37,7 @@ Deciding from the registry alone cannot tell a closed ledger that has been repai
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found nothing. In the simulator it crashed a new cluster's servers three times each, after each of their first 150 steps, with and without loss of power, and none waited for a disk.
+Wipes were also among the faults of the 1,000 seeds in [bug 1](01-believed-after-a-wait.md). On real processes it restarted `anabranch up` after a stop, a kill, one wiped folder and then another, and two folders that were missing and then put back.
+With four servers it removed one, wiped the other three in turn, and started the removed one empty. Each time the cluster became whole with every event.
+It checked that the `ledger` scenario still requires an inherited entry on a quorum of the servers' own disks.

@@ -30,4 +30,6 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found that a truncation during the census made a healthy member seem short, for the whole second, since the census went on asking for entries that had been let go.
+That could only make `node wait` look again. The census now follows the log's start, and still requires that the member reach the end. The test is `a_busy_log_is_called_whole_though_it_is_truncated_during_the_census`.
+On real processes, before that change, ten calls of `node wait` under 5 MB/s of writes each returned within 75 ms.

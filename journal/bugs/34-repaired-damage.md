@@ -29,4 +29,5 @@ Nothing. Closing the damaged file at the start was not tried, since it needs a f
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read how each kind of damage compares with the place where the lineage began, and found no new damage that is excused. Bits were flipped again and again on the same servers in the 1,000 seeds of
+[bug 1](01-believed-after-a-wait.md), with no loss and no hang. It checked the changed test, which still requires the same account of the damage at both starts.

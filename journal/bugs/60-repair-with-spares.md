@@ -27,4 +27,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the change, and found nothing. Repair restored all copies after every round of the 1,000 seeds in [bug 1](01-believed-after-a-wait.md), which had spares and five copies, but no racks.

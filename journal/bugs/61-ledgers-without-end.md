@@ -27,4 +27,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found nothing. It added `two_stuck_disks_of_three_make_few_ledgers_and_the_log_goes_on_when_one_works`, in which the disk that returns is the one that has failed most often.
+It also repeated the first case on real processes for five minutes, with syncs held up by `strace`. The cluster's logs had rolled 59, 68, 75, 76 and 83 times in all at the end of each minute, and a write took at most 55 ms.

@@ -26,4 +26,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review repeated the first case on real processes three times, writing and reading with the command. Each time the ledgers on the shared machine got a copy on the fourth server,
+and all 200 events were read after both of that machine's disks had been wiped.
