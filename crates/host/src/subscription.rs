@@ -111,6 +111,8 @@ impl Host {
                 successors: successors.filter(|_| next == length),
             };
             responder.push(&delivery, &selection.parts)?;
+            // Each part keeps a whole buffer of the log in memory, and the client chooses how long to linger.
+            drop(selection.parts);
             follower.note(&delivery, length);
             if delivery.successors.is_some() || Some(next) == until {
                 break;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Checksum, Error, LedgerNumber, OwnerEpoch};
+use anabranch_model::{Checksum, Error, LedgerNumber, OwnerEpoch, formats};
 use anabranch_platform::{AlignedBuffer, Disk};
 use anabranch_registry::Revision;
 use anabranch_registry::records::{JournalMark, LogRecord};
@@ -186,11 +186,14 @@ fn a_registry_that_lacks_a_later_owners_ledger_is_refused_though_it_may_lack_a_r
 #[test]
 fn a_journal_of_an_unknown_version_is_refused() {
     with_server(8, async |rig| {
-        let covered = [2, 0, 0, 0, 1, 0, 0, 0, 42];
+        let (ours, later) = (formats::JOURNAL.version, formats::JOURNAL.version + 1);
+        let covered = [later, 0, 0, 0, 1, 0, 0, 0, 42];
         let manifest = [&Checksum::of(&covered).0.to_le_bytes()[..], &covered].concat();
         let file = rig.disk.open("manifest-b").await.unwrap();
         file.write_synced(0, AlignedBuffer::padded(&manifest, rig.disk.block_bytes())).await.unwrap();
-        assert!(matches!(refusal(rig).await, Error::WrongVersion { found: 2, supported: 1, .. }));
+        assert!(
+            matches!(refusal(rig).await, Error::WrongVersion { found, supported, .. } if (found, supported) == (later.into(), ours.into()))
+        );
     });
 }
 
