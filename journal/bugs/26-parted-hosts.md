@@ -31,4 +31,7 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review ran `work_goes_on_whenever_a_working_set_is_left` at 400 fresh seeds, and found no pull that failed to end. Containers are not brought together on a full log. So it
+flooded a 4 MiB log behind a pull that could not succeed, but the log did not stay full, since the later events were tiered.
+
+It checked the changed test, which has the same assertions, limits and seed as before.

@@ -33,4 +33,4 @@ Forbidding such a standby to claim was rejected. If most members are gone for go
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the fix, and ran 400 fresh seeds of faults that last, and 116 more under a flood of writes. No claimant was left stuck. The two stalls that it did find are under [bug 31](31-stranded-by-a-verdict.md) and [bug 32](32-one-node-without-the-registry.md).

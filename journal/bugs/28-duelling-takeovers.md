@@ -26,4 +26,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review cut all three controllers from each other while a takeover waited for an operator, and declared the server lost after 1 to 301 s. The claims that they swap did no harm, and
+commits resumed within 15 s (`controllers_that_cannot_reach_each_other_lead_soon_after_the_missing_log_server_is_declared_lost`).

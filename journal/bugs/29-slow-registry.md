@@ -28,4 +28,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review ran 400 fresh seeds of faults that last, and 116 more under a flood of writes. In about a quarter of them the registry was up to 800 ms late. No container moved without end.

@@ -35,4 +35,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review let the missing server return with a link to only the last of six hosts. That host's turn came, and it served the container
+(`a_container_that_waits_for_a_log_server_finds_the_one_host_of_six_that_reaches_it`). The wait grows with the number of hosts, as the cost above says, but it ends.

@@ -38,4 +38,15 @@ Nothing. A gap remains: if the registry fails between a successor's proof and it
 
 ## Attempt to break it
 
-Not yet made.
+An independent review ran `work_goes_on_whenever_a_working_set_is_left` at seeds 5000 to 5399, and seed 5122 stalled for good. Two controllers reached each other and a host that could serve nothing.
+The third reached the only able host. Each time that it claimed the log, whichever of the two had just been standing by deposed it within 0.8 s, since only the one that had led held back.
+
+A standby now holds back too if the leader that it heard lacked an owner. It waits 1.6 s for a successor that it cannot hear, and twice as long after each such term in a row, up to 102 s. The test is
+`two_controllers_do_not_take_turns_to_depose_the_only_one_that_reaches_an_able_host`. Such controllers still take turns, so there is progress for only part of the time.
+
+A successor that loses the registry just before its claim does not keep the container (`a_container_moves_on_if_its_successor_loses_the_registry_before_its_claim`). If all hosts lose it then, the container waits for it.
+
+Stage outputs that wait for many seconds when random links break are not new. They waited 7 s at 3 of 40 seeds of `load_finds_the_nodes_that_still_work_when_random_links_break`, and 5 to 12 s at 3 of 120 seeds of 52adcb5.
+In two of the three new cases, a container had moved to a host that could not reach storage, and the wait ended with the verdict on that host.
+
+The review checked the changed unit test, which asserts the same move as before, and one more thing.

@@ -10,7 +10,7 @@ Nothing reported that an owner lacked the registry, except during a takeover.
 
 ## Fix
 
-Every owner already follows the list of log servers in the registry, and now notes when that fails. A host reports it, and its containers go to a successor once the host has lacked the registry for 5 s and the successor has had it for as long. A leader tells its standbys, and one claims the log once it has had the registry for 5 s and a host reaches the leader for it. So an outage of the registry for all moves nothing, even as it ends.
+Every owner already follows the list of log servers in the registry, and now notes when that fails. A host reports it, and its containers go to a successor once the host has lacked the registry for 5 s and the successor has had it for as long. A leader tells its standbys, and one claims the log once it has had the registry for 5 s and it reaches some host. So an outage of the registry for all moves nothing, even as it ends.
 
 ## Tests
 
@@ -31,6 +31,13 @@ Reporting a write to the registry that waits was rejected. A registry that can b
 
 ## Attempt to break it
 
-An independent check broke it. In `anabranch-audit scenarios leader-without-registry`, all packets between the leader and a real etcd are dropped. At 1f157b7 the leader logged
-that it was waiting for the registry, no standby took over, the logs filled, and writers were still stalled 150 s later. **So the bug is still open for the leader.** The cause is not known.
-That was with `--security off --seed 4`. In a second run, with `--security on --seed 5`, a standby took over after 20 s. The scenario `host-without-registry` passed.
+An independent check broke it with `anabranch-audit scenarios leader-without-registry --security off --seed 4`, in which all packets between the leader and a real etcd are dropped. No standby took over,
+and writers were still stalled 150 s later. Before it claimed, a standby waited for the leader to answer a question through a host. That takes a write to the leader's log, which was full by then.
+The simulator showed the same stall on a log with room, at seed 5085, where the two had no host in common.
+
+A standby now needs only an answer from a host. These tests were added:
+
+- `a_leader_that_lacks_the_registry_is_replaced_though_its_log_is_full`, and three more in its file, for a leader that its standbys cannot hear, and for a host without the registry or storage
+- `a_leader_without_the_registry_gives_way_to_a_standby_with_which_it_shares_no_host`
+
+A node that can read the registry and not write to it still fills the logs. That is [bug 77](77-read-only-link-to-the-registry.md).

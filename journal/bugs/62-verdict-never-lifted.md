@@ -27,4 +27,4 @@ Not recording a slow host that the limit spares broke `a_container_whose_load_ma
 
 ## Attempt to break it
 
-Not yet made.
+An independent review only read the fix, and ran its tests and the others on health. It found no fault.

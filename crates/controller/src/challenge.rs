@@ -27,8 +27,8 @@ pub async fn outdo(around: &Surroundings, standing: Standing, failed_takeovers: 
         }
         Standing::WithoutRegistry => {
             keep_reaching_registry(around).await;
-            // That leader still serves, so it must not give way to one that no host reaches.
-            witnesses::reach_leader(around.clone()).await;
+            // That leader may still serve, so it must not give way to one that no host reaches.
+            witnesses::reach_a_witness(around).await;
         }
         Standing::Waiting { reach, is_for_proof } => {
             outreach(around, reach, is_for_proof, failed_takeovers).await

@@ -53,8 +53,11 @@ struct Candidate {
     duels: u32,
     /// How many of its takeovers have been broken off since it last knew of a leader.
     failed_takeovers: u32,
-    /// Whether its last term ended while no host that it reached could serve some container.
-    lacked_an_owner: bool,
+    /// How many terms in a row, its own or those of leaders that it heard, were ended by another controller while
+    /// no host in touch could serve some container. That controller may reach the hosts that can.
+    ownerless_terms: u32,
+    /// What the log's present owner last told this controller.
+    last_heard: Option<Standing>,
     slow_leaders: SlowLeaders,
 }
 
@@ -135,7 +138,8 @@ pub async fn run(
         post: Post::new(env),
         duels: 0,
         failed_takeovers: 0,
-        lacked_an_owner: false,
+        ownerless_terms: 0,
+        last_heard: None,
         slow_leaders,
     };
     tokio::select! {
@@ -177,11 +181,8 @@ impl Candidate {
                 Err(stopped) = self.serve_term(epoch, inbox, &mut has_led) => stopped,
                 later = owner_after(&self.around, epoch) => Stopped::Superseded(later?.epoch),
             };
-            let last = self.term.send_replace(None);
-            self.lacked_an_owner = last.is_some_and(|term| term.standing == Standing::WithoutOwner);
-            if self.lacked_an_owner {
-                self.slow_leaders.record(Verdict::CutOffFromHosts, &self.around);
-            }
+            self.last_heard = self.term.send_replace(None).map(|term| term.standing);
+            self.record_end_of_term();
             self.post.take_up(Duty::Seeking);
             let successor = match stopped {
                 Stopped::Superseded(successor) => successor,
@@ -196,6 +197,17 @@ impl Candidate {
                 // With the same epoch, another standby was only quicker to claim.
                 (self.duels, self.failed_takeovers) = (self.duels + 1, self.failed_takeovers + 1);
             }
+        }
+    }
+
+    fn record_end_of_term(&mut self) {
+        match self.last_heard.take() {
+            Some(Standing::WithoutOwner) => {
+                self.ownerless_terms += 1;
+                self.slow_leaders.record(Verdict::CutOffFromHosts, &self.around);
+            }
+            Some(_) => self.ownerless_terms = 0,
+            None => {}
         }
     }
 
@@ -265,6 +277,7 @@ impl Candidate {
                 later = owner_after(&around, epoch) => later?,
                 () = self.outlast(&owner) => return Ok(epoch),
             };
+            self.record_end_of_term();
         }
     }
 
@@ -289,7 +302,9 @@ impl Candidate {
 
     /// Two controllers that are cut off from each other, and have no host in common, would otherwise take the log from each other without end.
     fn restraint(&self) -> Duration {
-        let patiences = self.duels.checked_sub(1).map_or(0, |earlier| FIRST_RESTRAINT << earlier.min(16));
+        // Controllers that hear each other could otherwise take turns to depose the only one that is of use.
+        let duels = self.duels.max(if self.last_heard.is_none() { self.ownerless_terms } else { 0 });
+        let patiences = duels.checked_sub(1).map_or(0, |earlier| FIRST_RESTRAINT << earlier.min(16));
         let Settings { patience, log, .. } = &self.around.settings;
         // The other's takeover may have to wait for one server, and then for another.
         let longest_takeover =
@@ -301,7 +316,7 @@ impl Candidate {
     async fn follow(&mut self, owner: &Owner) -> Option<Verdict> {
         let (around, standing) = (self.around.clone(), watch::Sender::new(Standing::Sound));
         let (slow_from, is_heard) = (self.slow_leaders.spared_until, watch::Sender::new(true));
-        let lacked_an_owner = self.lacked_an_owner;
+        let lacked_an_owner = self.ownerless_terms > 0;
         // Whatever is wrong with the leader, a claim that could not be followed through would be worse.
         let find_fault = async || loop {
             let verdict = witnesses::find_fault(
@@ -360,6 +375,7 @@ impl Candidate {
             (self.duels, chance) = (0, settings.patience / 4);
             loop {
                 let present = *standing.borrow();
+                self.last_heard = Some(present);
                 if !matches!(present, Standing::TakingOver | Standing::Waiting { .. }) {
                     self.failed_takeovers = 0;
                 }

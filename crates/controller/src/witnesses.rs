@@ -10,9 +10,10 @@ use std::time::Instant;
 use anabranch_model::{Address, Error, LogId, NodeName, TxnId};
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::{GetOutcome, GetStatus};
-use anabranch_wire::calls::health::{Component, Verdict};
+use anabranch_wire::calls::health::{Component, Probe, Verdict};
 use anabranch_wire::calls::orders::Phase;
 use anabranch_wire::calls::standby::Standing;
+use anabranch_wire::rpc::Peer;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, watch};
@@ -32,8 +33,8 @@ fn choose(hosts: impl IntoIterator<Item = HostRecord>) -> Vec<(NodeName, Address
 /// Waits until most witnesses find that the leader should be replaced, and says why.
 ///
 /// A leader that is only slow, or cut off from a few, is spared before `slow_from`, and while this controller is no better.
-/// If this controller `lacked_an_owner` for some container when it last led, the majority that it reaches is known
-/// to be of little use. Then a leader that may reach the other hosts is spared too.
+/// If this controller, or a leader that it heard, `lacked_an_owner` for some container in the last term, the majority
+/// that it reaches is likely to be of little use. Then a leader that may reach the other hosts is spared too.
 pub async fn find_fault(
     around: &Surroundings,
     leader: &Address,
@@ -126,14 +127,26 @@ pub async fn infer_standing(around: &Surroundings) -> Standing {
 
 /// Waits until a question through some witness is answered. Only a leader that can write its log answers one.
 pub async fn reach_leader(around: Surroundings) {
+    let ask = async |witness: Peer| {
+        let answer = witness.call(&GetOutcome { txn: TxnId::default() }).await;
+        matches!(answer, Ok(_) | Err(Error::NotFound(_) | Error::Forgotten(_)))
+    };
+    ask_until_one_agrees(&around, ask).await
+}
+
+/// Waits until some witness answers. That needs nothing of the leader, whose log may be full.
+pub async fn reach_a_witness(around: &Surroundings) {
+    ask_until_one_agrees(around, async |witness: Peer| witness.call(&Probe).await.is_ok()).await
+}
+
+async fn ask_until_one_agrees<F: Future<Output = bool>>(around: &Surroundings, ask: impl Fn(Peer) -> F) {
     let hosts = pin!(host_records(around.clone())).next().await.unwrap_or_default();
-    let ask = async |(host, address): (NodeName, Address)| loop {
-        match around.peers.node(&host, &address).call(&GetOutcome { txn: TxnId::default() }).await {
-            Ok(_) | Err(Error::NotFound(_) | Error::Forgotten(_)) => return,
-            Err(_) => around.env.sleep(around.settings.tick).await,
+    let keep_asking = async |(host, address): (NodeName, Address)| {
+        while !ask(around.peers.node(&host, &address)).await {
+            around.env.sleep(around.settings.tick).await;
         }
     };
-    if FuturesUnordered::from_iter(choose(hosts).into_iter().map(ask)).next().await.is_none() {
+    if FuturesUnordered::from_iter(choose(hosts).into_iter().map(keep_asking)).next().await.is_none() {
         std::future::pending().await
     }
 }

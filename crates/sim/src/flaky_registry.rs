@@ -10,6 +10,7 @@ use anabranch_registry::{Backend, Listing, Location, Registry, Revision, Swap, V
 use anabranch_world::World;
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use crate::Chance;
 
@@ -21,12 +22,30 @@ pub struct FlakyRegistry {
     location: Location,
     sound_path: Arc<dyn Backend>,
     astray_percent: Arc<AtomicU64>,
+    /// The process that takes this way, and the one whose writes are all lost.
+    user: Option<String>,
+    reader_only: Arc<Mutex<Option<String>>>,
 }
 
 impl FlakyRegistry {
     pub fn new(world: &World, location: Location) -> Self {
         let sound_path = location.backend(&world.env());
-        Self { world: world.clone(), location, sound_path, astray_percent: Arc::default() }
+        Self {
+            world: world.clone(),
+            location,
+            sound_path,
+            astray_percent: Arc::default(),
+            user: None,
+            reader_only: Arc::default(),
+        }
+    }
+
+    pub fn for_process(&self, name: &str) -> Self {
+        Self { user: Some(name.into()), ..self.clone() }
+    }
+
+    pub fn lose_writes_of(&self, process: &str) {
+        *self.reader_only.lock() = Some(process.into());
     }
 
     pub fn connect(&self, env: &Env) -> Registry {
@@ -61,7 +80,11 @@ impl Backend for Path {
     }
 
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
-        let FlakyRegistry { world, sound_path, astray_percent, .. } = &self.flaky;
+        let FlakyRegistry { world, sound_path, astray_percent, user, reader_only, .. } = &self.flaky;
+        if user.is_some() && *user == *reader_only.lock() {
+            self.env.sleep(LONGEST_DELAY).await;
+            return Err(Error::Interrupted("the registry did not answer a write".into()));
+        }
         let mut rng = world.rng();
         if rng.u64(..100) >= astray_percent.load(Relaxed) {
             return self.real.swap(key, expected, value).await;

@@ -120,3 +120,55 @@ fn commits_become_readable_though_no_host_reaches_another_and_containers_go_home
         rig.audit().await;
     });
 }
+
+/// Only the last of them reaches the server, so every other has its turn to look first.
+#[test]
+fn a_container_that_waits_for_a_log_server_finds_the_one_host_of_six_that_reaches_it() {
+    at_seeds(2, async |world| {
+        let rig = start(world, sized(6, 3)).await;
+        let (hosts, server) = (rig.deployment.hosts(), &rig.deployment.cluster.log_servers[0]);
+        leave_a_log_server_off(&rig, &hosts[..1]).await;
+        hosts[..5].iter().for_each(|host| world.cut(&host.node, &server.node));
+        server.start();
+        require_progress(&rig).await.unwrap();
+        rig.audit().await;
+    });
+}
+
+/// They take the log from each other while they wait, which must not keep the operator's word from taking effect.
+#[test]
+fn controllers_that_cannot_reach_each_other_lead_soon_after_the_missing_log_server_is_declared_lost() {
+    at_seeds(4, async |world| {
+        let rig = start(world, sized(3, 3)).await;
+        let controllers = &rig.deployment.controllers;
+        (0..3)
+            .for_each(|one| (0..one).for_each(|to| world.cut(&controllers[one].node, &controllers[to].node)));
+        restart_all_but_one_log_server(&rig);
+        world.sleep((1 + 100 * world.seed() as u32) * SECOND).await;
+        rig.deployment.cluster.declare_lost(&rig.deployment.cluster.log_servers[0]).await.unwrap();
+        let began = world.elapsed();
+        require_progress(&rig).await.unwrap();
+        assert!(world.elapsed() - began < 15 * SECOND, "{:?}", world.elapsed() - began);
+    });
+}
+
+/// The successor has shown that it can take over, and loses the registry for good as the container moves to it.
+#[test]
+fn a_container_moves_on_if_its_successor_loses_the_registry_before_its_claim() {
+    at_seeds(6, async |world| {
+        let (rig, registry) = (start(world, sized(3, 3)).await, world.node("registry"));
+        let (hosts, log) = (rig.deployment.hosts(), LogId::Container(ContainerId(0)));
+        let before = owner_of(&rig, log).await;
+        hosts[0].node.pause();
+        while world.count("container_moved") == 0 {
+            world.sleep(SECOND / 10_000).await;
+        }
+        hosts[1..].iter().for_each(|host| world.cut(&host.node, &registry));
+        assert_eq!(owner_of(&rig, log).await, before);
+        world.sleep(world.seed() as u32 * SECOND / 2).await;
+        hosts[0].node.resume();
+        let began = world.elapsed();
+        require_progress(&rig).await.unwrap();
+        assert!(world.elapsed() - began < 15 * SECOND, "{:?}", world.elapsed() - began);
+    });
+}
