@@ -35,6 +35,7 @@ pub(crate) struct DiskState {
     capacity_bytes: Option<u64>,
     write_delay: Duration,
     stalled: bool,
+    is_steady: bool,
     fail_next_sync: bool,
 }
 
@@ -78,6 +79,11 @@ impl SimulatedDisk {
     /// Adds this much to each write. Zero ends the fault.
     pub fn slow_writes(&self, delay: Duration) {
         self.with(|disk, _| disk.write_delay = delay);
+    }
+
+    /// One operation in a hundred usually takes twenty times as long. On a steady disk none does.
+    pub fn set_steady(&self, is_steady: bool) {
+        self.with(|disk, _| disk.is_steady = is_steady);
     }
 
     /// Holds all writes back, or releases them.
@@ -156,7 +162,9 @@ impl SimulatedDisk {
     }
 
     async fn take_time(&self) {
-        let micros = self.with(|_, rng| rng.u64(LATENCY_MICROS) * if rng.u8(..100) == 0 { 20 } else { 1 });
+        let micros = self.with(|disk, rng| {
+            rng.u64(LATENCY_MICROS) * if rng.u8(..100) == 0 && !disk.is_steady { 20 } else { 1 }
+        });
         self.0.world.sleep(Duration::from_micros(micros)).await;
     }
 

@@ -58,6 +58,15 @@ impl Terminals {
         println!("p99 {:.1?} in {took:.2?}", waits[waits.len() * 99 / 100]);
         (waits[waits.len() * 99 / 100], took)
     }
+
+    /// For the next second. Its p99 rests on ten events, so one slow operation of a disk could add milliseconds to it.
+    async fn p99_on_steady_disks(&self) -> Duration {
+        let set_steady = |is_steady| self.world.nodes().iter().for_each(|it| it.disk().set_steady(is_steady));
+        set_steady(true);
+        let (p99, _) = self.p99_during(self.world.sleep(SECOND)).await;
+        set_steady(false);
+        p99
+    }
 }
 
 async fn write(world: World, stream: Stream, waits: Arc<Mutex<Vec<(Duration, Duration)>>>) {
@@ -188,12 +197,12 @@ fn a_throttle_causes_no_storm_of_retries_and_soon_after_its_end_writers_wait_as_
     World::run(0, async |world| {
         let rig = with_little_room(&world).await;
         let terminals = Terminals::start(&rig).await;
-        let (usual, _) = terminals.p99_during(world.sleep(SECOND)).await;
+        let usual = terminals.p99_on_steady_disks().await;
         cap_storage(&rig, Some(MEGABYTE / 3)).await;
         world.sleep(SLOW_SECONDS * SECOND).await;
         cap_storage(&rig, None).await;
         world.sleep(2 * SECOND).await;
-        let (p99, _) = terminals.p99_during(world.sleep(SECOND)).await;
+        let p99 = terminals.p99_on_steady_disks().await;
         let wasted = ["append_turned_away", "append_not_stored"].map(|event| world.count(event));
         let events = terminals.waits.lock().len() as u64;
         println!("{wasted:?} for {events} events");
