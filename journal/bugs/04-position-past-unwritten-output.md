@@ -13,25 +13,37 @@ A write that did not succeed left no trace, and a commit took the reader's posit
 One rule: work that may lack some output is marked as incomplete, and its commit is an abort, after which the input comes again.
 
 - A write sets the mark before it does anything, and only its success takes that away. A cancelled write that is repeated still counts, since a repeat cannot be told from another input's equal output.
-- Events come as a `Batch`, which notices a `for` loop that ends early. A commit in the middle of such a loop is refused.
-- What is written after an `abort` in the middle of a batch is incomplete too, since it would otherwise be committed twice.
+- Events come as a `Batch`, which counts as dealt with only after a `for` loop has run to its end, or after `finish_batch`. Any loop that ends early spoils it. A commit or a further step inside a loop is refused.
+- What is written after input has been given up, and before the next step, is incomplete too, since it would otherwise be committed twice.
 - `leave` commits only if a later call has said that the last batch was dealt with: `next_batch`, `step`, `commit` or `finish_batch`. Otherwise it aborts, leaves, and returns `Aborted`.
 
-A stage that walks a batch as a slice, stops half way, and then asks for the next batch has said that it is done, and is believed.
+- `next_batch` returns an error after ten such aborts without a commit, since the stage may never get on.
+
+A stage that moves a batch's events into a list of its own, or calls `finish_batch`, has said that it is done, and is believed.
 
 ## Tests
 
-`cargo test --workspace --test edges workers::`. The storms of `edges` now cancel workers' writes, let them fail, ignore both, and drop loops in the middle of a batch. With the abort of incomplete work taken out, they fail at their first seed, and so do six of the other tests.
+`cargo test --workspace --test edges -- workers:: batches::`. The storms of `edges` now cancel workers' writes, let them fail, ignore both, and drop loops in the middle of a batch. With the abort of incomplete work taken out, they fail at their first seed, and so do six of the other tests.
 
 ## Cost
 
-`next_batch` and `Step::Events` give a `Batch` in place of a `Vec`. A caller that leaves right after a batch must call `finish_batch` first, and two tests now do.
+`next_batch` and `Step::Events` give a `Batch` in place of a `Vec`. A caller that leaves right after a batch must call `finish_batch` first, and so must one that uses a batch only as a slice, as by `batch.iter()`. Three tests now do.
 A cancelled write costs its whole transaction. An event that is too large can no longer be skipped by ignoring the write's error.
 
 ## What failed on the way
 
-Nothing.
+The first fix had the holes that are listed below.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review broke the first fix in six ways. Each now has a test in `edges/batches.rs`, which failed before it was mended.
+
+- A stage that was stopped between `next_batch` and its loop, as in a lookup for the whole batch, lost that batch's output.
+- So did one that stopped in a loop over `batch.iter()`, and one whose broken loop was followed by a whole one.
+- A commit was accepted at a batch's last event, though that event's output might not be written yet.
+- A stage could take a second batch while it held the first unread, so that a commit could come between.
+- A stage that answered an aborted commit by writing the same again had that committed without a position, and so twice: 400 outputs for 200 inputs.
+- A stage that ignored the error for an event that is too large, or zipped a list with its batch, did the same work again for ever with no error.
+
+The review also read the older tests that the fix changed. The reproductions of this bug are as they were. The `finish_batch` in the command's test of groups loosens nothing.
+The review itself added one to `cluster/errors.rs`, and made the test of a commit inside a loop require a refusal at the last event too.

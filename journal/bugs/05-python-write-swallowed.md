@@ -19,7 +19,7 @@ That covers a write that was refused, was cancelled, is still running in another
 
 ## Cost
 
-A result that is too large, or of the wrong type, can no longer be skipped by catching the exception of `batch.write`. The stage must check it first.
+A result that is too large, or of the wrong type, can no longer be skipped by catching the exception of `batch.write`. The stage must check it first. A loop that only peeks into a batch must use `list(batch)`.
 
 ## What failed on the way
 
@@ -27,4 +27,6 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found that one whole loop over a batch hid another that had ended early. A stage that first gathered the batch's data, and then swallowed an exception
+in the loop that wrote, had its position committed past the rest. Now every loop that is begun must reach its end, in the blocking client and in asyncio.
+`test_a_whole_loop_over_a_batch_does_not_make_good_one_that_ended_early` failed before that. Reading the paths for cancellation, threads and late writes showed nothing more.

@@ -391,7 +391,7 @@ class Batch:
         self._worker = worker
         self._outputs = outputs
         self._events = events
-        self._finished = False
+        self._loops_begun = self._loops_ended = 0
         # One stream's name for each write that has not succeeded. Unlike a counter, threads can share a list.
         self._unwritten: list[str] = []
         self._current = True
@@ -400,8 +400,9 @@ class Batch:
         return len(self._events)
 
     def __iter__(self) -> Iterator[Event]:
+        self._loops_begun += 1
         yield from self._events
-        self._finished = True
+        self._loops_ended += 1
 
     def write(self, stream: str, key: bytes | str, data: bytes | str) -> Coroutine[Any, Any, None]:
         """Adds an event to the stage's output. Refused once the loop has moved on from this batch.
@@ -421,8 +422,13 @@ class Batch:
 
     def _end(self) -> None:
         self._current = False
-        if not self._finished:
+        if not self._loops_begun:
             raise UnfinishedBatchError("the last batch was not read to its end, and will come again")
+        if self._loops_ended < self._loops_begun:
+            raise UnfinishedBatchError(
+                "a loop over the last batch did not reach its end, so the batch will come again; "
+                "to look at only some of its events, use list(batch)"
+            )
         for stream in self._unwritten:
             raise UnfinishedBatchError(f"a write to {stream} did not succeed, so its batch will come again")
 

@@ -178,3 +178,17 @@ def test_a_swallowed_error_of_a_write_cannot_skip_its_input(
                 with suppress(Exception):
                     batch.write("missing" if mistake == "no such stream" else output, event.key, data)
     assert_finishes_exactly(client, client.stage(stage._source, source=stage._source), output)
+
+
+@pytest.mark.parametrize("whole_loop", ["before", "after"])
+def test_a_whole_loop_over_a_batch_does_not_make_good_one_that_ended_early(
+    client: Client, stage: Stage, output: str, whole_loop: str
+) -> None:
+    with pytest.raises(anabranch.UnfinishedBatchError):
+        for batch in stage:
+            seen = [event.data for event in batch] if whole_loop == "before" else []
+            with suppress(ZeroDivisionError):
+                copy(batch, output, fail_at=20)
+            if b"49" in (seen or [event.data for event in batch]):
+                stage.stop()
+    assert_finishes_exactly(client, stage, output)

@@ -6,7 +6,7 @@
 use std::time::{Duration, SystemTime};
 
 pub use anabranch_client::{
-    Ack, Address, Client, Credentials, Cut, Error, ErrorKind, KeyRange, Position, ReadOptions, Reader,
+    Ack, Address, Batch, Client, Credentials, Cut, Error, ErrorKind, KeyRange, Position, ReadOptions, Reader,
     Result, ScalePlan, Secret, Segment, Start, Status, Step, StoredEvent, Stream, StreamMap, Transaction,
     Worker, Writer,
 };

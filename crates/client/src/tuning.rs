@@ -153,3 +153,6 @@ pub const PORTION_TIME: Duration = Duration::from_secs(1);
 pub const UNCHECKED_GROWTH_BYTES: usize = 4 << 20;
 /// A store that takes this much in that time is not throttling, and needs no more trial flushes.
 pub const PASSING_PORTION_BYTES: usize = 8 << 20;
+/// How often in a row a worker does incomplete work again before it tells its stage. One bad event would make it do so
+/// for ever, while a write that is cancelled now and then needs no error.
+pub const MAX_SILENT_REDOS: u32 = 10;

@@ -16,7 +16,7 @@ use crate::affliction::Afflictions;
 use crate::clock::Clock;
 use crate::events::payload::{self, AUDIT_BYTES, Header};
 use crate::history::{Answer, Attempt, AttemptId, History, Moment, Reader, Reading, Request};
-use crate::store::{self, Error, Step, StoredEvent, Stream, Transaction};
+use crate::store::{self, Error, Step, Stream, Transaction};
 use crate::workload::{Action, Mode};
 
 /// How long a commit that is under way at the end of the drain, or an abandoned one, may take to be answered.
@@ -155,7 +155,7 @@ impl Worker {
         &mut self,
         member: &mut store::Worker,
         to: &Session,
-        events: &[StoredEvent],
+        events: &store::Batch,
     ) -> store::Result<()> {
         let (workload, now) = (self.scene.workload.clone(), self.clock.now());
         if self.open_round.is_none() {

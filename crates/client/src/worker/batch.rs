@@ -1,43 +1,53 @@
 //! The events that a stage is given at once, and whether it has been through them all.
 //!
-//! A loop over a batch can end early: by `?`, by `break`, or because its future is dropped in a `select!`. The events
-//! that it did not reach have no output, so the worker must not move its position past them.
+//! A loop over a batch can end early, or never begin: by `?`, by `break`, or because its future is dropped in a
+//! `select!`. The events that it did not reach have no output, so the worker must not move its position past them.
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use crate::StoredEvent;
 
-/// At least one event, all from one segment. If a `for` loop over it ends early, the worker gives up all since its
-/// last commit, and that input comes again. It can also be used as a slice, which is not watched in that way.
+/// At least one event, all from one segment. It has been dealt with once `for event in batch`, or `in &batch`, has run
+/// to its end. If any such loop ends early, the worker gives up all since its last commit, and that input comes again.
+///
+/// It can also be used as a slice, as by `batch.iter()` or `batch.chunks(10)`. The worker cannot see how far that got,
+/// so a stage that has no such loop must call [`Worker::finish_batch`](crate::Worker::finish_batch) after each batch.
 #[derive(Debug)]
 pub struct Batch {
     events: Vec<StoredEvent>,
     progress: Arc<Progress>,
 }
 
-/// How the latest loop over a batch stands.
+/// How the loops over a batch stand. A loop is over only once it has asked for an event after the last, which shows
+/// that it has dealt with that one too.
 #[derive(Debug, Default)]
 pub(super) struct Progress {
-    has_events_left: AtomicBool,
+    has_had_a_loop: AtomicBool,
+    open_loops: AtomicUsize,
     has_ended_early: AtomicBool,
 }
 
 impl Progress {
-    pub fn is_in_the_middle(&self) -> bool {
-        self.has_events_left.load(Relaxed) && !self.has_ended_early.load(Relaxed)
+    pub fn has_had_a_loop(&self) -> bool {
+        self.has_had_a_loop.load(Relaxed)
     }
 
-    pub fn is_unfinished(&self) -> bool {
-        self.has_events_left.load(Relaxed) || self.has_ended_early.load(Relaxed)
+    /// Whether the stage is in a loop over the batch, or still holds it and has yet to begin one.
+    pub fn is_in_hand(self: &Arc<Self>) -> bool {
+        self.open_loops.load(Relaxed) > 0 || (!self.has_had_a_loop() && Arc::strong_count(self) > 1)
+    }
+
+    pub fn has_an_unfinished_loop(&self) -> bool {
+        self.open_loops.load(Relaxed) > 0 || self.has_ended_early.load(Relaxed)
     }
 }
 
 /// A loop over a [`Batch`].
 pub struct BatchIter<I> {
     events: I,
-    /// `None` once the loop has asked for an event after the last, which shows that it has dealt with that one too.
+    /// `None` once the loop is over.
     progress: Option<Arc<Progress>>,
 }
 
@@ -75,21 +85,20 @@ impl<'a> IntoIterator for &'a Batch {
 
 impl<I> BatchIter<I> {
     fn new(events: I, progress: Arc<Progress>) -> Self {
-        progress.has_events_left.store(true, Relaxed);
-        progress.has_ended_early.store(false, Relaxed);
+        progress.has_had_a_loop.store(true, Relaxed);
+        progress.open_loops.fetch_add(1, Relaxed);
         Self { events, progress: Some(progress) }
     }
 }
 
-impl<I: ExactSizeIterator> Iterator for BatchIter<I> {
+impl<I: Iterator> Iterator for BatchIter<I> {
     type Item = I::Item;
 
     fn next(&mut self) -> Option<I::Item> {
         let event = self.events.next();
-        if let Some(progress) = self.progress.as_ref().filter(|_| self.events.len() == 0) {
-            progress.has_events_left.store(false, Relaxed);
+        if let Some(progress) = self.progress.take_if(|_| event.is_none()) {
+            progress.open_loops.fetch_sub(1, Relaxed);
         }
-        self.progress.take_if(|_| event.is_none());
         event
     }
 
@@ -100,6 +109,9 @@ impl<I: ExactSizeIterator> Iterator for BatchIter<I> {
 
 impl<I> Drop for BatchIter<I> {
     fn drop(&mut self) {
-        self.progress.iter().for_each(|progress| progress.has_ended_early.store(true, Relaxed));
+        if let Some(progress) = &self.progress {
+            progress.has_ended_early.store(true, Relaxed);
+            progress.open_loops.fetch_sub(1, Relaxed);
+        }
     }
 }

@@ -56,7 +56,7 @@ pub struct Tick {
 /// it is like a crash: others take over its keys after its timeout. [`Error::Replaced`] is final.
 ///
 /// Its position never moves past an input that may lack some of its output. If a write fails or is cancelled, or a loop
-/// over a [`Batch`] ends early, the next commit is an abort, and all since the last commit comes again.
+/// over a [`Batch`] ends early or is never begun, the next commit is an abort, and all since the last commit comes again.
 pub struct Worker {
     source: Stream,
     options: WorkerOptions,
@@ -74,6 +74,8 @@ pub struct Worker {
     owed: Vec<Owed>,
     /// What an abort has left to do, until the worker takes its next step.
     aborted: Option<Aborted>,
+    /// How often `next_batch` has given up incomplete work since it last committed, or said so.
+    silent_redos: u32,
     batch_size: BatchSize,
     /// The time spent in batches since the worker last made way for the client's own tasks.
     busy: Duration,
@@ -101,8 +103,8 @@ struct Work {
 struct Aborted {
     /// Kept until the store has answered, so that a repeat of the abort asks again.
     transaction: Option<Transaction>,
-    /// The stage may go on writing for a batch that will come again.
-    was_in_a_batch: bool,
+    /// The stage may go on writing for input that will come again.
+    had_input: bool,
 }
 
 struct Owed {
@@ -162,6 +164,7 @@ impl Worker {
             batch: None,
             owed: Vec::new(),
             aborted: None,
+            silent_redos: 0,
             batch_size: BatchSize::new(&options),
             busy: Duration::ZERO,
             budget: ReadBudget::new(options.renew_after()),
@@ -173,8 +176,8 @@ impl Worker {
         })
     }
 
-    /// The next events. Calling this says that all earlier ones have been dealt with, so it commits when that is due.
-    /// Safe to cancel.
+    /// The next events. Call it once the last [`Batch`] has been dealt with, since it commits when that is due. Safe to
+    /// cancel. A stage that keeps leaving its work incomplete gets an error, since it may never get any further.
     pub async fn next_batch(&mut self) -> Result<Batch> {
         loop {
             match self.step().await? {
@@ -188,7 +191,7 @@ impl Worker {
     /// to cancel.
     pub async fn step(&mut self) -> Result<Step> {
         let env = self.source.hosts().env.clone();
-        self.finish_batch();
+        self.close_batch()?;
         self.aborted = None;
         // With a backlog nothing else here need wait, so a stage that blocks its thread would silence the member.
         if self.busy > self.batch_size.usual_limit / 2 {
@@ -261,11 +264,35 @@ impl Worker {
         self.transaction().is_some_and(Transaction::was_throttled)
     }
 
-    /// Says that the last batch has been dealt with, as asking for the next would. Call it before [`Worker::leave`].
+    /// Ends the last batch if a loop has shown how far the stage got. Otherwise the stage is told.
+    fn close_batch(&mut self) -> Result<()> {
+        let Some(Given { progress, .. }) = &self.batch else { return Ok(()) };
+        if progress.is_in_hand() {
+            return Err(Error::Invalid(
+                "a worker can commit or read on only between batches; first loop over this one to its end, or call \
+                 `finish_batch`"
+                    .into(),
+            ));
+        }
+        let has_had_a_loop = progress.has_had_a_loop();
+        self.finish_batch();
+        if has_had_a_loop {
+            return Ok(());
+        }
+        self.work().is_incomplete = true;
+        Err(Error::Unavailable(
+            "a batch was dropped with neither a loop over it nor a call of `finish_batch`, so the input since the last \
+             commit will come again"
+                .into(),
+        ))
+    }
+
+    /// Says that the last batch has been dealt with. Call it after one that was used only as a slice, and before
+    /// [`Worker::leave`]. It does not make good a loop that ended early.
     pub fn finish_batch(&mut self) {
         let Some(Given { progress, events, bytes, given_at }) = self.batch.take() else { return };
         if let Some(work) = &mut self.work {
-            work.is_incomplete |= progress.is_unfinished();
+            work.is_incomplete |= progress.has_an_unfinished_loop();
         }
         let batch = Timed { events, took: self.source.hosts().env.now() - given_at };
         self.busy += batch.took;
@@ -321,9 +348,14 @@ impl Worker {
         (self.version, self.wanted, self.committed) = (share.version, share.wanted, Some(share.position));
     }
 
+    fn has_input(&self) -> bool {
+        self.work.as_ref().is_some_and(|work| work.tick.events > 0)
+    }
+
     fn rewind(&mut self) {
         self.source.hosts().env.count("worker_rewound");
         self.committed = None;
+        self.aborted.get_or_insert_default().had_input |= self.has_input();
         self.end_work();
     }
 
@@ -354,7 +386,7 @@ impl Worker {
                 attempt: self.member.next_attempt(),
                 transaction: None,
                 renewal: None,
-                is_incomplete: self.aborted.as_ref().is_some_and(|aborted| aborted.was_in_a_batch),
+                is_incomplete: self.aborted.as_ref().is_some_and(|aborted| aborted.had_input),
             }
         })
     }

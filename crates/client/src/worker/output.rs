@@ -10,6 +10,7 @@ use super::batch_size::Timed;
 use super::renewal::Renewal;
 use super::{CommitMode, Owed, Work, Worker};
 use crate::hosts::Probe;
+use crate::tuning::MAX_SILENT_REDOS;
 use crate::{Stream, Transaction, position};
 
 impl Worker {
@@ -52,20 +53,17 @@ impl Worker {
     }
 
     /// Commits all that has been written, and the position after all that has been read. `None` if there is neither.
-    /// Calling this says that the last batch has been dealt with, so it is refused in the middle of a loop over one.
+    /// It is refused until the last [`Batch`](super::Batch) has been dealt with, as it is anywhere in a loop over one.
     /// As with [`Transaction::commit`], readers may get the events a little later.
     ///
-    /// After [`Error::Aborted`] or [`Error::GivenUp`] the worker goes on from its committed position. If this is cancelled, was not applied
-    /// or has an unknown outcome, it can be called again.
+    /// After [`Error::Aborted`] or [`Error::GivenUp`] the worker goes on from its committed position, and what is written
+    /// before its next step is given up too. If this is cancelled, was not applied or has an unknown outcome, it can be
+    /// called again.
     pub async fn commit(&mut self) -> Result<Option<CommitNumber>> {
         if self.work.is_none() {
             return Ok(None);
         }
-        if self.batch.as_ref().is_some_and(|batch| batch.progress.is_in_the_middle()) {
-            return Err(Error::Invalid(
-                "a worker can commit only between batches; finish this one first".into(),
-            ));
-        }
+        self.close_batch()?;
         let (transaction, renewal) = self.prepare().await?;
         // The commit itself may wait for other participants, and one that has hung must still time it out.
         let outcome = match renewal.during(transaction.flush()).await {
@@ -90,6 +88,7 @@ impl Worker {
         match &outcome {
             Ok(_) => {
                 let position = self.reader.position();
+                self.silent_redos = 0;
                 self.budget.on_commit();
                 self.growth.on_stored();
                 self.owed.retain(|owed| position::is_behind(&position, &owed.read_to));
@@ -111,15 +110,13 @@ impl Worker {
         outcome.map(Some)
     }
 
-    /// Aborts the open transaction, and goes back to the committed position. Whatever is still written for the last
-    /// batch is given up too. If this fails or is cancelled, it can be called again before the next step.
+    /// Aborts the open transaction, and goes back to the committed position. Whatever is written before the next step
+    /// is given up too. If this fails or is cancelled, it can be called again before the next step.
     pub async fn abort(&mut self) -> Result<()> {
-        let mut aborted = self.aborted.take().unwrap_or_default();
-        aborted.was_in_a_batch |= self.batch.is_some();
-        aborted.transaction =
-            self.work.as_mut().and_then(|work| work.transaction.take()).or(aborted.transaction);
+        let transaction = self.work.as_mut().and_then(|work| work.transaction.take());
         self.rewind();
-        let aborted = self.aborted.insert(aborted);
+        let aborted = self.aborted.get_or_insert_default();
+        aborted.transaction = transaction.or(aborted.transaction.take());
         if let Some(transaction) = &mut aborted.transaction {
             transaction.abort().await?;
             aborted.transaction = None;
@@ -159,7 +156,8 @@ impl Worker {
     }
 
     pub(super) async fn commit_or_redo(&mut self) -> Result<()> {
-        let has_input = self.work.as_ref().is_some_and(|work| work.tick.events > 0);
+        let (has_input, is_incomplete) =
+            (self.has_input(), self.work.as_ref().is_some_and(|work| work.is_incomplete));
         let Err(error) = self.commit().await else { return Ok(()) };
         if !matches!(error, Error::Aborted { .. } | Error::GivenUp { .. } | Error::Forgotten(_)) {
             return Err(error);
@@ -168,11 +166,17 @@ impl Worker {
         if has_input {
             self.owe(&error);
         }
+        self.silent_redos += u32::from(is_incomplete);
         match error {
             // The caller has said how long to go on trying.
             Error::Aborted { reason: AbortReason::WriteDeadline, .. } | Error::GivenUp { .. } => {
                 Err(out_of_time())
             }
+            _ if self.silent_redos >= MAX_SILENT_REDOS => Err(Error::Unavailable(format!(
+                "this stage is not getting on: {} times without a commit, a write failed or was cancelled, or a loop \
+                     over a batch did not run to its end, and the same input came again",
+                std::mem::take(&mut self.silent_redos)
+            ))),
             _ => Ok(()),
         }
     }

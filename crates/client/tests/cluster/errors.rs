@@ -144,6 +144,7 @@ fn a_worker_whose_commit_is_in_doubt_says_so_until_the_store_answers() {
         let mut worker = source.worker("copy", WorkerOptions::default()).await.unwrap();
         assert!(matches!(worker.step().await.unwrap(), Step::Events(_)));
         worker.write(&output, "key", "copied").await.and(worker.flush().await).unwrap();
+        worker.finish_batch();
         assert!(worker.commit().now_or_never().is_none());
         cluster.until(async || read(&sink).await.len() == 1).await;
         require_unknown(&offline(&cluster, &client, worker.commit()).await);

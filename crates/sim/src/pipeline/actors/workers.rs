@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Client, Step, StoredEvent, Stream, Transaction, Worker, WorkerOptions};
+use anabranch_client::{Batch, Client, Step, Stream, Transaction, Worker, WorkerOptions};
 use anabranch_model::{Error, Result, StreamId, TxnId};
 use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::control::TxnStatus;
@@ -70,7 +70,7 @@ impl Actor {
         &mut self,
         worker: &mut Worker,
         source: StreamId,
-        events: &[StoredEvent],
+        events: &Batch,
         sink: &Stream,
         author: Author,
     ) -> Result<()> {
