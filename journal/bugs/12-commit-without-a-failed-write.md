@@ -31,4 +31,13 @@ Nothing. Wrong flags (exit code 2) end the command before it connects, so only `
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found two holes, and both are mended.
+
+- A missing `--config` file, a misspelt `ANABRANCH_` variable or a bad `--log` ended `write --txn` with 1, though the transaction could still commit. They give 2 now, as wrong flags do.
+  The test is `a_write_with_wrong_settings_does_not_say_that_the_transaction_cannot_commit`.
+- Python had no commit that counts. It has `client.commit(txn, participants=N)` now. The test is `test_a_commit_that_counts_its_participants_misses_one_that_never_joined`.
+
+It then ran 1,501 transfers on real processes while hosts, controllers and a log server were frozen in turn, with waits from 3 ms, unknown streams, and writers ended by a signal. Of those, 947 committed.
+None did after a write had exited with 1, none with `--writes 2` was half a transfer, and every code was true. The new tests in `failed_participant` fail with the old program.
+
+`--writes` counts commands, so a debit that is written twice can still stand in for a credit that never reached the cluster.

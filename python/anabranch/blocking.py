@@ -150,9 +150,13 @@ class Client:
         """Takes part in a transaction begun elsewhere. It then cannot commit until this part is handed in."""
         return Transaction(self, Call.wait(self._native.join(txn)), joined=True)
 
-    def commit(self, txn: int) -> int:
-        """Commits a transaction once all its parts are handed in. Gives its place in the order of commits."""
-        return Call.wait(self._native.commit(txn))
+    def commit(self, txn: int, *, participants: int | None = None) -> int:
+        """Commits a transaction once all its parts are handed in. Gives its place in the order of commits.
+
+        With `participants`, it aborts instead unless just so many have taken part, counting the one that
+        began it. A process that failed before it could join is otherwise not missed.
+        """
+        return Call.wait(self._native.commit(txn, participants))
 
     def wait_until_readable(self, txn: int) -> int:
         """Waits until a transaction has committed, and readers can get all of it at once.

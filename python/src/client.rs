@@ -100,9 +100,9 @@ impl Client {
         Ok(Call::new(async move { client.join_transaction(TxnId(txn)).await.map(Transaction::new) }))
     }
 
-    fn commit(&self, txn: u64) -> PyResult<Call> {
+    fn commit(&self, txn: u64, participants: Option<u32>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { Ok(client.commit(TxnId(txn)).await?.0) }))
+        Ok(Call::new(async move { Ok(client.commit_expecting(TxnId(txn), participants).await?.0) }))
     }
 
     fn wait_until_readable(&self, txn: u64) -> PyResult<Call> {

@@ -50,6 +50,21 @@ def test_a_transaction_times_out_as_last_renewed(client: Client) -> None:
         txn.commit()
 
 
+def test_a_commit_that_counts_its_participants_misses_one_that_never_joined(
+    client: Client, stream: str
+) -> None:
+    half, whole = client.transaction(), client.transaction()
+    for txn in (half, whole):
+        txn.write(stream, "key", "1")
+        txn.hand_in()
+    with client.join_transaction(whole.id) as part:
+        part.write(stream, "key", "2")
+    with pytest.raises(anabranch.AbortedError, match="number of participants"):
+        client.commit(half.id, participants=2)
+    client.commit(whole.id, participants=2)
+    assert sorted(numbers(client, stream)) == [1, 2]
+
+
 def test_other_processes_join_and_commit_by_the_handle(client: Client, stream: str, python: Python) -> None:
     txn = client.transaction()
     txn.write(stream, "key", "1")

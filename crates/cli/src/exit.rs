@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anabranch_model::{Error, ErrorKind};
 use anyhow::Context;
 
+const MISUSED: u8 = 2;
 const NOT_APPLIED: u8 = 3;
 const UNKNOWN: u8 = 4;
 
@@ -12,6 +13,11 @@ const UNKNOWN: u8 = 4;
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct PartlyDone(pub String);
+
+/// Marks a bad setting that the parser of flags does not catch itself. The command has not run, so nothing has refused it.
+#[derive(Debug, thiserror::Error)]
+#[error("wrong settings")]
+pub struct WrongSettings;
 
 /// For whatever a command does once it has changed something, such as printing. No failure there is a refusal.
 pub fn after_change<T>(rest: anyhow::Result<T>) -> anyhow::Result<T> {
@@ -21,6 +27,7 @@ pub fn after_change<T>(rest: anyhow::Result<T>) -> anyhow::Result<T> {
 pub fn code(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref::<Error>().map(Error::kind) {
         _ if error.is::<PartlyDone>() => UNKNOWN.into(),
+        _ if error.is::<WrongSettings>() => MISUSED.into(),
         Some(ErrorKind::Unknown) => UNKNOWN.into(),
         Some(ErrorKind::NotApplied) => NOT_APPLIED.into(),
         Some(ErrorKind::Refused) | None => ExitCode::FAILURE,

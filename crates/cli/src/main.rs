@@ -4,6 +4,7 @@ use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
 use anabranch_cli::commands::Command;
+use anabranch_cli::exit::WrongSettings;
 use anabranch_cli::output::LogFormat;
 use anabranch_cli::{allocator, exit, output, settings};
 use anyhow::{Context, Result};
@@ -18,7 +19,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Any flag, such as --data-dir, can also be given in the environment (ANABRANCH_DATA_DIR) or in the file that
 /// --config names (data-dir = "..."). A flag overrides the environment, which overrides the file.
 ///
-/// A client's command that fails exits with 1 if it was refused, 2 if its flags are wrong, 3 if nothing happened and it may
+/// A client's command that fails exits with 1 if it was refused, 2 if its settings are wrong, 3 if nothing happened and it may
 /// be run again, and 4 if some or all of it may have taken effect, or may yet.
 #[derive(Parser)]
 #[command(name = "anabranch", version)]
@@ -61,8 +62,9 @@ fn main() -> ExitCode {
 }
 
 fn run() -> Result<ExitCode> {
-    let cli: Cli = settings::parse()?;
-    let filter = EnvFilter::try_new(&cli.log).context("--log is not a valid filter")?;
+    let cli: Cli = settings::parse().context(WrongSettings)?;
+    let filter =
+        EnvFilter::try_new(&cli.log).context("--log is not a valid filter").context(WrongSettings)?;
     // A failure to log would be reported to stderr as well, by a macro that panics if it cannot write.
     let log =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
