@@ -22,8 +22,12 @@ pub struct Settings {
 
 pub fn run(settings: &Settings) -> Result<()> {
     let authority = Authority::open(&settings.folder)?;
-    settings.machines.iter().try_for_each(|names| {
-        let folder = authority.issue(&names.split(',').collect::<Vec<_>>())?;
-        after_change(print(format!("{}\n", folder.display()).as_bytes()))
-    })
+    let mut folders = String::new();
+    for names in &settings.machines {
+        let issued = authority.issue(&names.split(',').collect::<Vec<_>>()).map_err(Into::into);
+        let folder = if folders.is_empty() { issued } else { after_change(issued) }?;
+        folders += &format!("{}\n", folder.display());
+    }
+    // Printing comes last, since a closed pipe ends a command with success.
+    after_change(print(folders.as_bytes()))
 }

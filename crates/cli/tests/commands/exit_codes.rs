@@ -36,3 +36,18 @@ fn every_command_that_changes_something_says_so_though_it_cannot_print() {
         assert_eq!(code_without_output(&shell, words), Some(1), "{words}");
     }
 }
+
+#[test]
+fn certs_is_not_said_to_be_refused_once_it_has_replaced_a_key() {
+    let shell = Shell::at("127.0.0.1:1");
+    shell.fails_with(&[1], "", "certs made no/name", "not host names");
+    shell.fails_with(&[4], "", "certs made first no/name", "not host names");
+}
+
+#[test]
+fn certs_makes_every_folder_though_no_one_reads_what_it_prints() {
+    let (shell, (reader, writer)) = (Shell::at("127.0.0.1:1"), std::io::pipe().unwrap());
+    drop(reader);
+    assert!(shell.command("certs made first second").stdout(writer).status().unwrap().success());
+    assert!(shell.folder.path().join("made/second").is_dir());
+}
