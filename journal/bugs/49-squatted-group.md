@@ -27,4 +27,8 @@ Names are still shared among clients, so a squatter can keep a name from another
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found that a stage with a node's certificates was held to no rule. It was put in a reader's group. Its own groups have no owner, so a reader could also take one, and commit for some of its keys, while it went on.
+In a secure cluster a node's joins and polls are now refused as an administrator's joins are. The two tests in `--test hostile groups::` whose names begin with `a_stage_with_a_nodes_certificates` failed before that.
+
+A reader can still stop such a stage in that way, but the stage is told. `client free` without `--groups` passes a group on with its position, as is promised, so the guide now says when to add that flag.
+The join's row in the table of rights lets fewer callers in than it did, and so is stricter.

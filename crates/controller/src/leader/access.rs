@@ -7,7 +7,9 @@
 //! A rule has nothing to say of a name or id that means nothing yet. That is safe only because admission keeps no such
 //! name: the call is refused or does nothing, unless it creates the thing, which is then the caller's.
 
-use anabranch_model::{Error, GroupName, Principal, Result, Right, StreamId, StreamName, TxnId, codec};
+use anabranch_model::{
+    ClientName, Error, GroupName, Principal, Result, Right, StreamId, StreamName, TxnId, codec,
+};
 use anabranch_wire::calls::control::{
     ControlCall, GetOwner, Identified, Identify, Membership, OnBehalfOf, Receipt,
 };
@@ -29,8 +31,15 @@ pub fn caller_of(call: &ControlCall) -> Result<Option<OnBehalfOf>> {
 
 impl Leader {
     pub(super) fn authorize(&self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
-        let rules = caller.as_ref().map(|caller| Rules { principal: &caller.principal, state: self.state() });
-        rules.map_or(Ok(()), |rules| rules.check(call))
+        let state = self.state();
+        match (caller, call) {
+            (Some(OnBehalfOf { principal, .. }), _) => Rules { principal, state }.check(call),
+            (None, _) if !self.around.env.is_shielded() => Ok(()),
+            (None, ControlCall::JoinGroup(call)) => require_trusted_group(state, &call.request.group, None),
+            // A node's group has no owner, so a reader can take it while the node is a member.
+            (None, ControlCall::Poll(call)) => require_trusted_group(state, &call.request.member.group, None),
+            (None, _) => Ok(()),
+        }
     }
 
     /// Whether a listing may show the caller what `shows` asks about.
@@ -106,7 +115,8 @@ impl Rules<'_> {
                 let (groups, group) = (&self.state.groups, &call.request.group);
                 match groups.stream_of(group).filter(|_| groups.owner(group) == Some(&None)) {
                     Some(stream_of_unowned) => self.stream(Right::Read, stream_of_unowned),
-                    None => self.group(group).and_then(|()| self.trusted_group(group)),
+                    None => (self.group(group))
+                        .and_then(|()| require_trusted_group(self.state, group, Some(&principal.client))),
                 }
             }
             C::Poll(call) => self.group(&call.request.member.group),
@@ -156,19 +166,6 @@ impl Rules<'_> {
         self.principal.require_that(allowed, "may not use another client's group")
     }
 
-    /// A group's owner chose where it starts, and can move its position. So an administrator may join another client's
-    /// only if that client could have done as much harm anyway.
-    fn trusted_group(&self, name: &GroupName) -> Result<()> {
-        match self.state.groups.owner(name).and_then(Option::as_ref) {
-            Some(owner) if *owner != self.principal.client && !self.state.groups.is_administrators(name) => {
-                Err(Error::Denied(format!(
-                    "group {name} belongs to client {owner}; choose another name, or delete that group"
-                )))
-            }
-            _ => Ok(()),
-        }
-    }
-
     fn member(&self, member: Option<&Membership>) -> Result<()> {
         member.map_or(Ok(()), |member| self.group(&member.group))
     }
@@ -177,5 +174,16 @@ impl Rules<'_> {
         let lives = receipt.origins().filter_map(|segment| self.state.streams.segment(segment));
         lives.into_iter().try_for_each(|life| self.stream(Right::Write, life.stream))?;
         receipt.advances.iter().try_for_each(|advance| self.group(&advance.member.group))
+    }
+}
+
+/// A group's owner chose where it starts, and can move its position. So an administrator, or a node, may work in another
+/// client's group only if that client could have done as much harm anyway.
+fn require_trusted_group(state: &State, name: &GroupName, caller: Option<&ClientName>) -> Result<()> {
+    match state.groups.owner(name).and_then(Option::as_ref) {
+        Some(owner) if Some(owner) != caller && !state.groups.is_administrators(name) => Err(Error::Denied(
+            format!("group {name} belongs to client {owner}; choose another name, or delete that group"),
+        )),
+        _ => Ok(()),
     }
 }
