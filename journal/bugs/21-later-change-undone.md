@@ -34,4 +34,9 @@ Having the client give up after any lost answer was considered for quotas. The c
 
 ## Attempt to break it
 
-Not yet made.
+An independent review raced 23 drains against undrains on real processes, while the registry, controllers and a host were frozen in turn. No undrain was undone. It only read the paths for removals, for quotas and for a leader that dies between two steps, and found no fault.
+
+It found a sibling in retention. A truncation is put off while a reader group still needs the events. Raising the limit of age made it wait longer, but lifting the limit carried it out at once, and the group lost those events.
+It now waits until the group has passed them, so a group that is abandoned keeps them. The test is `cargo test -p anabranch-controller --lib truncation_that_waits_for_a_group`.
+
+By reading: a put-off scale can still follow a scale by hand while automatic scaling stays on, as any automatic scale may.

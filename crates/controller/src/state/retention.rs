@@ -166,8 +166,9 @@ impl State {
         if retained.truncated {
             return stream.has_expired_events(now).then(|| Record::Retain(stream.id()));
         }
+        // If every limit has been lifted since the head moved, nothing is a reason to stop waiting.
         let may_wait = retention.bytes.is_none()
-            && retention.age.is_some_and(|age| now.since(retained.head.at) < age.saturating_add(patience));
+            && retention.age.is_none_or(|age| now.since(retained.head.at) < age.saturating_add(patience));
         (!(may_wait && self.may_need_expired(stream))).then(|| Record::Retain(stream.id()))
     }
 

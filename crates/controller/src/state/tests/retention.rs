@@ -65,6 +65,22 @@ fn age_limit_waits_for_a_group_that_is_behind_but_not_for_ever() {
 }
 
 #[test]
+fn truncation_that_waits_for_a_group_goes_on_waiting_once_the_limit_is_lifted() {
+    let (mut story, stream) = retaining(Retention { age: Some(ROUND), bytes: None });
+    let (segment, member) = (story.segments(stream)[0].id, story.member(stream, "ann"));
+    (0..3).for_each(|_| assert_eq!(round(&mut story, stream), []));
+    assert_eq!(head(&story, stream), [(segment, 100)]);
+    story.apply(Record::ConfigureStream(stream, StreamSettings::default()));
+    (0..20).for_each(|_| assert_eq!(round(&mut story, stream), []));
+
+    let from = story.share(&member).position;
+    let to = Position { places: vec![Place { offset: Offset(100), ..from.places[0] }], ..from };
+    let writer = story.begin();
+    story.commit(writer, &[], &[Advance { member, from, to }]).unwrap();
+    assert_eq!(round(&mut story, stream), [(segment, 100)]);
+}
+
+#[test]
 fn size_limit_keeps_that_much_across_a_scale_and_empties_the_sealed_segment() {
     let (mut story, stream) = retaining(Retention { age: None, bytes: Some(400) });
     let sealed = story.segments(stream)[0].id;
