@@ -26,4 +26,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review sent a surrogate and an overlong form as keys, and a Latin-1 byte as a writer's name and as a request's id. Each got 400, and nothing was stored. The old program opens that writer.

@@ -28,4 +28,5 @@ Counting only standbys that had spoken lately was considered. It would still hav
 
 ## Attempt to break it
 
-Not yet made.
+An independent review ran `node wait --controllers 3` on real processes. It returned though the registry ran for only 30 ms in every 1.5 s. After it had returned, the leader and a log server were frozen together:
+a transaction committed within 0.5 s, the count of events was right, and a second wait did not return. No disk was wiped. By reading: the wait does not look at etcd's own members.

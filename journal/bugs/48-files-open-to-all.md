@@ -27,4 +27,5 @@ Nothing. A folder that an operator has made keeps its mode, but what the node pu
 
 ## Attempt to break it
 
-Not yet made.
+An independent review ran `anabranch up` with a umask of 022, and found no folder, file or log of it open to others. The keys from `certs` have mode 600.
+By reading: a position file follows the user's umask, and holds neither an event nor a secret.

@@ -26,4 +26,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review sent another site's `Origin`, another `Host`, and both, to the HTTP port of each of the five roles. To a host it also sent an absolute-form request, no `Host`, and the origin `null`. Each got 403.
+A POST to each role's binary port got only the greeting. That protocol must begin with eight fixed bytes, with which no browser's request can begin. With `--insecure`, a page whose name has been pointed at the node is still let in.

@@ -27,4 +27,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review only read the change and the routes, and found nothing. It holds the changed test to be as strict as it was: that requires one exact answer, and now also that the stream stays deleted.
