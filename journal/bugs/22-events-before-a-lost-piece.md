@@ -13,7 +13,7 @@ The client threw the whole delivery away when any event of it failed its check.
 At a marker the client delivers the events before it, moves its position to the marker, and then gives the error. A marker at or past the end of a bounded read is no error.
 
 A host had the same fault: a read that met a damaged or missing block failed as a whole. It now gives the whole events before that block first. So a pull copies all that it can, and giving a piece up loses only the events from the damage on.
-A read that needs a damaged page of the index still fails as a whole, until the object is restored.
+A read stops short at a damaged page of the index in the same way.
 
 ## Tests
 
@@ -30,4 +30,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review damaged the object that held the second page of a segment's index. A reader got none of the 300 sound events before that page's. A read now gives those first.
+The test is `a_reader_gets_every_event_before_those_that_a_damaged_object_holds_or_indexes`, in `containers`. The client's part was only read.

@@ -185,14 +185,20 @@ impl Container {
         missed
     }
 
-    /// Replaces each page by what it says.
+    /// Replaces each page by what it says. It stops short at one that is damaged or missing, unless nothing comes before it.
     async fn open_pages(&self, stream: StreamId, mut located: Vec<Located>) -> Result<Vec<Located>> {
         let mut index = 0;
         while let Some(&Located { offset, bytes, whereabouts, .. }) = located.get(index) {
             if let Whereabouts::Page(page) = whereabouts {
-                let mut inner = Vec::new();
-                locate_in(&self.page(stream, page).await?, &(offset..offset + bytes), &mut inner);
-                located.splice(index..=index, inner);
+                match self.page(stream, page).await {
+                    Ok(items) => {
+                        let mut inner = Vec::new();
+                        locate_in(&items, &(offset..offset + bytes), &mut inner);
+                        located.splice(index..=index, inner);
+                    }
+                    Err(error) if error.is_refusal() && index > 0 => located.truncate(index),
+                    Err(error) => return Err(error),
+                }
             } else {
                 index += 1;
             }
