@@ -126,12 +126,12 @@ impl Badged {
         Error::Unavailable(reason)
     }
 
-    /// Hosts that make a badge at once each leave one, and the registry names only one. A few earlier generations stay,
-    /// for hosts that have yet to hear of the latest.
+    /// Hosts that make the first badge at once each leave one, and the registry names only one. The last few generations
+    /// stay whole, for hosts that have yet to hear of the latest, or heard of another before the registry was restored.
     async fn delete_unused_badges(&self) {
         let latest = self.latest();
         let is_unused = |badge: Badge| {
-            (badge.generation == latest.generation && badge != latest)
+            (latest.generation == 0 && badge.generation == 0 && badge != latest)
                 || badge.generation + KEPT_BADGES <= latest.generation
         };
         let delete = async {
@@ -224,12 +224,15 @@ impl LongTerm for Badged {
         let name = &self.full_name(name);
         let place = self.storage.place_of(name);
         self.is_found[place].wait().await;
-        let put_beside = async |badge| {
-            self.storage.put_beside(&self.object_of(badge, place), name, parts.clone(), checksums).await
-        };
-        let outcome = match put_beside(self.latest()).await {
-            Err(Error::NotFound(_)) => put_beside(self.require_badge_in(place).await?).await,
-            outcome => outcome,
+        let mut badge = self.latest();
+        let outcome = loop {
+            let witness = self.object_of(badge, place);
+            let outcome = self.storage.put_beside(&witness, name, parts.clone(), checksums).await;
+            // A badge can be replaced and deleted between any look for it and the put.
+            let Err(Error::NotFound(_)) = outcome else { break outcome };
+            if std::mem::replace(&mut badge, self.require_badge_in(place).await?) == badge {
+                break outcome;
+            }
         };
         self.refuses_puts[place].store(outcome.is_err(), Relaxed);
         outcome.map_err(|error| self.unavailable_if_missing(error))?;

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anabranch_model::Address;
 use anabranch_registry::Location;
 use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
-use anabranch_world::World;
+use anabranch_world::{Node, World};
 use futures::FutureExt;
 
 use super::*;
@@ -22,7 +23,11 @@ struct Rig {
 
 impl Rig {
     fn run(scenario: impl AsyncFnOnce(Self)) {
-        World::run(0, async |world| {
+        Self::run_with(0, scenario);
+    }
+
+    fn run_with(seed: u64, scenario: impl AsyncFnOnce(Self)) {
+        World::run(seed, async |world| {
             let node = world.node("registry");
             let listener = node.env().listen(&node.address(1)).await.unwrap();
             node.start(async |env| {
@@ -239,6 +244,59 @@ fn the_storage_is_still_taken_when_the_registry_has_gone_back() {
         rig.put(&restarted, "second").await.unwrap();
         assert!(restarted.latest().generation > 3 * KEPT_BADGES, "copies from before must now be old");
     });
+}
+
+/// Hosts are paused for many renewals, lose the registry and restart, and the registry is put back to an earlier badge.
+#[test]
+fn no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals() {
+    (0..20).chain([186]).for_each(|seed| {
+        Rig::run_with(seed, async |rig| {
+            rig.found_cluster().await;
+            let (world, mut rng) = (&rig.world, rig.world.rng());
+            let (registry, stores) = (world.node("registry"), ["a", "b"].map(|it| world.node(it).address(1)));
+            let hosts = ["x", "y", "z"].map(|name| world.node(name));
+            let start = |host: &Node| {
+                let (location, stores) = (Location::Embedded(registry.address(1)), stores.clone());
+                host.start(async move |env| keep_putting(&env, location.connect(&env), &stores).await);
+            };
+            hosts.iter().for_each(start);
+            for _ in 0..20 {
+                let host = &hosts[rng.usize(..hosts.len())];
+                let earlier = rig.registry.get::<Badge>(Badge::KEY).await.unwrap().unwrap().value;
+                let fault = rng.u8(..4);
+                match fault {
+                    0 => host.pause(),
+                    1 => world.cut(host, &registry),
+                    _ => {}
+                }
+                world.sleep(Duration::from_millis(rng.u64(..8000))).await;
+                host.resume();
+                world.heal();
+                if fault == 2 {
+                    let now = rig.registry.get::<Badge>(Badge::KEY).await.unwrap().unwrap();
+                    rig.registry.swap(Badge::KEY, Some(now.revision), &earlier).await.unwrap();
+                }
+                if fault >= 2 {
+                    host.crash();
+                    start(host);
+                }
+            }
+            assert!(world.count("badge_renewed") > 10 * KEPT_BADGES);
+            assert_eq!(world.count("storage_not_recognized"), 0);
+        })
+    });
+}
+
+async fn keep_putting(env: &Env, registry: Registry, stores: &[Address]) {
+    let host = Badged::new(env, Arc::new(FileStore::new(env, stores)), CLUSTER);
+    let put = async {
+        host.find_badge(&registry).await.unwrap();
+        loop {
+            host.put(&format!("object-{}", env.random() % 10), vec!["ours".into()]).await.ok();
+            env.sleep(SECOND / 10).await;
+        }
+    };
+    futures::join!(put, host.keep_current(&registry, SECOND / 10, || 3));
 }
 
 /// Storage on a mount that can be made read-only.
