@@ -35,4 +35,7 @@ Looking for the badge before and after each put was rejected without being tried
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read each kind of storage for a put that could pass the badge, and found none. It ran the reproductions again, and the attack on renewals that [bug 11](11-old-copy-of-storage.md) describes.
+A false "does not exist" needs the mount to be away for both reads and back for both looks for the badge. Nothing irreversible follows from one, so that was left.
+
+It checked the change to the storms that lets a host stop for want of the badge. That excused any host from the mount's loss to the end of the run. It now excuses only one that started before the mount came back.

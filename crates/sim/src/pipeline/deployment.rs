@@ -86,16 +86,20 @@ impl Deployment {
         let name = format!("host-{}", self.hosts().len());
         let (node, settings) = (identify(&self.cluster, &name), self.tuning.host.clone());
         let (file_stores, world) = (self.file_stores.clone(), self.world().clone());
+        let shelf = self.shelf.clone();
         let host = self.cluster.add(&name, move |env, registry| {
             let (node, settings, storage) =
                 (node.clone(), settings.clone(), FileStore::new(&env, &file_stores));
             let world = world.clone();
+            // A storm loses the mount only once, so a host that starts after its return has no excuse.
+            let has_returned = world.count(VANISHED_MOUNT) > 0 && !shelf.is_swapped();
             async move {
                 let listener = listen(&env, &node.address).await;
                 let Err(error) =
                     anabranch_host::run(&env, node, registry, Arc::new(storage), listener, settings).await;
                 let lacks_badge = error.to_string().contains("not the cluster's long-term storage");
-                assert!(lacks_badge && world.count(VANISHED_MOUNT) > 0, "a host stopped: {error}");
+                let has_met_bare_mount = world.count(VANISHED_MOUNT) > 0 && !has_returned;
+                assert!(lacks_badge && has_met_bare_mount, "a host stopped: {error}");
             }
         });
         self.hosts.lock().push(host);

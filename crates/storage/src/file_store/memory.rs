@@ -35,6 +35,10 @@ impl MemoryShelf {
         *self.stand_in.lock() = Some(Arc::new(objects.into()));
     }
 
+    pub fn is_swapped(&self) -> bool {
+        self.stand_in.lock().is_some()
+    }
+
     /// Serves its own volume again. Gives what the other had.
     pub fn swap_back(&self) -> BTreeMap<String, Bytes> {
         self.stand_in.lock().take().map(|volume| volume.lock().clone()).unwrap_or_default()
