@@ -32,4 +32,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the choice of ways and of pieces, and ran the tests again. It found no state from which the direct way, or some piece, is never tried. It ran no new attack.

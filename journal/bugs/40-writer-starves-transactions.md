@@ -26,4 +26,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the fix and ran its tests again, and no new attack. Writers' bytes leave the sum when their entry is durable, so the window cannot stay open by mistake.

@@ -30,4 +30,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the fix and ran its tests again, and no new attack. A piece's first read always gives an event, so the new stop cannot keep a pull from getting further. The open part is still open.

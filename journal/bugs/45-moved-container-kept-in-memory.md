@@ -26,4 +26,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review only read the fix, and found no hole. The whole of a subscription's work is dropped when its container closes.

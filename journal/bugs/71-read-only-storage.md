@@ -28,4 +28,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the fix and ran its test again, and no new attack. The probe's put is beside the badge itself, so it cannot give a badge to storage that lacks one.
