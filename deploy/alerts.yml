@@ -105,6 +105,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The long-term storage of {{ $labels.instance }} is unmounted, empty or an old copy. Nothing is put there, so its logs are filling."
+      - alert: AnabranchObjectsMissing
+        expr: increase(anabranch_occurrences_total{what="objects_missing"}[1m]) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The long-term storage of {{ $labels.instance }} lacks objects that hold events. If it has been moved, keep the old storage."
       - alert: AnabranchCollectionHeldBack
         expr: increase(anabranch_occurrences_total{what=~"index_page_unreadable|collection_failed"}[2m]) > 0
         for: 10m

@@ -15,18 +15,25 @@ The runbook has a section "Moving the storage", which stops every host before th
 The badge now has a generation. Soon after objects have been put, a host puts a new badge beside the last, and then names it in the registry. A host that starts on storage with neither that badge nor a later one stops, before it has put anything there.
 A running host follows the registry, so it also refuses an old copy that is swapped in under it, or the original once another host has gone on in a copy. No put waits for the registry.
 
-It is a guard against a slip, and has limits. A copy passes until the next renewal, which takes about 2 s, and up to a second for each host if only one of them is putting. There is none while the registry or one of the file stores is down. A copy that has the badge but is unfinished passes too.
-In those cases the missing objects are still in the other place, and the runbook says how to bring the two together.
+The badge alone lets two kinds of copy pass: one from after the last renewal, and one that is unfinished. So a container's new owner also looks for the objects that its log refers to (`object_check.rs`).
+It puts nothing until it has found each stream's newest, which an old copy lacks. It then lists the older ones. Any that is missing is named in `status`, `AnabranchObjectsMissing` fires, and `node wait` does not end.
+
+Two limits remain. Each container judges by itself, so one whose objects are all in such a copy goes on there. And a copy that has the current badge, and is swapped in under a running host, is found out only by a read or at the next takeover.
+Nothing is destroyed in either case: the missing objects are still in the other place, and the runbook says how to bring the two together.
 
 ## Tests
 
 - `moving_the_storage_as_the_runbook_says_loses_nothing`, in `cargo test -p anabranch-cli --test operators storage::`, unchanged.
 - `cargo test -p anabranch-host --lib badge`: an old copy, a fresh one, two copies in use at once, a host that hears of no renewal, and a registry that has gone back.
+- `cargo test -p anabranch-sim --test containers incomplete_storage`, and `a_copy_that_was_interrupted_after_its_badges_is_found_out_and_can_be_finished` in `operators`: copies that have the current badge.
 
 ## Cost
 
-While objects are being put, the cluster makes about one registry write every 2 s, with a small put, a listing and a deletion in each place. Each host reads that record once. Sixteen badges are kept in each place.
+While objects are being put, the cluster makes about one registry write every 2 s, with a small put, a listing and a deletion in each place. Each host reads that record once. Sixteen generations of badges are kept in each place.
 A rolling restart onto a copy is refused once anything has been tiered. The registry's format changed (`Badge`), and so did the badges' names.
+
+After a takeover, a container's tiering waits for one small read for each stream that has objects there, 32 at a time, and so for every file store that holds one of those. One more listing follows. `ContainerReport` has a new field.
+If a stream's newest object is really lost, the next takeover stops that container's tiering until an operator acts or retention releases the object. Any lost object keeps `node wait` from ending in the same way.
 
 ## What failed on the way
 
@@ -34,4 +41,10 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found three holes, which are fixed.
+
+- A last copy that is interrupted has the current badge, since `badges/` comes first by name. Hosts took it and `node wait` called the cluster whole, which is the runbook's sign to retire the old storage. The check of objects above closes that.
+- Three simulated hosts put objects while they were paused for many renewals, cut from the registry and restarted, and while the registry's badge was put back. No host stopped. But on seed 1 a host called the right storage an old copy, and would have paged an operator. A put tried only one other badge, and that can be deleted before the put arrives. It now goes on while it finds a different one.
+- Seed 186 then gave the same false alarm. It went away when renewals stopped deleting the other badges of their own generation, of which a host may know one from before the registry was restored.
+
+`no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals` is that test. It then passed on 300 seeds. That hosts refuse a list of file stores which has grown was only read.

@@ -292,6 +292,7 @@ impl Host {
                     to_open: Vec::new(),
                     stored_bytes: None,
                     tiering_error: None,
+                    object_check: Default::default(),
                     unreadable: Vec::new(),
                 },
             });

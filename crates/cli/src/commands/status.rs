@@ -7,7 +7,7 @@ use anabranch_client::Status;
 use anabranch_model::Error;
 use anabranch_registry::records::LostDisk;
 use anabranch_wire::calls::health::Verdict;
-use anabranch_wire::calls::orders::{ContainerReport, Phase};
+use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
 use anyhow::Result;
 
 use crate::connection::ClientArgs;
@@ -105,7 +105,11 @@ fn state(report: &ContainerReport) -> String {
         phase => phase.to_string(),
     };
     let tiering = report.tiering_error.as_ref().map(|error| format!(", CANNOT TIER: {error}"));
-    phase + &tiering.unwrap_or_default()
+    let missing = match &report.object_check {
+        ObjectCheck::Missing(what) => format!(", OBJECTS MISSING: {what}"),
+        ObjectCheck::UnderWay | ObjectCheck::NoneKnownMissing => String::new(),
+    };
+    phase + &missing + &tiering.unwrap_or_default()
 }
 
 fn log_servers(status: &Status) -> String {

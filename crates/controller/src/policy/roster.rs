@@ -13,7 +13,7 @@ use anabranch_model::{ContainerId, Latencies, Machine, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::Pending;
 use anabranch_wire::calls::health::{Component, Reach};
-use anabranch_wire::calls::orders::{ContainerReport, Phase};
+use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
 
 use self::colocation::Stay;
 use self::moves::Outage;
@@ -309,7 +309,9 @@ impl Roster {
                 .unwrap_or_default();
             let homecoming =
                 is_away.then(|| format!("container {container} to return to {}{why_not}", seat.home));
-            self.pending_takeover(container, seat).or(homecoming)
+            self.pending_takeover(container, seat)
+                .or(homecoming)
+                .or_else(|| self.pending_objects(container, seat))
         });
         absent.map(|host| format!("host {host} to answer")).chain(seats).collect()
     }
@@ -319,12 +321,21 @@ impl Roster {
         (phase != Phase::Serving).then(|| format!("{} to serve container {container} ({phase})", seat.host))
     }
 
+    fn pending_objects(&self, container: ContainerId, seat: &Seat) -> Option<String> {
+        match &self.report_of(container, seat)?.object_check {
+            ObjectCheck::UnderWay => Some(format!("container {container} to look for its objects")),
+            ObjectCheck::NoneKnownMissing => None,
+            ObjectCheck::Missing(what) => Some(format!("objects that long-term storage lacks: {what}")),
+        }
+    }
+
     fn phase(&self, container: ContainerId, seat: &Seat) -> Option<Phase> {
+        self.report_of(container, seat).map(|it| it.phase.clone())
+    }
+
+    fn report_of(&self, container: ContainerId, seat: &Seat) -> Option<&ContainerReport> {
         let reports = &self.contacts.get(&seat.host)?.containers;
-        reports
-            .iter()
-            .find(|it| (it.container, it.epoch) == (container, seat.epoch))
-            .map(|it| it.phase.clone())
+        reports.iter().find(|it| (it.container, it.epoch) == (container, seat.epoch))
     }
 
     /// The next change that is due. Call it again once that is applied.

@@ -6,6 +6,7 @@
 //! An index page that cannot be read, or an object that cannot be deleted, is reported and holds back nothing else.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_ledger::Urgency;
@@ -142,6 +143,14 @@ impl Collector<'_> {
         }
         references.oldest.min(unread)
     }
+}
+
+/// Each stream's objects that no owner can have deleted, as far as is known without opening pages. None is empty.
+pub(super) fn surely_in_use(state: &State) -> BTreeMap<StreamId, Range<ObjectNumber>> {
+    let all = References::of_every_stream(state).into_iter();
+    all.map(|(stream, references)| (stream, references.oldest..state.shelves()[&stream].next_object()))
+        .filter(|(_, numbers)| !numbers.is_empty())
+        .collect()
 }
 
 /// What one stream refers to, as far as is known without opening pages.

@@ -15,6 +15,7 @@ mod inventory;
 mod load;
 mod obey;
 mod object;
+mod object_check;
 mod pieces;
 mod read;
 mod select;
@@ -45,7 +46,7 @@ use anabranch_platform::Env;
 use anabranch_registry::records::Salvage;
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::events::Source;
-use anabranch_wire::calls::orders::{ContainerReport, Obeyed, Phase};
+use anabranch_wire::calls::orders::{ContainerReport, Obeyed, ObjectCheck, Phase};
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
@@ -111,6 +112,9 @@ pub(crate) struct Container {
     inventory: Mutex<Inventory>,
     /// Of the latest try at an upload.
     tiering_error: Mutex<Option<String>>,
+    object_check: Mutex<ObjectCheck>,
+    /// Set once long-term storage has shown that it is no old copy.
+    may_put: SetOnce<()>,
     unreadable: Mutex<unreadable::Unreadable>,
     fetches: Fetches,
     block_fetches: Semaphore,
@@ -130,10 +134,15 @@ impl Container {
             report_due,
             quotas,
         } = surroundings;
+        let is_read_only = machine.log().salvage().is_some();
+        let object_check = match is_read_only || collect::surely_in_use(machine.state()).is_empty() {
+            true => ObjectCheck::NoneKnownMissing,
+            false => ObjectCheck::UnderWay,
+        };
         Self {
             id,
             epoch: machine.log().epoch(),
-            is_read_only: machine.log().salvage().is_some(),
+            is_read_only,
             obeyed: Mutex::new(Some(machine.state().results())),
             progress: machine.log().watch(),
             fetches: Fetches::new(machine.log().reader()),
@@ -147,6 +156,8 @@ impl Container {
             cache: Mutex::new(Cache::new(cache_bytes, settings.cache_for)),
             inventory: Mutex::default(),
             tiering_error: Mutex::default(),
+            object_check: Mutex::new(object_check),
+            may_put: SetOnce::new(),
             unreadable: Mutex::default(),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
             cold_reads: Semaphore::new(BLOCK_FETCHES),
@@ -166,6 +177,7 @@ impl Container {
             [self.env.spawn(fetch::fetch_entries(this())), self.env.spawn(unread::drop_read_blocks(this()))];
         let _changing = (!self.is_read_only).then(|| {
             [
+                self.env.spawn(object_check::check_objects(this())),
                 self.env.spawn(tiering::tier(this())),
                 self.env.spawn(collect::collect(this())),
                 self.env.spawn(expiry::expire_marks(this())),
@@ -267,6 +279,7 @@ impl Container {
             to_open: core.streams_to_open(),
             stored_bytes,
             tiering_error: self.tiering_error.lock().clone(),
+            object_check: self.object_check.lock().clone(),
             unreadable,
         }
     }

@@ -157,6 +157,7 @@ async fn upload(
     let stream = plan.record.stream;
     let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new()) };
     let name = ObjectName { container: container.id, stream, number, maker };
+    container.may_put.wait().await;
     // The log is read once through, however the object is ordered.
     plan.copies.sort_by_key(|copy| copy.within);
     let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);

@@ -21,7 +21,7 @@ const OCCURRENCES: Metric =
     Metric::new("occurrences_total", "Uncommon things that have happened, such as ledger_rolled");
 
 /// Prometheus cannot see a rise in a counter that it has not seen before, so those that alerts need start at 0.
-const ALARMING: [&str; 11] = [
+const ALARMING: [&str; 12] = [
     "collection_failed",
     "container_lost_quorum",
     "controller_took_over",
@@ -29,6 +29,7 @@ const ALARMING: [&str; 11] = [
     "log_server_disk_full",
     "log_server_lineage_broken",
     "log_server_read_damaged_entry",
+    "objects_missing",
     "piece_lost",
     "piece_unreadable",
     "storage_not_recognized",

@@ -106,8 +106,20 @@ pub struct ContainerReport {
     pub stored_bytes: Option<BTreeMap<StreamId, u64>>,
     /// Why an object cannot be stored, while it is being tried again.
     pub tiering_error: Option<String>,
+    pub object_check: ObjectCheck,
     /// The pieces that its merges wait for, and whose last read found them damaged or missing. There may be more.
     pub unreadable: Vec<UnreadablePiece>,
+}
+
+/// Whether long-term storage has the objects that a container's log referred to when this owner took over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObjectCheck {
+    UnderWay,
+    /// All have been found, or else the storage does not answer.
+    #[default]
+    NoneKnownMissing,
+    /// It names one, and says how many more there are.
+    Missing(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ fn rates_survive_a_new_leader_a_takeover_and_an_old_owners_reports() {
             to_open: Vec::new(),
             stored_bytes: None,
             tiering_error: None,
+            object_check: Default::default(),
             unreadable: Vec::new(),
         });
         meter.sample(Duration::from_secs(1), streams);
@@ -56,6 +57,7 @@ fn a_stored_size_needs_every_container_and_stands_until_a_new_owner_has_listed()
             to_open: Vec::new(),
             stored_bytes: bytes.map(|bytes| [(stream, bytes), (StreamId(2), 7)].into()),
             tiering_error: None,
+            object_check: Default::default(),
             unreadable: Vec::new(),
         });
         meter.stored_bytes(stream, [0, 1].map(ContainerId))
