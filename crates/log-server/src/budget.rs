@@ -15,6 +15,9 @@ const RESERVE_SHARE: u64 = 10;
 /// small budget gives up to one part in `SMALL_RESERVE_SHARE`, for a reserve of this much.
 const WANTED_RESERVE_BYTES: u64 = 128 << 20;
 const SMALL_RESERVE_SHARE: u64 = 4;
+/// Or for this many of the controller's snapshots. It gives the reserve back by writing one beside the last, and both must
+/// fit in the part that only takeovers use.
+const CONTROLLER_SNAPSHOTS: u64 = 4;
 /// The reserve grows with the logs' snapshots, up to one part in this many.
 const LARGEST_RESERVE_SHARE: u64 = 2;
 /// Entries that only order things may use one part in this many of the reserve.
@@ -114,12 +117,17 @@ impl Budget {
         if self.disk_is_full { journal.files.count() } else { self.max_files }
     }
 
+    fn reserve_bytes(&self, all_bytes: u64) -> u64 {
+        let snapshot_bytes = self.snapshot_bytes.get(&LogId::Controller).copied().unwrap_or(0);
+        let wanted_bytes = WANTED_RESERVE_BYTES.max(snapshot_bytes.saturating_mul(CONTROLLER_SNAPSHOTS));
+        wanted_bytes.clamp(all_bytes / RESERVE_SHARE, all_bytes / SMALL_RESERVE_SHARE)
+    }
+
     /// What `usage` leaves of so many files for writes of this urgency, or `None` if it is more than they may have.
     fn room_bytes(&self, journal: &Journal, files: usize, usage: Usage, urgency: Urgency) -> Option<u64> {
         let file_bytes = journal.geometry().file_bytes;
         let all_bytes = files as u64 * file_bytes;
-        let reserve_bytes =
-            WANTED_RESERVE_BYTES.clamp(all_bytes / RESERVE_SHARE, all_bytes / SMALL_RESERVE_SHARE);
+        let reserve_bytes = self.reserve_bytes(all_bytes);
         let with_snapshots =
             self.snapshot_bytes.values().fold(reserve_bytes, |sum, bytes| sum.saturating_add(*bytes));
         let with_snapshots = with_snapshots.min(all_bytes / LARGEST_RESERVE_SHARE);
@@ -134,5 +142,21 @@ impl Budget {
             Urgency::Relief => 0,
         };
         (files.checked_sub(usage.files)? as u64 * file_bytes + usage.free_bytes).checked_sub(withheld_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The simulator tries such snapshots on small budgets, of which the reserve is a quarter.
+    #[test]
+    fn a_large_budget_has_as_much_reserve_for_a_large_snapshot_as_a_small_one() {
+        for all_bytes in [256 << 20, 1 << 30, 2 << 30] {
+            let mut budget = Budget::new(32);
+            assert_eq!(budget.reserve_bytes(all_bytes), (all_bytes / 10).max(128 << 20).min(all_bytes / 4));
+            budget.snapshot_bytes.insert(LogId::Controller, all_bytes / 16);
+            assert_eq!(budget.reserve_bytes(all_bytes), all_bytes / 4);
+        }
     }
 }
