@@ -167,8 +167,8 @@ impl Leader {
         }
     }
 
-    /// For a call with which an administrator finds out what is wrong, or frees something. The status page and the
-    /// metrics list things for as long as the log is full, so listings must leave room for the rest.
+    /// For a call with which an administrator finds out what is wrong, or frees something. Listings and
+    /// polls may be repeated for as long as the log is full, so they must leave room for the rest.
     pub(super) fn share_of_reserve(&self, call: &ControlCall) -> Option<Urgency> {
         use ControlCall as C;
         let is_from_host = matches!(call, C::Identify(_) | C::GetOwner(_) | C::GetMap(_));
@@ -181,7 +181,7 @@ impl Leader {
             C::ListStreams(_) | C::ListGroups(_) | C::ListTxns(_) | C::DescribeStream(_) => {
                 Some(Urgency::Listing)
             }
-            C::GetPending(_) | C::GetUsage(_) => Some(Urgency::Listing),
+            C::GetPending(_) | C::GetDrain(_) | C::GetUsage(_) => Some(Urgency::Listing),
             _ => Some(Urgency::Administration),
         }
     }

@@ -233,6 +233,10 @@ impl Journal {
                 "the controller's log is far behind, since its servers are full".into(),
             ));
         }
+        self.require_ready()
+    }
+
+    pub fn require_ready(&self) -> Result<()> {
         self.is_ready()
             .then_some(())
             .ok_or_else(|| Error::Unavailable("the controller's log is far behind".into()))

@@ -352,6 +352,14 @@ impl Leader {
         self.require_quorum().and_then(|()| self.journal.require_room())
     }
 
+    /// For a call that only an administrator may make. It can use the reserve, so a full log does not turn it away.
+    fn require_log_for_administrator(&self) -> Result<()> {
+        match self.around.env.is_shielded() {
+            true => self.require_quorum().and_then(|()| self.journal.require_ready()),
+            false => self.require_log(),
+        }
+    }
+
     fn handle_call(&mut self, call: ControlCall, caller: Option<OnBehalfOf>) {
         if let Err(error) = self.authorize(&call, &caller).and_then(|()| self.require_allowed(&call)) {
             return call.fail(&error);

@@ -11,6 +11,7 @@
 
 use std::collections::BTreeSet;
 
+use anabranch_ledger::Urgency;
 use anabranch_model::{Error, NodeName, Result};
 use anabranch_registry::records::{Drainable, HostRecord, LogServerRecord};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
@@ -75,7 +76,7 @@ impl Leader {
 
     pub(super) fn admit_node_change(&mut self, Checked { id, subject, verdict, reply }: Checked) {
         let (mut is_first, would_change) = (false, verdict.clone());
-        let admitted = self.require_log().and_then(|()| {
+        let admitted = self.require_log_for_administrator().and_then(|()| {
             self.once(id, subject.clone(), |leader| {
                 is_first = true;
                 if verdict? {
@@ -90,6 +91,9 @@ impl Leader {
                 Err(error) => !error.is_refusal(),
             };
         self.journal.when_confirmed(move || drop(reply.send(admitted.map(|()| may_go_on))));
+        if self.around.env.is_shielded() {
+            self.journal.allow_reserve(Urgency::Administration);
+        }
     }
 
     pub(super) fn get_drain(&mut self, Inbound { request, responder, .. }: Inbound<GetDrain>) {
@@ -115,7 +119,7 @@ impl Leader {
     pub(super) fn rotate_key(&mut self, Inbound { request, responder, .. }: Inbound<RotateKey>) {
         let change = Record::Placement(PlacementChange::VoucherKey(VoucherKey::draw(&self.around.env)));
         let outcome = self
-            .require_log()
+            .require_log_for_administrator()
             .and_then(|()| self.once(request.request_id, Subject::VoucherKey, |_| Ok(Some(change))));
         self.journal.answer(responder, outcome);
     }

@@ -15,8 +15,9 @@ impl Leader {
     pub(super) fn give_up_pieces(&mut self, Inbound { request, responder, .. }: Inbound<GiveUpPieces>) {
         let GiveUpPieces { request_id, txn } = request;
         let admit = |leader: &mut Self| leader.admit_giving_up(txn).map(Some);
-        let outcome =
-            self.require_log().and_then(|()| self.once(request_id, Subject::UnreadablePieces(txn), admit));
+        let outcome = self
+            .require_log_for_administrator()
+            .and_then(|()| self.once(request_id, Subject::UnreadablePieces(txn), admit));
         self.journal.answer(responder, outcome);
     }
 
