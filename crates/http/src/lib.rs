@@ -2,7 +2,7 @@
 //!
 //! Every role has [`monitor`]: health, readiness and metrics. A host adds the [`api`], and a controller the status
 //! [`page`]. None of it is part of any protocol: the API is a client like any other, and the rest only looks. So it
-//! runs on real machines alone, and not in the simulator.
+//! is served on real machines alone, and not in the simulator.
 
 pub mod api;
 mod connections;

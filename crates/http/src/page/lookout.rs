@@ -11,6 +11,7 @@ use anabranch_wire::calls::control::{
     DescribeStream, GetStatus, GroupDescription, ListGroups, ListStreams, ListTxns, Status,
     StreamDescription, StreamSummary, TxnSummary,
 };
+use anabranch_wire::calls::log_server::ENTRY_CHARGE_BYTES;
 use anabranch_wire::rpc::{Call, PeerSettings, Peers};
 use tokio::sync::{Mutex, OnceCell};
 
@@ -43,23 +44,27 @@ impl Lookout {
         Arc::new(Self { env: env.clone(), registry, peers: OnceCell::new(), latest: Mutex::default() })
     }
 
-    pub(crate) async fn view(&self) -> Result<Arc<View>> {
+    pub async fn view(&self) -> Result<Arc<View>> {
         let mut latest = self.latest.lock().await;
         if let Some((_, view)) = latest.as_ref().filter(|(at, _)| self.env.now() - *at < FRESH_FOR) {
             return view.clone();
         }
-        let contents = async {
-            let (streams, groups, transactions) = tokio::try_join!(
-                self.ask(ListStreams),
-                self.ask(ListGroups { only: None }),
-                self.ask(ListTxns)
-            )?;
-            Ok(Contents { streams, groups, transactions })
-        };
         let taken = self.env.wall_clock();
-        let (status, contents) = tokio::join!(self.ask(GetStatus), contents);
-        let view = status.map(|status| Arc::new(View { taken, status, contents }));
+        let view = match self.ask(GetStatus).await {
+            Ok(status) => Ok(Arc::new(View { taken, contents: self.contents(&status).await, status })),
+            Err(error) => Err(error),
+        };
         latest.insert((self.env.now(), view)).1.clone()
+    }
+
+    /// On a full log each listing spends some of the servers' reserve, which an administrator's listings will need.
+    async fn contents(&self, status: &Status) -> Result<Contents> {
+        if is_controllers_log_full(status) {
+            return Err(Error::Unavailable("the log servers have no room for the controller's log".into()));
+        }
+        let (streams, groups, transactions) =
+            tokio::try_join!(self.ask(ListStreams), self.ask(ListGroups { only: None }), self.ask(ListTxns))?;
+        Ok(Contents { streams, groups, transactions })
     }
 
     pub(crate) async fn describe(&self, name: StreamName) -> Result<StreamDescription> {
@@ -81,4 +86,14 @@ impl Lookout {
         let silence = || Err(Error::Unavailable("the leader, or the registry, does not answer".into()));
         self.env.timeout(PATIENCE, ask).await.unwrap_or_else(silence)
     }
+}
+
+/// Whether, for want of room, no majority of its servers would take an ordinary entry.
+fn is_controllers_log_full(status: &Status) -> bool {
+    status.logs.iter().filter(|it| it.log == LogId::Controller).any(|log| {
+        let members = status.log_servers.iter().filter(|it| log.servers.contains(&it.name));
+        let (full, roomy): (Vec<_>, Vec<_>) =
+            members.filter_map(|it| it.room).partition(|room| room.control_bytes < ENTRY_CHARGE_BYTES);
+        !full.is_empty() && 2 * roomy.len() <= log.servers.len()
+    })
 }

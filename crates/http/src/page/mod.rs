@@ -14,8 +14,7 @@ use serde_json::{Value, json};
 
 use crate::failure::{Answer, Failure};
 use crate::guard::Observer;
-pub use lookout::Lookout;
-pub(crate) use lookout::View;
+pub use lookout::{Lookout, View};
 
 const FILES: [(&str, &str, &str); 6] = [
     ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
