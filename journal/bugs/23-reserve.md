@@ -40,8 +40,9 @@ On real processes, the streams were listed for 100 s on a full log, and a host w
 
 - The log servers' protocol changed: `Room` has `control_bytes`.
 - On a full log a container stays away from its preferred host, a host that has joined or come back is not listed until there is room or a container must move, and no successor is prepared on suspicion.
-- **A limit is left.** Reusing the reserve needs room for two of the controller's snapshots. By arithmetic, that fails once a snapshot is over about a fifteenth of the budget, which is 17 MB at the smallest default.
-  The reserve then lasts for some thousands of takeovers. It was not run. The same goes for a journal of so few files that the reserve is under about four of them.
+- The reserve is at least four times the controller's snapshot, up to a quarter of the budget. That takes room from events only if the snapshot is over 32 MiB.
+- **A limit is left.** Reusing the reserve needs room for two of the controller's snapshots. That works with a snapshot of a ninth of the budget, and fails with one of a sixth:
+  `the_reserve_is_reused_though_the_controllers_snapshot_takes_a_sixth_of_the_budget` is expected to fail. By arithmetic, it also fails for a journal of so few files that the reserve is under about four of them.
 
 ## What failed on the way
 
@@ -53,4 +54,14 @@ Sending placements to hosts without logging them would spend nothing at all. It 
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the fix and ran these in the simulator. The new tests are in `control`, module `reserve`.
+
+- **The fix had caused a bug.** Once the leader turned calls away for a full log, it turned away an administrator's rotation of keys too, and by the same check `txn give-up`. These may use the reserve, and now get through:
+  `an_administrator_can_rotate_the_key_on_a_full_log` failed before. A drain hung as well, which is [bug 76](76-drain-on-a-full-log.md).
+- **A large snapshot.** With 600 restarts of hosts on a full log, writes resumed with snapshots of an eleventh and a ninth of the budget, and not with one of a sixth. A controller that had all the open transactions
+  and streams that its limits allow had one of about a twentieth. Those budgets were small, so the reserve was a quarter of each. In one over 512 MiB it was as little as a tenth, which by arithmetic is too little for
+  snapshots that the limits do allow. So the reserve now grows with the snapshot. That has a unit test, and was not run at full size.
+- A host that alone does not get its storage back, on a full log, is relieved of its container, and writes resume.
+- `Roster::needs_a_move` was compared with each rule in `Roster::plan`. It leaves out going home, preparing on suspicion, and joining another container for a pull. None of those frees room.
+- The host that is restarted 20,000 times no longer gets its container back on a full log, so that test needs hardly any moves. The new ones restart every host in turn, and assert that containers move.
+- The changed `use_up_the_reserve` was checked. It requires a quorum without room, where one refusal by one server used to do, and nothing else in it has changed.

@@ -28,4 +28,9 @@ The format of the controller's snapshot changed: it has each owner's total for c
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found nothing to mend.
+
+- It read what becomes of a dropped call. The caller gets `Interrupted`, whose outcome is unknown. If a repeat is then turned away for the limit, the client library tries again under the same request id, and any error that it gives stays unknown.
+- The test lowers the limit to 1 MiB, and by default a host's limit on one connection is met first. So the same was run in the simulator at the default limits, without security, with 700,000 openings given up.
+  The client replaced its clogged connection five times, and all 500 commits succeeded. That takes most of a minute, and was not kept as a test.
+- The changed `participants_and_cuts_under_way_count_too` was checked. It has the same quota and sizes, requires the same refusal, and requires one more.

@@ -19,7 +19,8 @@ Listings have a layer of their own, `Urgency::Listing`, which ends at three eigh
 
 ## Cost
 
-The log servers' protocol changed: `Urgency` has one more value. An administrator's listings share their layer with the page's, so on a full log they too wait once it is used up.
+The log servers' protocol changed: `Urgency` has one more value. While the controller's log is full, the page and the metrics show nodes and containers, but no streams, groups or transactions.
+They ask for the status first and the listings afterwards, which takes one more round trip.
 
 ## What failed on the way
 
@@ -27,4 +28,6 @@ Giving a node's listings no reserve at all would also refuse an operator who has
 
 ## Attempt to break it
 
-Not yet made.
+An independent review showed that the page still used up the layer for listings, so that an administrator could no longer find out what to delete.
+The page and the metrics now list nothing while the status shows that the controller's log is full.
+`an_administrator_can_list_streams_on_a_full_log_though_the_status_page_has_been_open` runs the page's own code in the simulator, and failed before that.
