@@ -64,4 +64,7 @@ An independent review read the fix and ran these in the simulator. The new tests
 - A host that alone does not get its storage back, on a full log, is relieved of its container, and writes resume.
 - `Roster::needs_a_move` was compared with each rule in `Roster::plan`. It leaves out going home, preparing on suspicion, and joining another container for a pull. None of those frees room.
 - The host that is restarted 20,000 times no longer gets its container back on a full log, so that test needs hardly any moves. The new ones restart every host in turn, and assert that containers move.
+- Harsher storms were run again, with budgets of 512 KB that are never raised, storms of 40 or 60 s, and at least two clients. The two seeds that used up the reserve pass, though their courses have shifted since.
+  Of 540 `redelivery` seeds from 71000000, three made no progress, where four had. Their logs' snapshots took 123, 130 and 166 KB, which is at the stated limit of about a quarter of the budget. None had small snapshots.
+  Two of them showed a fault in the simulator: its operator's first call to the registry failed on a connection that the storm had reset, so it would not have raised the budgets. It now asks again.
 - The changed `use_up_the_reserve` was checked. It requires a quorum without room, where one refusal by one server used to do, and nothing else in it has changed.
