@@ -28,8 +28,7 @@ An entry that may use the whole reserve carries in all that wait before it. Ther
 - `writes_resume_after_an_outage_of_storage_in_which_a_container_was_called_again_and_again` fails if containers do not hold their batches back.
 - `control`, module `reserve`: the hiccups.
 
-**No whole day has been run to its end.** Eight hours with a budget of 1 GiB passed. At 256 MB, an earlier form of the fix went on moving containers for 23 hours, 30,359 times in all, under 4,166 leaders.
-That run then met the simulator's limit of one day, before storage was to return. The test now raises that limit. The largest default budget, 16 GB, was not run, since it needs 48 GB of memory.
+**A whole day at 256 MB passed**, in 29 minutes, when an independent review ran it on the fix as first made. Eight hours with a budget of 1 GiB passed too. The largest default budget, 16 GB, was not run, since it needs 48 GB of memory.
 
 On a machine with three runnable threads for each core, the 20,000 restarts took 556 s, their control 497 s and the two hours 423 s. With two for each core, the first two took 225 s and 178 s.
 On real processes, the streams were listed for 100 s on a full log, and a host was restarted. Before the fix no write succeeded within 120 s of storage's return, and with it the write did.
@@ -66,5 +65,6 @@ An independent review read the fix and ran these in the simulator. The new tests
 - The host that is restarted 20,000 times no longer gets its container back on a full log, so that test needs hardly any moves. The new ones restart every host in turn, and assert that containers move.
 - Harsher storms were run again, with budgets of 512 KB that are never raised, storms of 40 or 60 s, and at least two clients. The two seeds that used up the reserve pass, though their courses have shifted since.
   Of 540 `redelivery` seeds from 71000000, three made no progress, where four had. Their logs' snapshots took 123, 130 and 166 KB, which is at the stated limit of about a quarter of the budget. None had small snapshots.
+  `pipeline` seeds from 71000000 ran for 15 minutes on three threads without a failure, but were stopped before all 1,800 had ended.
   Two of them showed a fault in the simulator: its operator's first call to the registry failed on a connection that the storm had reset, so it would not have raised the budgets. It now asks again.
 - The changed `use_up_the_reserve` was checked. It requires a quorum without room, where one refusal by one server used to do, and nothing else in it has changed.
