@@ -12,7 +12,7 @@ The badge never changed, so a copy of any age had it. The runbook did not say to
 
 The runbook has a section "Moving the storage", which stops every host before the last copy.
 
-The badge now has a generation. Soon after objects have been put, a host puts a new badge beside the last, and then names it in the registry. A host that starts on storage with neither that badge nor a later one stops, before it has put anything there.
+The badge now has a generation. When it has put an object, unless the badge has only just been replaced, a host puts a new badge beside the last, and then names it in the registry. A host that starts on storage with neither that badge nor a later one stops, before it has put anything there.
 A running host follows the registry, so it also refuses an old copy that is swapped in under it, or the original once another host has gone on in a copy. No put waits for the registry.
 
 The badge alone lets two kinds of copy pass: one from after the last renewal, and one that is unfinished. So a container's new owner also looks for the objects that its log refers to (`object_check.rs`).
@@ -41,10 +41,11 @@ Nothing.
 
 ## Attempt to break it
 
-An independent review found three holes, which are fixed.
+An independent review found four holes, which are fixed.
 
 - A last copy that is interrupted has the current badge, since `badges/` comes first by name. Hosts took it and `node wait` called the cluster whole, which is the runbook's sign to retire the old storage. The check of objects above closes that.
 - Three simulated hosts put objects while they were paused for many renewals, cut from the registry and restarted, and while the registry's badge was put back. No host stopped. But on seed 1 a host called the right storage an old copy, and would have paged an operator. A put tried only one other badge, and that can be deleted before the put arrives. It now goes on while it finds a different one.
 - Seed 186 then gave the same false alarm. It went away when renewals stopped deleting the other badges of their own generation, of which a host may know one from before the registry was restored.
+- On a busy machine, `control_moving_the_storage_of_an_idle_cluster_loses_nothing` failed. Each host renewed the badge up to twice after its last put, so a copy that had every object could become an old one under a host that had taken it. A renewal now follows a put at once or not at all, unless it fails and is tried again. See `a_copy_that_is_made_just_after_the_last_put_stays_good`.
 
-`no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals` is that test. It then passed on 300 seeds. That hosts refuse a list of file stores which has grown was only read.
+`no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals` is the test of the two false alarms. It passed on 300 seeds before that last change. That hosts refuse a list of file stores which has grown was only read.

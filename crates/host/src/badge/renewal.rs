@@ -1,4 +1,7 @@
-//! Replaces the badge soon after objects have been put, so that no earlier copy of the storage passes for it.
+//! Replaces the badge as objects are put, so that no earlier copy of the storage passes for it.
+//!
+//! A renewal follows a put at once or not at all. One that came later would make an old copy of one that has every
+//! object. A copy that lacks only what was put since the last renewal is found out by the containers (`object_check`).
 //!
 //! A new badge is put beside the one that the registry names, and is named there only then. So if two hosts have been
 //! given two copies, the first renewal makes the other copy an old one. No put waits for any of this, so tiering goes on
@@ -11,6 +14,7 @@ use anabranch_model::{Error, Result};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::Badge;
 use anabranch_registry::{Registry, Swap, Versioned};
+use futures::FutureExt;
 use futures::future::{join, try_join_all};
 
 use super::{Badged, CONTENTS};
@@ -44,20 +48,26 @@ impl Badged {
         loop {
             self.has_grown.notified().await;
             let nonce = self.env.random();
+            let is_renewed = loop {
+                match self.renew(registry, nonce).await {
+                    Ok(is_renewed) => break is_renewed,
+                    Err(error) => tracing::debug!(%error, "cannot renew the storage's badge yet"),
+                }
+                self.env.sleep(pause()).await;
+            };
+            if is_renewed {
+                self.env.count("badge_renewed");
+                self.delete_unused_badges().await;
+            }
             loop {
                 let before = self.latest();
                 self.env.sleep(pause()).await;
-                if self.latest() != before {
-                    continue;
-                }
-                match self.renew(registry, nonce).await {
-                    Ok(true) => break,
-                    Ok(false) => {}
-                    Err(error) => tracing::debug!(%error, "cannot renew the storage's badge yet"),
+                if self.latest() == before {
+                    break;
                 }
             }
-            self.env.count("badge_renewed");
-            self.delete_unused_badges().await;
+            // Only the next put calls for another, since the storage may have been copied whole after the last.
+            self.has_grown.notified().now_or_never();
         }
     }
 

@@ -217,6 +217,21 @@ fn a_copy_is_taken_only_if_nothing_has_been_put_since_it_was_made() {
 }
 
 #[test]
+fn a_copy_that_is_made_just_after_the_last_put_stays_good() {
+    Rig::run(async |rig| {
+        let (shelf, first) = (rig.start_store("a").await, rig.host("a", true).await);
+        for _ in 0..25 {
+            first.put("first", vec!["ours".into()]).await.unwrap();
+            rig.world.sleep(SECOND / 10).await;
+        }
+        rig.start_copy(&shelf, "new").await;
+        let moved = rig.host("new", true).await;
+        rig.world.sleep(AGES).await;
+        assert_eq!(moved.probe().await, Ok(()));
+    });
+}
+
+#[test]
 fn a_host_that_hears_of_no_renewal_goes_on_and_few_badges_are_kept() {
     Rig::run(async |rig| {
         let (shelf, renewer) = (rig.start_store("a").await, rig.host("a", true).await);
