@@ -4,9 +4,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use anabranch_model::{Error, ErrorKind, Result};
+use anabranch_model::{BootId, Error, ErrorKind, NodeName, Result};
 use anabranch_processes::Process;
-use anabranch_registry::{Backend, Listing, MAX_VALUE_BYTES, Registry, Revision, Swap, Versioned};
+use anabranch_registry::records::HostRecord;
+use anabranch_registry::{Backend, Listing, MAX_VALUE_BYTES, Record, Registry, Revision, Swap, Versioned};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -38,6 +39,7 @@ on_both!(
     a_frozen_registry_fails_calls_and_a_woken_one_serves_them,
     a_swap_whose_reply_is_lost_is_written_once,
     everyone_gets_the_same_cluster_id,
+    a_removed_node_stays_away_until_it_joins_again,
 );
 
 fn stored(value: &'static str, revision: Revision) -> Versioned<Bytes> {
@@ -177,4 +179,39 @@ async fn everyone_gets_the_same_cluster_id(deployment: &mut Deployment) {
     let registries: Vec<_> = (0..8).map(|_| Registry::new(&deployment.env, deployment.connect())).collect();
     let ids = join_all(registries.iter().map(Registry::cluster)).await;
     assert!(ids[0].is_ok() && ids.iter().all(|id| *id == ids[0]), "{ids:?}");
+}
+
+async fn a_removed_node_stays_away_until_it_joins_again(deployment: &mut Deployment) {
+    let (env, backend) = (&deployment.env.clone(), deployment.connect());
+    let (registry, name) = (Registry::new(env, backend.clone()), "host".parse::<NodeName>().unwrap());
+    let key = format!("{}{name}", HostRecord::FOLDER);
+    let record = |boot, draining| HostRecord {
+        name: name.clone(),
+        machine: "machine".parse().unwrap(),
+        address: "127.0.0.1:1".parse().unwrap(),
+        boot: BootId(boot),
+        containers: 1,
+        draining,
+    };
+    let hosts = async || registry.list_patiently::<HostRecord>().await.unwrap().entries;
+    registry.register(&name, record(1, false)).await.unwrap();
+    let first = settle(env, || backend.get(&key)).await.unwrap();
+    registry.swap(&name, Some(first.revision), &record(1, true)).await.unwrap();
+    let drained = hosts().await[0].1.revision;
+
+    let watch = settle(env, || registry.watch::<HostRecord>(drained));
+    assert_eq!(tokio::join!(watch, registry.delete::<HostRecord>(&name, drained)).1, Ok(true));
+    deployment.for_each_process(Process::kill);
+    deployment.for_each_process(Process::restart);
+    for expected in [None, Some(first.revision), Some(drained)] {
+        settle(env, || backend.swap(&key, expected, Some(first.value.clone()))).await;
+        assert!(matches!(registry.swap(&name, expected, &record(1, true)).await, Ok(Swap::Conflict(None))));
+    }
+    assert!(hosts().await.is_empty());
+    assert!(registry.get_patiently::<HostRecord>(&name).await.unwrap().is_none());
+
+    registry.register(&name, record(2, false)).await.unwrap();
+    assert_eq!(registry.delete::<HostRecord>(&name, drained).await, Ok(false));
+    let joined = hosts().await.remove(0).1.value;
+    assert_eq!((joined.boot, joined.draining), (BootId(2), false));
 }
