@@ -25,7 +25,7 @@ The flag only excused the checks. Each log went back to its last takeover before
   at once, and sends no order of its own before the first answer. If an answer fails the test, and the leader then finds that it still leads, it makes the cluster read-only.
 
 The last two matter only when a log has gone back unnoticed. A commit waits for no host, so one that is decided before the container's first
-answer is still acknowledged. A leader also takes the orders that it found in its log as sent. Both are part of [bug 73](73-no-witness.md).
+answer is still acknowledged. That is part of [bug 73](73-no-witness.md), which also tells how a leader knows which of the orders in its log may have been sent.
 
 A log that has been truncated since the backup still cannot be replayed. If it is the controller's, nothing can be salvaged.
 
@@ -56,5 +56,5 @@ with and without their links to the log servers, on 124 seeds. Deposed leaders d
 In a secure cluster that became read-only while it ran, writes, commits and every call to the controller that changes something were refused, even with every right, and a token that may only read
 could salvage a stream: `cargo test -p anabranch-cli --test security read_only::`. Tokens and quotas can still be changed, since they are in the registry.
 
-Both gaps that are named above do lose a commit, and now have tests under [bug 73](73-no-witness.md). Declaring a log server lost after a second disk has failed can also make the cluster
+It found two gaps that lose a commit, which are cases 2 and 3 of [bug 73](73-no-witness.md). Declaring a log server lost after a second disk has failed can also make the cluster
 read-only, by reading. The runbook now says so.

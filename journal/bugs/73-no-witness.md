@@ -1,6 +1,6 @@
 # Bug 73: a registry that has gone back is not noticed if no running log server is a witness
 
-This bug is open.
+Cases 1 and 2 are open. Case 3 is fixed, in that it now ends as 2 does: the cluster becomes read-only, and the commit is not called readable.
 
 ## How it showed
 
@@ -14,29 +14,43 @@ An independent review of [bugs 7](07-takeover-on-a-stale-registry.md) and [68](6
 ## Cause
 
 Only a log server that ran during the lost time, and reached the registry, can tell that it is missing. The last second or two have no witness at all.
-In 2, a commit waits for no host. In 3, a leader cannot tell which of the orders in its log an earlier one has sent, and takes them all as sent.
+In 2, a commit waits for no host. In 3, a leader could not tell which of the orders in its log an earlier one had sent, and took them all as sent.
 
 ## Fix
 
-None. In 1, the running nodes have exactly what they would have if the other servers had failed and nothing had been written since, and the cluster must go on then.
-In 2, the leader sees only a host that is away, and a commit must not wait for that. So neither can be fixed without giving up a promise of progress.
-The runbook now says to start every log server before any other node after a restore, so that the witnesses speak first.
+**Case 3.** Before a leader logs anything that may queue an order, it logs `WithholdOrders` for the containers that it has not heard from. When one answers in step, it logs
+`ReleaseOrders`, and sends the orders once that is durable. A later leader so knows the last order that can have been sent, and believes no answer beyond it.
+A release that orders wait for may use the log servers' reserve, as a placement does, since one of those orders may be the deletion that makes room.
 
-3 can be turned into 2, which at least makes the cluster read-only. The controller's log would have to say, for each container, that a leader has had its first answer,
-before that leader sends it anything new. This has not been tried. It needs care on a full log, where the orders that would make room would wait for that record.
+**Case 1** has no fix, and a second review agrees. The running nodes have exactly what they would have if the other servers had failed and nothing had been written since, and the cluster must go on then.
+Two servers are enough to acknowledge an entry, so only a wait for all but one of the cluster's log servers would be sure to meet a witness.
+The runbook says to start every log server before any other node after a restore, so that the witnesses speak first.
+
+**Case 2** was thought to have no fix, since the leader sees only a host that is away, and a commit must not wait for that. This is true only if the container is away for the client too,
+and the events take a detour. Two things are left to try, and neither has been built:
+
+- In the test, the client does reach the container. Its acknowledgement could carry the number of its last order, under the voucher, and the receipt could pass that on.
+  The leader would refuse a commit whose receipt names an order that was never sent, and wait for no host. This changes appends' answers, vouchers and receipts.
+- The commit is in the controller's log, and its events are in shadows, so it need not be lost. `salvage` could read the pieces of withheld merges after each segment's end.
+  It must first be shown that a transaction whose id was used before cannot get the earlier one's shadow, or be swept as ended.
 
 ## Tests
 
-`cargo test -p anabranch-sim --test log_hazards unwitnessed::` has the three cases, which are expected to fail, and a control for the runbook's advice.
+- `cargo test -p anabranch-sim --test log_hazards unwitnessed::` has the three cases. The first two are expected to fail, and the third fails without the fix.
+  One control checks the runbook's advice, and another that withheld orders are merged if no log has gone back, also after a change of leader.
+- `cargo test -p anabranch-sim --test log_hazards reserve::a_deletion` has a deletion withheld on a full log.
 
 ## Cost
 
-None.
+The controller's log has two new records, and its snapshot a new field. An order that is queued before its container's first answer to a leader waits for one more write to that log.
+On a full log, that takes at most one entry of the reserve for each container and leader.
 
 ## What failed on the way
 
 Comparing a checksum of the container's last order was considered for 3. It is not enough, since a log that has gone back hands out the same ids again, and so can make the same order.
 
+With the release kept out of the reserve, a deletion on a full log never ended. The first of the `reserve::a_deletion` tests fails in that way.
+
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made. One limit is known by reading: orders are still compared by number, so a log that goes back, is written to, and is then replaced by the first version can go unnoticed.

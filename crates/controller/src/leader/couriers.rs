@@ -6,6 +6,9 @@
 //! A container answers with the number of its last order. That means something only if its orders are this log's, which
 //! they are not if either log has gone back. So an answer is believed only if it claims no order that was never sent, and
 //! a leader sends no order of its own until it has had one such answer. It asks each new owner at once.
+//!
+//! The next leader must know which orders were held back, or it would take the container's word for them. So the log says
+//! that they are withheld before it has any of them, and that they are released before any is sent.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,7 +24,7 @@ use super::route::{Route, insist};
 use super::sorties::{Sortie, Sorties};
 use super::{Event, Events, Surroundings};
 use crate::policy::Pace;
-use crate::state::{Progress, Queue, State};
+use crate::state::{Progress, Queue, Record, State};
 
 /// How often a container is asked whether it has finished pulling, if there is nothing new to send it.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -38,12 +41,14 @@ pub struct Couriers {
     assign: watch::Sender<Arc<Assign>>,
     /// In a read-only cluster: whether orders go to the containers that are in step.
     salvage_delivers: Option<bool>,
+    /// The placement's version when orders were last withheld. Only a new placement brings new containers.
+    withheld_at: Option<u64>,
 }
 
 /// What may be sent once every entry before `lsn` is durable.
 struct Horizon {
     lsn: Lsn,
-    /// Each queue's last order, and the complete orders whose results its container still had.
+    /// Each queue's last released order, and the complete orders whose results its container still had.
     queues: Vec<(ContainerId, OrderNumber, Vec<OrderNumber>)>,
     assign: Option<Assign>,
 }
@@ -75,7 +80,7 @@ struct Courier {
 impl Couriers {
     pub fn new(around: &Surroundings, state: &State, events: &Events) -> Self {
         let inherit = |(container, queue): (_, &Queue)| {
-            (container, Courier { ever_sent: queue.last(), ..Courier::default() })
+            (container, Courier { ever_sent: queue.last_released(), ..Courier::default() })
         };
         Self {
             around: around.clone(),
@@ -86,6 +91,7 @@ impl Couriers {
             noted: None,
             assign: watch::Sender::default(),
             salvage_delivers: None,
+            withheld_at: None,
         }
     }
 
@@ -95,6 +101,17 @@ impl Couriers {
 
     pub fn assignments(&self) -> watch::Receiver<Arc<Assign>> {
         self.assign.subscribe()
+    }
+
+    /// What the log must say before a record that may queue orders.
+    pub fn withhold_orders(&mut self, State { placement, queues, .. }: &State) -> Option<Record> {
+        if self.withheld_at.replace(placement.version) == Some(placement.version) {
+            return None;
+        }
+        let is_in_step = |it| self.couriers.get(&it).is_some_and(|courier| courier.is_in_step == Some(true));
+        let unheard = queues.iter().filter(|&(it, queue)| !queue.is_withheld() && !is_in_step(it));
+        let containers = Vec::from_iter(unheard.map(|(container, _)| container));
+        (!containers.is_empty()).then_some(Record::WithholdOrders(containers))
     }
 
     /// Keeps up with what has become durable.
@@ -107,7 +124,8 @@ impl Couriers {
                 .is_none_or(|(_, noted)| noted < placement.version);
             let queues = Vec::from_iter(queues.iter().map(|(container, queue)| {
                 let reported = self.couriers.get(&container).into_iter().flat_map(|it| &it.reported);
-                (container, queue.last(), reported.copied().filter(|&it| queue.is_complete(it)).collect())
+                let logged = reported.copied().filter(|&it| queue.is_complete(it)).collect();
+                (container, queue.last_released(), logged)
             }));
             self.horizons.push_back(Horizon { lsn, queues, assign: is_new.then(|| placement.assign()) });
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_ledger::{BodyPlace, Machine, Replicated, Urgency};
 use anabranch_model::formats::CONTROLLER_LOG;
-use anabranch_model::{Error, Lsn, Result, codec};
+use anabranch_model::{ContainerId, Error, Lsn, Result, codec};
 use anabranch_wire::rpc::{Call, Responder};
 
 use crate::policy::Pace;
@@ -48,6 +48,8 @@ pub struct Journal {
     urgent: bool,
     /// A placement has yet to be let into the reserve. Hosts hear of it once all up to that flush is durable.
     placed: bool,
+    /// The same for a release of orders, since those may be what makes room.
+    released: bool,
     /// What has been proposed since the log last had room.
     bytes_while_full: usize,
     /// The most urgent first.
@@ -68,6 +70,7 @@ impl Journal {
             vital: durable,
             urgent: false,
             placed: false,
+            released: false,
             bytes_while_full: 0,
             shares: [Urgency::Administration, Urgency::Listing].map(|urgency| ReserveShare {
                 urgency,
@@ -95,7 +98,10 @@ impl Journal {
 
     /// Records that no one is waiting for go with the next that someone is. So a commit costs one entry.
     pub fn propose(&mut self, record: Record) {
-        let is_note = matches!(record, Record::Clock(_) | Record::Progress(_));
+        let is_note = matches!(
+            record,
+            Record::Clock(_) | Record::Progress(_) | Record::WithholdOrders(_) | Record::ReleaseOrders(_)
+        );
         self.urgent |= !is_note && !matches!(record, Record::HandIn(..) | Record::Close(_));
         self.placed |= matches!(record, Record::Placement(_));
         if self.is_full() {
@@ -104,6 +110,14 @@ impl Journal {
         self.proposed = self.replicated.propose(record, Urgency::Control).next();
         if !is_note || self.state().changes.iter().any(|change| matches!(change, Change::Stream(_))) {
             self.vital = self.proposed;
+        }
+    }
+
+    /// For a container that has answered in step. A release that no order waits for goes with the next record.
+    pub fn release_orders(&mut self, container: ContainerId) {
+        if let Some(queue) = self.state().queues.get(container).filter(|queue| queue.is_withheld()) {
+            self.released |= queue.last_released() < queue.last();
+            self.propose(Record::ReleaseOrders(container));
         }
     }
 
@@ -167,7 +181,7 @@ impl Journal {
     /// A log that is full or far behind gets no more entries that it cannot take, because the next placement would carry
     /// them all into the servers' reserve. Calls share the open batch meanwhile. So do placements, unless `may_place`.
     pub fn flush(&mut self, now: Instant, may_place: bool) -> Option<Instant> {
-        let (is_full, places) = (self.is_full(), self.placed && may_place);
+        let (is_full, places) = (self.is_full(), self.released || (self.placed && may_place));
         if !is_full {
             self.bytes_while_full = 0;
         }
@@ -182,7 +196,7 @@ impl Journal {
             self.urgent = false;
             self.pace.spend(1, now);
             if places {
-                self.placed = false;
+                (self.placed, self.released) = (false, false);
                 // Only a container that has an owner can free room on the log servers.
                 self.replicated.barrier_at(Urgency::Relief);
             }

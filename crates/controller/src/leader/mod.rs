@@ -334,6 +334,7 @@ impl Leader {
                 let (progress, sent) =
                     self.couriers.note_obeyed(self.journal.state(), container, sortie, &answer);
                 self.note_answer_time(container, self.now - sent);
+                self.journal.release_orders(container);
                 self.propose_any(progress.map(Record::Progress));
                 self.answer_freed();
                 self.unblock_commits_if_room(container);
@@ -417,6 +418,11 @@ impl Leader {
     fn propose(&mut self, record: Record) {
         let is_certain = matches!(record, Record::Progress(_));
         self.log_clock();
+        if !matches!(record, Record::Placement(_))
+            && let Some(withholding) = self.couriers.withhold_orders(self.journal.state())
+        {
+            self.journal.propose(withholding);
+        }
         self.journal.propose(record);
         self.changes.extend(self.journal.state().changes.iter().map(|change| (change.clone(), is_certain)));
     }

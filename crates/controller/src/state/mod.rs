@@ -113,6 +113,11 @@ pub enum Record {
     },
     /// The stream is charged to this client from now on.
     AdoptStream(StreamId, ClientName),
+
+    /// The leader has yet to hear from these containers, so the orders that follow are not sent to them.
+    WithholdOrders(Vec<ContainerId>),
+    /// The container has shown that its orders are this log's.
+    ReleaseOrders(ContainerId),
 }
 
 /// What a record did that someone may be waiting for.
@@ -161,6 +166,10 @@ impl State {
                 self.placement.seats.keys().for_each(|&container| self.queues.add(container));
             }
             Record::Progress(progress) => self.note_progress(progress),
+            Record::WithholdOrders(containers) => {
+                containers.into_iter().for_each(|container| self.queues.withhold(container))
+            }
+            Record::ReleaseOrders(container) => self.queues.release(container),
 
             Record::NewRequestId { memory_bytes } => self.requests.issue(memory_bytes),
             Record::Request(request) => self.settle_request(*request),

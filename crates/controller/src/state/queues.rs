@@ -22,6 +22,8 @@ pub struct Queues(BTreeMap<ContainerId, Queue>);
 pub struct Queue {
     last: OrderNumber,
     accepted: OrderNumber,
+    /// No leader has sent an order after this one, and none may until a record releases them.
+    withheld_after: Option<OrderNumber>,
     /// Those that are not complete, each with the bytes that it merges.
     orders: BTreeMap<OrderNumber, (Order, u64)>,
     total: Backlog,
@@ -64,6 +66,15 @@ impl Queue {
 
     pub fn last(&self) -> OrderNumber {
         self.last
+    }
+
+    /// The last order that may be sent, and so the last that an earlier leader may have sent.
+    pub fn last_released(&self) -> OrderNumber {
+        self.withheld_after.unwrap_or(self.last)
+    }
+
+    pub fn is_withheld(&self) -> bool {
+        self.withheld_after.is_some()
     }
 
     pub fn oldest_unmerged(&self) -> Option<TxnId> {
@@ -115,6 +126,10 @@ impl Queue {
 impl Queues {
     pub fn iter(&self) -> impl Iterator<Item = (ContainerId, &Queue)> {
         self.0.iter().map(|(&container, queue)| (container, queue))
+    }
+
+    pub fn get(&self, container: ContainerId) -> Option<&Queue> {
+        self.0.get(&container)
     }
 
     pub fn accepted(&self, container: ContainerId) -> OrderNumber {
@@ -195,6 +210,15 @@ impl Queues {
 
     pub(super) fn push_merge(&mut self, container: ContainerId, order: Order, bytes: u64) -> OrderNumber {
         self.0.entry(container).or_default().push(order, bytes)
+    }
+
+    pub(super) fn withhold(&mut self, container: ContainerId) {
+        let queue = self.0.entry(container).or_default();
+        queue.withheld_after = Some(queue.last_released());
+    }
+
+    pub(super) fn release(&mut self, container: ContainerId) {
+        self.0.entry(container).or_default().withheld_after = None;
     }
 
     pub(super) fn accept(&mut self, container: ContainerId, through: OrderNumber) {

@@ -73,9 +73,9 @@ async fn restart(rig: &Rig, processes: &[Arc<Process>]) {
     rig.world.sleep(20 * SECOND).await;
 }
 
-/// The controller's log loses one commit, which a container has merged. Another is then made, if it can be, while that
+/// The controller's log may lose one commit, which a container has merged. Another is then made, if it can be, while that
 /// container is out of the controllers' reach. Gives that one, and what becomes of it once they are in touch again.
-fn commit_before_the_first_answer(leader_changes: bool) -> Option<(Result<()>, usize)> {
+fn commit_before_the_first_answer(goes_back: bool, leader_changes: bool) -> Option<(Result<()>, usize)> {
     World::run(0, async |world| {
         // A sweep goes to every container, so the others would give the loss away.
         let mut tuning = Tuning::default();
@@ -94,7 +94,9 @@ fn commit_before_the_first_answer(leader_changes: bool) -> Option<(Result<()>, u
         controllers.iter().for_each(|controller| controller.crash());
         let newest = record().await;
         let set_back = LogRecord { owner: newest.value.owner, ..old };
-        registry.swap(&LogId::Controller, Some(newest.revision), &set_back).await.unwrap();
+        if goes_back {
+            registry.swap(&LogId::Controller, Some(newest.revision), &set_back).await.unwrap();
+        }
         controllers.iter().for_each(|controller| world.cut(&controller.node, &owner.node));
         rig.deployment.hosts().iter().for_each(|host| world.cut(&host.node, &world.node("registry")));
         restart(&rig, controllers).await;
@@ -104,6 +106,7 @@ fn commit_before_the_first_answer(leader_changes: bool) -> Option<(Result<()>, u
         }
         world.heal();
         world.sleep(20 * SECOND).await;
+        assert_eq!(world.count("logs_out_of_step") > 0, goes_back, "whether the cluster is read-only");
         let merged = rig.await_merges(txn).await.map(drop);
         let mut reader = rig.stream.reader(Default::default()).await.unwrap();
         let mut events = 0;
@@ -117,15 +120,21 @@ fn commit_before_the_first_answer(leader_changes: bool) -> Option<(Result<()>, u
 #[test]
 #[should_panic(expected = "an acknowledged commit is lost")] // Known bug 73
 fn no_commit_is_lost_that_is_made_before_a_container_has_shown_the_controllers_log_to_be_old() {
-    if let Some((merged, events)) = commit_before_the_first_answer(false) {
+    if let Some((merged, events)) = commit_before_the_first_answer(true, false) {
         assert_eq!(events, 2, "an acknowledged commit is lost: {merged:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a commit that was never merged is called readable")] // Known bug 73
 fn a_leader_does_not_count_as_merged_an_order_that_its_predecessor_never_sent() {
-    if let Some((Ok(()), events)) = commit_before_the_first_answer(true) {
+    if let Some((Ok(()), events)) = commit_before_the_first_answer(true, true) {
         assert_eq!(events, 2, "a commit that was never merged is called readable");
+    }
+}
+
+#[test]
+fn control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has_gone_back() {
+    for leader_changes in [false, true] {
+        assert_eq!(commit_before_the_first_answer(false, leader_changes), Some((Ok(()), 2)));
     }
 }
