@@ -50,3 +50,5 @@ Stage outputs that wait for many seconds when random links break are not new. Th
 In two of the three new cases, a container had moved to a host that could not reach storage, and the wait ended with the verdict on that host.
 
 The review checked the changed unit test, which asserts the same move as before, and one more thing.
+
+It also checked `a_hundred_new_owners_of_a_full_log_let_no_data_into_the_reserve`, which now waits for a full log before its baseline. It still allows not one byte more after that, with the same hundred restarts and seed.
