@@ -7,6 +7,9 @@ use std::time::Duration;
 /// A request that has waited this long has the routes watched. It is above the p99 of a healthy cluster, and well
 /// below the time that the servers need to replace a frozen host.
 pub const LATE_AFTER: Duration = Duration::from_millis(50);
+/// The same for a datagram. No connection breaks to say that its host has been drained and stopped, so a terminal that
+/// has been idle waits this long in a planned move, and then for its write.
+pub const DATAGRAM_LATE_AFTER: Duration = Duration::from_millis(35);
 /// A datagram is first asked after when this share of the timeout has passed, which leaves room for several tries.
 pub const ENQUIRIES_PER_TIMEOUT: u32 = 10;
 /// Waiting this long is more than a hiccup or a wave of commits, and so is worth checking a connection for.

@@ -20,7 +20,7 @@ use super::post::Expected;
 use super::refresh::Connect;
 use super::{Hosts, State};
 use crate::append::StoreClock;
-use crate::tuning::{LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
+use crate::tuning::{DATAGRAM_LATE_AFTER, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
 
 impl Hosts {
     /// Takes appends for one container. `None` means that they must go by a connection.
@@ -94,7 +94,11 @@ impl Hosts {
 
     async fn exchange(self: &Arc<Self>, datagram: &[u8], mut expected: Expected) -> Option<Answer> {
         let sent = self.env.now();
-        match self.env.timeout(LATE_AFTER, self.post.exchange(&self.env, datagram, &mut expected)).await {
+        match self
+            .env
+            .timeout(DATAGRAM_LATE_AFTER, self.post.exchange(&self.env, datagram, &mut expected))
+            .await
+        {
             Some(answer) => answer,
             None => Box::pin(self.await_late_answer(expected, sent)).await,
         }

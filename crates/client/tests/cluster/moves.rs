@@ -172,6 +172,28 @@ fn no_request_waits_50_ms_in_a_planned_move() {
     });
 }
 
+/// It still has the old routes, so its datagram goes to a host that is gone.
+#[test]
+fn a_terminal_that_was_idle_while_a_host_was_drained_and_stopped_does_not_wait_50_ms() {
+    for drained in 0..3 {
+        run_with(true, 3, 1, async |cluster| {
+            let (world, admin) = (&cluster.world, cluster.client("admin").await);
+            cluster.stream("events", 3).await;
+            let stream = cluster.client("terminal").await.stream("events").await.unwrap();
+            for number in 0..30 {
+                write(&stream, number..number + 1).await;
+            }
+            admin.drain_node(NodeRole::Host, &format!("host-{drained}"), |_| {}).await.unwrap();
+            cluster.hosts[drained].crash();
+            world.sleep(SECOND).await;
+            let began = world.elapsed();
+            write(&stream, 30..31).await;
+            let took = world.elapsed() - began;
+            assert!(took < 50 * MILLISECOND, "{took:?}");
+        });
+    }
+}
+
 #[test]
 fn calls_go_through_soon_after_a_new_controller_leads() {
     run_on(HOSTS, 2, async |cluster| {
