@@ -17,3 +17,4 @@ To try: give no verdict of slow or silent while most hosts' own timers are late.
 ## Tests
 
 Expected to fail: `nothing_moves_when_the_whole_cluster_is_short_of_cpu` in `cargo test -p anabranch-sim --test pipeline`.
+The bug showed at 3 of 63 seeds, so the test runs up to 120, and ends with the first that fails.

@@ -67,7 +67,7 @@ fn nothing_moves_when_all_hosts_stutter_out_of_step() {
 #[test]
 #[should_panic(expected = "takeover")] // Known bug 63
 fn nothing_moves_when_the_whole_cluster_is_short_of_cpu() {
-    nothing_moves(3, async |trial| {
+    let trouble = async |trial: &Trial| {
         let (world, end) = (&trial.world, trial.world.env().now() + 2 * LASTS);
         let starve = async |node: Node| {
             while world.env().now() < end {
@@ -80,6 +80,11 @@ fn nothing_moves_when_the_whole_cluster_is_short_of_cpu() {
         };
         join_all(["host", "log", "controller"].into_iter().flat_map(|role| trial.all(role)).map(starve))
             .await;
+    };
+    // The bug shows at about one seed in twenty, and any change to the store moves those.
+    at_seeds(120, async |trial| {
+        require_no_takeover(trial, &trouble).await;
+        trial.stop_at_any_miss();
     });
 }
 

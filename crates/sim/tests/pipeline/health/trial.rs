@@ -158,6 +158,12 @@ impl Trial {
         self.misses.lock().extend((!holds).then(miss));
     }
 
+    /// For a test of so many seeds that it should end with the first that fails.
+    pub fn stop_at_any_miss(&self) {
+        let misses = self.misses.lock();
+        assert!(misses.is_empty(), "seed {}: {misses:?}", self.world.seed());
+    }
+
     /// From so long after the fault began until now.
     pub fn since(&self, after: Duration) -> Range<Duration> {
         self.began + after..self.world.elapsed()
