@@ -33,4 +33,6 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the pinning of connections and datagrams, and the uses of positions, and found no hole. It added the missing test of the HTTP gateway,
+`a_gateway_does_not_serve_another_cluster_that_has_its_hosts_address`, which lists the other cluster's streams if the check is taken out. A transaction's id still names no cluster.
+The older tests that gained `cluster: None` compare what they did before. The storms of `edges` were ignored and had 100 seeds. They now run 25 in CI, with more faults and the same final checks.

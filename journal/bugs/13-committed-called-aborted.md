@@ -26,4 +26,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read every path from `flush`, `commit` and `abort` after the receipt, and found none that calls a committed transaction aborted. It ran only the existing tests.

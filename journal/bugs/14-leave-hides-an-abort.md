@@ -26,4 +26,6 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read `leave` after hidden aborts, forgotten outcomes and released keys, and found no false success. In Python it ran two asyncio workers in each commit mode that were cancelled, stopped,
+and broke their loops or swallowed failed writes at random: each of 3,000 inputs had one output. It also checked the `finish_batch` that was added to the reproduction. That makes the test stricter,
+since without it `leave` would abort for its own reason, and the test would pass whatever became of the operator's abort. The reproduction and its control are otherwise as they were.

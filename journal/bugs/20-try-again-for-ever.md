@@ -27,4 +27,4 @@ The first fix said "aborted" at once, and told the controller in the background.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the paths by which a transaction is given up, and ran the existing tests. It found nothing beyond [bug 72](72-aborted-and-then-open.md).

@@ -27,4 +27,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+The search begins only on errors, so an independent review tried a reader whose subscription is open and idle when its only known host is cut off. It found the other hosts at each of three seeds, with and without datagrams.
+That is now the test `a_reader_that_is_waiting_at_the_tail_leaves_the_only_host_in_its_routes_when_that_is_cut_off`.

@@ -26,4 +26,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the change, which is in the retry loop that all queries share, and ran its tests. It found nothing.

@@ -26,4 +26,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review had a handler read from the reader that it had interrupted, and then write. The read was refused, and the interrupted call got the event.
+That is now `test_a_signal_handler_that_uses_the_reader_which_it_interrupted_is_refused_and_loses_nothing`.

@@ -26,4 +26,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review cancelled asyncio stages, or made them raise, about 280 times at random moments, and started each again at once under the same name, in each commit mode.
+No leaving disturbed its successor, and each input had one output. It did not time the leaving.

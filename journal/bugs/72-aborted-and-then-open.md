@@ -29,4 +29,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read each place where the client says `Aborted`. All follow an answer of the controller. The simulator records `GivenUp` as an abort, so it fails if such a transaction commits, which is as strict as the error's promise.
+The audit's worker goes on after it, as after an abort.
