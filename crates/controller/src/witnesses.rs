@@ -54,7 +54,7 @@ pub async fn find_fault(
         }))
     };
     let (mut witnesses, mut _leader_probes, mut own_probes) = (Vec::new(), Vec::new(), None);
-    let (mut health, mut isolated_since) = (Health::new(settings), None);
+    let (mut health, mut isolated_since, mut cut_since) = (Health::new(settings), None, None);
     loop {
         let (host, links) = tokio::select! {
             biased;
@@ -91,10 +91,14 @@ pub async fn find_fault(
         } else {
             own_probes = None;
         }
+        // A host that returns from an outage may reach this controller a moment before the leader. So a cut must last
+        // while the host gives up one connection, opens another, and reports that.
+        let is_cut = evidence.cut_links(&leader) > witnesses.len().saturating_sub(evidence.observers());
+        cut_since = cut_since.or(Some(now)).filter(|_| is_cut);
         // This controller must reach more of them than the leader does, unless those of the leader are no use to it.
         let reaches_more = match *standing.borrow() {
             Standing::WithoutOwner => evidence.unanswered_links(&leader) > 0,
-            _ => evidence.cut_links(&leader) > witnesses.len().saturating_sub(evidence.observers()),
+            _ => cut_since.is_some_and(|since| now > since + 2 * settings.patience),
         };
         if reaches_more && now >= slow_from {
             return Verdict::CutOffFromHosts;

@@ -130,3 +130,21 @@ fn nothing_moves_after_one_hiccup_of_200_ms() {
         trial.stutter(&nodes, ms(200), SECOND, SECOND).await;
     });
 }
+
+/// The host's first report to the standbys says that the leader has long not answered, as no one had.
+#[test]
+fn the_leader_stays_when_a_host_that_was_cut_off_reaches_it_a_moment_after_the_others() {
+    at_seeds(3, async |trial| {
+        let (world, host) = (&trial.world, trial.host(trial.victim()).node.clone());
+        let (leader, deposed) = (trial.rig.leader().await.node.clone(), world.count("controller_deposed"));
+        for outage_ms in [2000, 2250, 2500, 2750] {
+            world.nodes().iter().for_each(|other| world.cut(&host, other));
+            world.sleep(ms(outage_ms)).await;
+            world.nodes().iter().filter(|it| **it != leader).for_each(|other| world.mend(&host, other));
+            world.sleep(ms(300)).await;
+            trial.mend().await;
+            world.sleep(4 * SECOND).await;
+        }
+        trial.require(world.count("controller_deposed") == deposed, || "a sound leader was deposed".into());
+    });
+}
