@@ -1,7 +1,5 @@
 # Bug 79: a host of another secure cluster stops a client's writers
 
-This bug is open.
-
 ## How it showed
 
 An independent check ran `anabranch-audit scenarios stranger --security on --seed 8108`. For ten seconds, the address of a host belonged to a host of another cluster with the same certificate authority.
@@ -15,21 +13,15 @@ The fix of [bug 6](06-another-cluster.md) compares clusters only after a caller 
 
 ## Fix
 
-None has been tried. A host could read the caller's hello before it denies a token, and say that it is of another cluster if the hello names one.
-
-Until then, give each cluster a certificate authority of its own, or do not pass addresses from one cluster to another. Open a writer that has stopped in this way again.
+Before it denies a token, a host reads the caller's hello. If that names another cluster, the host answers with its own hello, so the client treats it as unreachable. It reads none of the caller's calls.
 
 ## Tests
 
-This is expected to fail:
-
-- `a_writer_is_not_refused_by_another_secure_cluster_that_has_its_hosts_address`, in `cargo test --workspace --test another_cluster`
-
-The audit's scenario `stranger` fails with security, and so does `make audit`.
+`a_writer_is_not_refused_by_another_secure_cluster_that_has_its_hosts_address`, in `cargo test --workspace --test another_cluster`, and the audit's scenario `stranger` with security.
 
 ## Cost
 
-None.
+A caller with a bad token can learn the cluster's id, which gives no right.
 
 ## What failed on the way
 
@@ -37,4 +29,4 @@ Nothing.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anabranch_model::{BootId, CallerId, ClientId, ClusterId, Error, Principal, Secret};
 use anabranch_platform::{Backoff, Caller, Env, Listener, Socket};
 use futures::future::OptionFuture;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
 
 use super::branch::branch;
@@ -137,8 +137,7 @@ impl Server {
             return;
         };
         let Admitted { seat, guest } = admitted;
-        let hello = Hello { heartbeat: Duration::ZERO, cluster: self.cluster, boot: None };
-        let session = Arc::new(Session::new(&hello.encode(), seat, socket.damper.clone()));
+        let session = Arc::new(Session::new(&self.hello(), seat, socket.damper.clone()));
         let (server, attended) = (self.clone(), session.clone());
         let mut attend =
             Box::pin(async move { server.attend(socket, &attended, guest.as_ref(), running).await });
@@ -177,11 +176,26 @@ impl Server {
         };
         self.env.count("connection_denied");
         tracing::debug!(error = %denial.error(), "turning a caller away");
-        socket.writer.write_all(&denial.encode()).await.ok()?;
+        // A caller takes a bad token as final. One that wants another cluster must learn only that this is not it.
+        let answer = match denial {
+            Denial::BadToken if self.is_wrong_cluster_for(&mut socket).await => self.hello(),
+            _ => denial.encode().to_vec(),
+        };
+        socket.writer.write_all(&answer).await.ok()?;
         socket.writer.shutdown().await.ok()?;
         // Closing with bytes unread would reset the connection, and might destroy the denial.
         tokio::io::copy(&mut socket.reader, &mut tokio::io::sink()).await.ok();
         None
+    }
+
+    async fn is_wrong_cluster_for(&self, caller: &mut Socket) -> bool {
+        let mut hello = [0; Hello::BYTES];
+        caller.reader.read_exact(&mut hello).await.is_ok()
+            && matches!(Hello::accept(&hello, &"the caller", self.cluster), Err(Error::WrongCluster { .. }))
+    }
+
+    fn hello(&self) -> Vec<u8> {
+        Hello { heartbeat: Duration::ZERO, cluster: self.cluster, boot: None }.encode()
     }
 
     fn seat(&self, guest: Option<Guest>) -> Option<Admitted> {
