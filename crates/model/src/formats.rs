@@ -6,18 +6,18 @@
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("the protocol", 15, 0x622b1cea09d449a0);
+pub const PROTOCOL: Format = Format::new("the protocol", 16, 0x2bcb5f1ee7f91425);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
-pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 8, 0x7b20e9a1470a1765);
-pub const CONTAINER_LOG: Format = Format::new("a container's log", 3, 0x795d0c7f7f7239e3);
+pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 9, 0x80f84ff27b92c0f3);
+pub const CONTAINER_LOG: Format = Format::new("a container's log", 4, 0xaa418bf7feb7ad67);
 /// Their names, blocks, events and index pages.
 pub const OBJECTS: Format = Format::new("long-term objects", 2, 0xde2b79dd0bc56b8b);
 /// Every file in a log server's folder.
-pub const JOURNAL: Format = Format::new("a log server's journal", 1, 0x0b1041daacd85460);
-pub const REGISTRY: Format = Format::new("the registry's records", 3, 0x760dc2485445f324);
+pub const JOURNAL: Format = Format::new("a log server's journal", 2, 0x1524347c7ea7fe36);
+pub const REGISTRY: Format = Format::new("the registry's records", 4, 0xafed615bf992ac81);
 pub const REGISTRY_FILE: Format = Format::new("the embedded registry's file", 1, 0x7c7230c1916d536e);
-pub const CUT: Format = Format::new("a cut or a position", 1, 0x3fe29cb714b0d901);
+pub const CUT: Format = Format::new("a cut or a position", 2, 0x30d607114567ce69);
 
 /// What a cluster keeps beside its registry, which notes these versions when it is first used. So a node of another
 /// build stops before it has taken over a log, or changed anything else.
