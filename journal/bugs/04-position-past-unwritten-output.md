@@ -47,3 +47,6 @@ An independent review broke the first fix in six ways. Each now has a test in `e
 
 The review also read the older tests that the fix changed. The reproductions of this bug are as they were. The `finish_batch` in the command's test of groups loosens nothing.
 The review itself added one to `cluster/errors.rs`, and made the test of a commit inside a loop require a refusal at the last event too.
+
+A second review checked two more changes. `a_worker_whose_commit_is_in_doubt_says_so_until_the_store_answers` only gained `finish_batch`.
+`a_commit_in_the_middle_of_a_batch_is_refused_and_spoils_nothing` is stricter: it names the error, requires it at the last event too, and still requires a commit for each batch.

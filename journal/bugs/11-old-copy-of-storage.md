@@ -49,3 +49,6 @@ An independent review found four holes, which are fixed.
 - On a busy machine, `control_moving_the_storage_of_an_idle_cluster_loses_nothing` failed. Each host renewed the badge up to twice after its last put, so a copy that had every object could become an old one under a host that had taken it. A renewal now follows a put at once or not at all, unless it fails and is tried again. See `a_copy_that_is_made_just_after_the_last_put_stays_good`.
 
 `no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals` is the test of the two false alarms. It passed on 300 seeds before that last change. That hosts refuse a list of file stores which has grown was only read.
+
+A second review tried to make the check of objects stop tiering wrongly, and could not. Objects are numbered without gaps, and collection deletes only below the oldest that is in use, so the newest is never deleted while it is looked for.
+In the simulator it cut the power of every host 300 times, on 12 seeds, amid changes of retention, aborts, deletions of streams and collection every half second. No object was called missing, and tiering resumed each time.

@@ -70,3 +70,5 @@ The primary could record the segment of each number before it is sent, and settl
 Case 3 cannot be closed in bounded room, since any set of numbers may have been written. It could be with ranges that count against a quota, or that are kept in long-term storage. None of these has been attempted.
 
 The review checked the change to `an_append_in_doubt_is_answered_as_unknown_and_its_prompt_repeat_is_stored_once`. Both forms keep its steps and its last check, and each requires one exact status.
+
+A second review checked the change to the storms. It is **narrower** than their first form, by what case 3 gives up, and a test that is expected to fail covers that. Nothing that they checked before this bug was fixed has been lost.

@@ -40,3 +40,5 @@ It found a sibling in retention. A truncation is put off while a reader group st
 It now waits until the group has passed them, so a group that is abandoned keeps them. The test is `cargo test -p anabranch-controller --lib truncation_that_waits_for_a_group`.
 
 By reading: a put-off scale can still follow a scale by hand while automatic scaling stays on, as any automatic scale may.
+
+A second review only read that change, and found no fault. A limit of size never waits for a group, so replacing the limit of age by one of size, however large, still carries out a waiting truncation at once.

@@ -68,3 +68,5 @@ An independent review read the fix and ran these in the simulator. The new tests
   `pipeline` seeds from 71000000 ran for 15 minutes on three threads without a failure, but were stopped before all 1,800 had ended.
   Two of them showed a fault in the simulator: its operator's first call to the registry failed on a connection that the storm had reset, so it would not have raised the budgets. It now asks again.
 - The changed `use_up_the_reserve` was checked. It requires a quorum without room, where one refusal by one server used to do, and nothing else in it has changed.
+
+A second review checked that the simulator's operator asks the registry again. It still raises budgets only if the snapshots have outgrown them, by the same measure, so no other stall is excused.

@@ -53,4 +53,8 @@ With the release kept out of the reserve, a deletion on a full log never ended. 
 
 ## Attempt to break it
 
-Not yet made. One limit is known by reading: orders are still compared by number, so a log that goes back, is written to, and is then replaced by the first version can go unnoticed.
+An independent review read the fix of case 3, and found neither a hang nor a false alarm. The last released order never falls, and none is sent before its release is durable, so no leader underrates what was sent.
+Every new leader asks every owner, and every answer in step releases what is withheld. It ran the test of case 3 and its control on 20 more seeds, and both passed.
+It checked the changed helper in `unwitnessed.rs`. The two older tests have the same steps, times and seed, and now also require that the cluster becomes read-only.
+
+One limit is known by reading: orders are still compared by number, so a log that goes back, is written to, and is then replaced by the first version can go unnoticed.

@@ -27,4 +27,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review only read the change, and found nothing. The entry gets an administrator's share of the reserve, and only with security. Polls get the smaller share of listings.

@@ -27,4 +27,5 @@ One patience was too short, since the host's connection to the leader came back 
 
 ## Attempt to break it
 
-Not yet made.
+An independent review only read the change, and found nothing. The wait starts afresh at any report that does not show the cut, so by this rule a link that is never down for two patiences deposes no leader.
+The rules for a silent or slow leader, and for one that lacks an owner, are as they were.

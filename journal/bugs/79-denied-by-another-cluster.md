@@ -29,4 +29,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the change, and found a sibling on real processes, which is **open**. If a client has no security, and its host's address passes to a secure cluster,
+that host denies it for having no credentials. The client takes that as final, and its writers stop. It is told truly that the outcome is unknown.

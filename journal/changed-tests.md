@@ -1,0 +1,30 @@
+# Changes to older tests
+
+An independent review checked these changes since 52adcb5, which no bug's file covers. It only read them, unless it gives figures.
+
+## The waits after a throttle
+
+`a_throttle_causes_no_storm_of_retries_and_soon_after_its_end_writers_wait_as_usual` now measures its two seconds on disks that have no slow operations. Its limit, seed, load and throttle are the same.
+That does take a fault away, so the review counted the seconds whose p99 was over the limit, of 20 on each of six seeds.
+
+| | With no throttle | After the throttle |
+| --- | --- | --- |
+| Usual disks | 8 of 120 | 7 of 120 |
+| Steady disks | 0 of 120 | 0 of 120 |
+
+So the old test failed as often without a throttle, and was wrong. The new baseline is never higher than the old, so the limit is as strict. It would not show a throttle that only left writers more exposed to slow disks.
+
+## A datagram is late at 35 ms
+
+This change to the client made `no_write_waits_over_50_ms` pass with its limit unchanged. By reading, it only has the routes watched sooner. When a client enquires or gives up is still reckoned from when it sent the datagram.
+The cost is that a terminal whose writes take 35 to 50 ms now keeps up to three watches open, as slower ones already did.
+
+## The rest
+
+- The marks of bugs 36, 54, 57 and 59 in `hostile` have the same limits, and excuse fewer failures. `known_bug` still lets a test pass if its bug does not show.
+- `a_journal_of_an_unknown_version_is_refused` still offers the next version, and requires both numbers in the error.
+- In `security/cases.rs`, fewer tokens may join another's group, and each is still tried.
+- The ledger's model only renamed the rule in `four_of_five_lacking_an_entry_does_not_prove_it_absent`.
+- The simulator's storms have more faults. They excuse a read that is not intact, and a host that stops for want of the badge, only in runs that had the new fault which causes it.
+- The audit's storms keep their full load and their limit for a stall. An unreadable event is excused only while a scenario says that it has taken objects away.
+- The other lines that tests have lost are new fields and arguments, and helpers that two tests now share.
