@@ -1,0 +1,77 @@
+# What the fixes cost
+
+The fixes in [bugs/](bugs) were kept whatever they cost. On the `pipeline` workload, **the score fell by about 10%**, and the logs write about 15% more bytes.
+Nothing was tuned, and the cost has not been traced to particular fixes.
+
+## Speed
+
+Commit 52adcb5 is before the fixes, and 587ad4e is after nearly all of them. The two ran in turn, three times each and with no warm-up, on a virtual machine
+with 32 AMD EPYC cores that ran nothing else. Its physical host was shared. To repeat this, run the following in a checkout of each commit:
+
+```
+make build
+target/release/anabranch-bench run workloads/pipeline.toml --report report.json
+jq -c '{pass, violations, misses, score, ack_p99_ms, commit_p99_ms, stall_s, log_bytes_per_byte}' report.json
+```
+
+Every run verified all of its 2,400,843 events. The score is events for each CPU second of the servers, and [benchmark.md](../docs/benchmark.md) defines the rest.
+
+| run | commit | `pass` | `violations` | `misses` | `score` | `ack_p99_ms` | `commit_p99_ms` | `stall_s` | `log_bytes_per_byte` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 52adcb5 | true | none | none | 26,006 | 13.35 | 29.95 | 0.056 | 3.90 |
+| 2 | 587ad4e | true | none | none | 25,098 | 13.84 | 31.72 | 0.042 | 4.34 |
+| 3 | 52adcb5 | true | none | none | 28,585 | 13.46 | 27.84 | 0.040 | 3.75 |
+| 4 | 587ad4e | true | none | none | 24,263 | 14.32 | 30.91 | 0.037 | 4.34 |
+| 5 | 52adcb5 | true | none | none | 27,829 | 13.66 | 30.26 | 0.067 | 3.76 |
+| 6 | 587ad4e | true | none | none | 25,435 | 15.70 | 136.76 | 0.152 | 4.37 |
+| median before | 52adcb5 | | | | 27,829 | 13.46 | 29.95 | 0.056 | 3.76 |
+| median after | 587ad4e | | | | 25,098 | 14.32 | 31.72 | 0.042 | 4.34 |
+
+- Each run after the fixes is worse than each run before them in score, in both latencies and in bytes written to logs. Three runs give the size only roughly: the scores before the fixes differ by 10% among themselves.
+- Run 6 had a stall of 152 ms, and its acknowledgements took 86 ms at p99.9, against a limit of 100 ms. The other runs took 16 to 19 ms. The cause is not known, and may be the machine or a fix.
+- The medians of the clients' CPU time went from 152 to 164 s, and those of the fullest log server's disk from 772 to 872 MB.
+
+No workload with faults was measured, since there was no time for `fast-failover`. The commits after 587ad4e were not measured either. They include the fixes of bugs 73, 78 and 79.
+
+## Availability
+
+Some failures now wait for an operator, where the cluster used to go on and could lose data:
+
+- A takeover waits if one member of a log's open ledger stays away and another has restarted, as after a power cut from which one machine does not return ([1](bugs/01-believed-after-a-wait.md)).
+- A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). A container's tiering stops at its next takeover if a stream's newest object is lost ([11](bugs/11-old-copy-of-storage.md)).
+- A wiped log server cannot rejoin while any log lacks a quorum without it ([9](bugs/09-empty-folders.md)).
+- A cluster that accepts a stale registry can only be copied, and no longer used ([68](bugs/68-accepted-stale-registry.md)). A rolling restart onto a copy of long-term storage is refused once anything has been tiered ([11](bugs/11-old-copy-of-storage.md)).
+
+Some things take longer:
+
+- A node that cannot read the registry cannot reach a host or log server that has restarted ([10](bugs/10-restored-copy.md)).
+- A named writer's flush and a named HTTP append take more writes to a log, and wait while the name's primary container is away or its log is full ([16](bugs/16-used-numbers.md)).
+- In the simulator, the median time to replace a frozen host went from 360 to 366 ms, and the longest from 389 to 421 ms ([31](bugs/31-stranded-by-a-verdict.md)).
+- Replacing a leader can take some seconds more ([27](bugs/27-stuck-claimant.md), [30](bugs/30-moves-restart-a-wait.md), [78](bugs/78-sound-leader-deposed.md)). A container that has been moved several times without being served waits up to 25 s for its next move ([29](bugs/29-slow-registry.md)).
+- `node wait` lasts until a verdict on a sick node is lifted, which is 5 to 40 s after the node is well ([19](bugs/19-whole-when-it-is-not.md)). After a broken link is mended, it or a drain may take up to 80 s more ([26](bugs/26-parted-hosts.md)).
+- On a full log, containers stay away from their preferred hosts ([23](bugs/23-reserve.md)), and the status page and the metrics list no streams, groups or transactions if that log is the controller's ([64](bugs/64-status-page-reserve.md)).
+
+## Formats and protocols
+
+A build reads only its own versions, so a build with the fixes can neither join an earlier cluster nor read its data or its cuts. Commit 6d307db raised these versions:
+
+| format | version | some of the bugs that changed it |
+| --- | --- | --- |
+| the protocol | 15 to 16 | [2](bugs/02-unmounted-storage.md), [3](bugs/03-one-bad-read.md), [6](bugs/06-another-cluster.md), [7](bugs/07-takeover-on-a-stale-registry.md), [8](bugs/08-roll-on-a-stale-registry.md), [10](bugs/10-restored-copy.md), [12](bugs/12-commit-without-a-failed-write.md), [15](bugs/15-named-writers-counts.md), [16](bugs/16-used-numbers.md), [20](bugs/20-try-again-for-ever.md), [21](bugs/21-later-change-undone.md), [23](bugs/23-reserve.md), [64](bugs/64-status-page-reserve.md), [72](bugs/72-aborted-and-then-open.md) |
+| the controller's log | 8 to 9 | [3](bugs/03-one-bad-read.md), [6](bugs/06-another-cluster.md), [20](bugs/20-try-again-for-ever.md), [25](bugs/25-long-histories.md), [42](bugs/42-given-up-calls.md), [49](bugs/49-squatted-group.md), [73](bugs/73-no-witness.md) |
+| a container's log | 3 to 4 | [3](bugs/03-one-bad-read.md), [15](bugs/15-named-writers-counts.md), [16](bugs/16-used-numbers.md), [55](bugs/55-colliding-writer-ids.md) |
+| a log server's journal | 1 to 2 | [8](bugs/08-roll-on-a-stale-registry.md), [34](bugs/34-repaired-damage.md) |
+| the registry's records | 3 to 4 | [1](bugs/01-believed-after-a-wait.md), [10](bugs/10-restored-copy.md), [11](bugs/11-old-copy-of-storage.md), [21](bugs/21-later-change-undone.md), [68](bugs/68-accepted-stale-registry.md), [75](bugs/75-late-first-registration.md) |
+| a cut or a position | 1 to 2 | [6](bugs/06-another-cluster.md) |
+
+## Other changes that users will notice
+
+- In Rust, `next_batch` and `Step::Events` give a `Batch` in place of a `Vec`, and some callers must call `finish_batch` ([4](bugs/04-position-past-unwritten-output.md)).
+- A stage can no longer skip a result by ignoring the error of its write ([4](bugs/04-position-past-unwritten-output.md), [5](bugs/05-python-write-swallowed.md)).
+- `write --txn` never exits with 3 ([12](bugs/12-commit-without-a-failed-write.md)), and one other case exits with 1 where it exited with 3 ([20](bugs/20-try-again-for-ever.md)).
+- A container accepts one writer's name for every 8 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md)).
+- Hosts that share a folder as long-term storage must run under one user id ([48](bugs/48-files-open-to-all.md)).
+- An administrator's workers cannot join a reader's group until `client free` passes it on ([49](bugs/49-squatted-group.md)).
+- A proxy that passes another name on to a node without security needs `--insecure` ([51](bugs/51-web-page.md)).
+
+Each bug's file has its smaller costs, under "Cost".
