@@ -21,7 +21,7 @@ Before it denies a token, a host reads the caller's hello. If that names another
 
 ## Cost
 
-A caller with a bad token can learn the cluster's id, which gives no right.
+A caller with a bad token, or none, can learn the cluster's id, which gives no right.
 
 ## What failed on the way
 
@@ -29,5 +29,6 @@ Nothing.
 
 ## Attempt to break it
 
-An independent review read the change, and found a sibling on real processes, which is **open**. If a client has no security, and its host's address passes to a secure cluster,
-that host denies it for having no credentials. The client takes that as final, and its writers stop. It is told truly that the outcome is unknown.
+An independent review read the change, and found a sibling on real processes. If a client had no security, and its host's address passed to a secure cluster,
+that host denied it for having no credentials, and its writers stopped. The host now reads the hello before that denial too.
+`a_writer_without_security_is_not_refused_by_a_secure_cluster_that_has_its_hosts_address` failed before.

@@ -176,9 +176,11 @@ impl Server {
         };
         self.env.count("connection_denied");
         tracing::debug!(error = %denial.error(), "turning a caller away");
-        // A caller takes a bad token as final. One that wants another cluster must learn only that this is not it.
+        // A caller takes these denials as final. One that wants another cluster must learn only that this is not it.
         let answer = match denial {
-            Denial::BadToken if self.is_wrong_cluster_for(&mut socket).await => self.hello(),
+            Denial::BadToken | Denial::NoCredentials if self.is_wrong_cluster_for(&mut socket).await => {
+                self.hello()
+            }
             _ => denial.encode().to_vec(),
         };
         socket.writer.write_all(&answer).await.ok()?;
