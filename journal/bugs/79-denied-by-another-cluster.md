@@ -32,3 +32,5 @@ Nothing.
 An independent review read the change, and found a sibling on real processes. If a client had no security, and its host's address passed to a secure cluster,
 that host denied it for having no credentials, and its writers stopped. The host now reads the hello before that denial too.
 `a_writer_without_security_is_not_refused_by_a_secure_cluster_that_has_its_hosts_address` failed before.
+
+The independent check ran `stranger` again after the first fix: with security on seeds 8108 and 9220, and without it on 9211. After the second it ran seed 9401 with security, and 9402 without. All passed.

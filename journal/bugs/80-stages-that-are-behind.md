@@ -16,6 +16,9 @@ After about three minutes the stages fell behind, and they did not catch up whil
 Plain writes went on as before. Two cuts waited 123 and 125 s, and a scale 93 s. A client that is killed every few seconds committed nothing in 120 s, which broke the audit's rule `Progress`.
 Nothing was lost, repeated or reordered, and the stages caught up once the load had stopped.
 
+The same seed passed when it was run again, with one healing of 66 s. Two other runs then broke `Progress` with the same signs: `run --seed 920011 --faults 12`, and `scenarios slow-registry --security on --seed 9306`.
+In both, transactions with short deadlines committed nothing in 120 s, and over 80% of what the stages wrote meanwhile was never committed. They were not diagnosed further, and the second does not record whether the log was throttled.
+
 ## Cause
 
 It is known in part. The simulator shows that stages with a backlog are enough. On a throttled log, a transaction of 100 bytes takes at most 0.6 s beside a busy writer, and 2 to 5.5 s once three such stages are added,
