@@ -41,6 +41,7 @@ Until then, give the log servers a `--budget` that keeps `status` from saying `T
 - `a_small_transaction_commits_within_a_second_on_a_throttled_log_beside_workers_that_are_behind`
 
 Its second is not a promised limit: it lies between the two times above. It shows the wait of small transactions, and not that of cuts and scales.
+It fails at 52adcb5 too, with waits of 1.4 to 4.3 s, so the fixes since then did not cause this bug.
 
 ## Cost
 
