@@ -28,3 +28,8 @@ The cost is that a terminal whose writes take 35 to 50 ms now keeps up to three 
 - The simulator's storms have more faults. They excuse a read that is not intact, and a host that stops for want of the badge, only in runs that had the new fault which causes it.
 - The audit's storms keep their full load and their limit for a stall. An unreadable event is excused only while a scenario says that it has taken objects away.
 - The other lines that tests have lost are new fields and arguments, and helpers that two tests now share.
+
+## Revocations (bug 58)
+
+These have not been checked by anyone else yet. Three tests that build an `OnBehalfOf` give it a token's id, the simulator's `revoker` ignores the hosts that `revoke_token` now returns,
+and `security/cases.rs` has the two new calls. The planted bug `ticket-of-a-revoked-token` now leaves out the check for a revocation, since the code that it edited is gone.

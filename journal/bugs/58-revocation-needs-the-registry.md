@@ -1,20 +1,44 @@
 # Bug 58: a host that is cut off from the registry honours revoked tokens
 
-This bug is **open**. No fix has been tried yet.
-
 ## How it showed
 
 A host's link to the registry was cut, and a token was revoked through another host. A minute later the first host still took its calls, and the controller believed them.
-The documented recovery from a stolen folder also leaves the thief's tokens valid. That was found by reading, and has no test yet.
+In the same way, a host that could not hear the controller kept its master keys after `node rotate-key`. Both commands reported success.
+The documented recovery from a stolen folder left the thief's tokens valid.
 
 ## Cause
 
-A host learns of revocations only from the registry.
+Revocations came only from the registry, and retirements of keys only from the controller. The controller was told a caller's rights, and not its token.
 
 ## Fix
 
-To try: have the leader send revocations with its assignments and check each forwarded call's token, and have `token revoke` name the hosts that have not heard.
+- Each second, every node that follows the tokens exchanges revoked ids and the number of the oldest master key with one host, going round all of them ([registry/tokens/gossip](../../crates/registry/src/tokens/gossip.rs)).
+  Both only ever grow, so no order or clock matters, and nothing stops when the registry is down for all.
+- A forwarded call names its token, and the leader refuses a revoked one. A call that was already waiting inside the leader goes on, since it may have taken effect.
+- `token revoke` and `node rotate-key` tell every registered host at once, and ask three hosts to try those that do not answer. They exit with 4 and name the rest.
+  A host or controller reads the revocations before it serves, so a host that registers later cannot have missed one.
+- `token revoke-all` revokes every token straight in the registry. The recovery from a stolen folder runs it while the hosts are stopped, so that a thief's token cannot make another meanwhile.
+  A record that lies under another token's id is ignored, since no revocation would find it. That rule has no test.
+
+A host that reaches no host, no controller and no registry cannot be told. It is named instead. Retired keys do not travel through the registry.
 
 ## Tests
 
-Expected to fail: `a_revoked_token_stops_working_at_a_host_that_cannot_reach_the_registry` in `cargo test -p anabranch-sim --test containers`.
+- `cargo test -p anabranch-sim --test containers revoked_tokens`: the first case, each kind of link alone, a third host, the controller's refusal, and appends with the registry down.
+- `a_host_that_cannot_hear_the_controller_retires_its_master_keys_and_is_named_until_it_has` in `--test pipeline`.
+- With real processes, in `cargo test -p anabranch-cli --test security`: `revoking_a_token_or_rotating_the_keys_fails_with_the_name_of_a_host_that_has_not_confirmed` and `the_recovery_from_a_stolen_folder_leaves_the_thief_no_certificate_and_no_token`.
+
+## Cost
+
+The protocol changed: two new calls between nodes, the token's id in forwarded calls, and the replies of both commands. `Client::revoke_token` and `Client::rotate_key` return the hosts that have not confirmed.
+In a secure cluster each host, each controller and each log server with `--http` makes one TLS connection a second. Controllers keep the tokens in memory.
+Both commands exit with 4 while any registered host is down, since that looks like being cut off, and a silent host delays them by about 4 s.
+A token that revokes itself gets an error, because its connection closes before the reply.
+
+## What failed on the way
+
+Nothing. Sending revocations with the leader's assignments was not built, since it would do nothing while no controller leads.
+
+## Attempt to break it
+
+Not yet made.

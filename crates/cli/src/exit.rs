@@ -2,8 +2,10 @@
 
 use std::process::ExitCode;
 
-use anabranch_model::{Error, ErrorKind};
+use anabranch_model::{Error, ErrorKind, NodeName};
 use anyhow::Context;
+
+use crate::output::joined;
 
 const MISUSED: u8 = 2;
 const NOT_APPLIED: u8 = 3;
@@ -22,6 +24,19 @@ pub struct WrongSettings;
 /// For whatever a command does once it has changed something, such as printing. No failure there is a refusal.
 pub fn after_change<T>(rest: anyhow::Result<T>) -> anyhow::Result<T> {
     rest.context(PartlyDone("the command has taken effect, but then failed".into()))
+}
+
+/// For a change that holds at a host only once that host has heard of it.
+pub fn require_confirmed(change: &str, unconfirmed: &[NodeName]) -> anyhow::Result<()> {
+    if unconfirmed.is_empty() {
+        return Ok(());
+    }
+    Err(PartlyDone(format!(
+        "{change}, but these hosts have not confirmed it: {}. One that is stopped will hear before it serves again. \
+         One that is running but cut off goes on as before, so stop it, or mend its links and run this again",
+        joined(unconfirmed, ", ")
+    ))
+    .into())
 }
 
 pub fn code(error: &anyhow::Error) -> ExitCode {

@@ -4,8 +4,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anabranch_model::{
-    Address, ClusterId, CommitNumber, Cut, Error, GroupName, Principal, Result, Secret, StreamId, StreamMap,
-    StreamName, StreamSettings, TokenId, TxnId,
+    Address, ClusterId, CommitNumber, Cut, Error, GroupName, NodeName, Principal, Result, Secret, StreamId,
+    StreamMap, StreamName, StreamSettings, TokenId, TxnId,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
@@ -178,7 +178,9 @@ impl Client {
         self.hosts.query(&ListTokens).await
     }
 
-    pub async fn revoke_token(&self, id: TokenId) -> Result<()> {
+    /// Ends a token for good. **Returns the hosts that have not confirmed that**, and may still honour it. They will
+    /// hear by any path that works, and calling this again tells whether they have.
+    pub async fn revoke_token(&self, id: TokenId) -> Result<Vec<NodeName>> {
         self.hosts.ask(&RevokeToken { id }).await
     }
 

@@ -51,8 +51,9 @@ impl Client {
     }
 
     /// Replaces the key that hosts vouch for transactions' writes with, and the master keys of datagrams. Every
-    /// undecided transaction is aborted.
-    pub async fn rotate_key(&self) -> Result<()> {
+    /// undecided transaction is aborted. **Returns the hosts that have not confirmed it**, and may still accept the old
+    /// master keys.
+    pub async fn rotate_key(&self) -> Result<Vec<NodeName>> {
         self.hosts.change(|request_id| RotateKey { request_id }).await
     }
 

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped, is_wait_for_proof};
 use anabranch_model::{Address, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
-use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
+use anabranch_registry::{Registry, Tokens};
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::health::{HealthCall, Verdict};
 use anabranch_wire::calls::standby::{Follow, StandbyCall, Standing};
@@ -90,6 +90,12 @@ pub async fn run(
         Ok(cluster) => cluster,
         Err(error) => return error,
     };
+    let tokens = env.is_shielded().then(|| Tokens::follow(env, registry.clone()));
+    if let Some(tokens) = &tokens
+        && let Err(error) = tokens.catch_up().await
+    {
+        return error;
+    }
     let logs = LogClient::new(env, &registry, cluster, node.clone(), settings.log.clone());
     let peers =
         Arc::new(Peers::new(env, PeerSettings { cluster: Some(cluster), patience: settings.patience }));
@@ -99,6 +105,7 @@ pub async fn run(
         name,
         machine: node.machine.clone(),
         registry,
+        tokens,
         peers,
         logs,
         settings,

@@ -78,6 +78,9 @@ pub async fn run(
     let quotas = env.is_shielded().then(|| QuotaStore::follow(env, registry.clone()));
     let (quota_table, forwarder) = (quotas.as_ref().map(QuotaStore::watch), Arc::<Forwarder>::default());
     let access = quotas.map(|quotas| Access::new(env, &registry, forwarder.clone(), quotas));
+    if let Some(access) = &access {
+        access.catch_up().await?;
+    }
     let recipient = Recipient::new(&record.address, boot);
     let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
     let logs = LogClient::new(env, &registry, cluster, node, settings.log.clone());

@@ -19,7 +19,7 @@ use anabranch_wire::encryption::{
 };
 use anabranch_wire::rpc::Gate;
 use futures::FutureExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher13;
 
@@ -110,11 +110,11 @@ impl Tickets {
 
     /// They must be no older than the last, or a key could come back without its replay windows.
     pub fn set_keys(&self, master_keys: &MasterKeys) {
+        self.access.gossip().retire_master_keys(master_keys.oldest());
         let keys = &mut *self.keys.lock();
-        (keys.oldest, keys.issuing) = (master_keys.oldest(), master_keys.issuing());
-        keys.ticket_lifetime = master_keys.interval;
-        keys.in_use.retain(|number, _| *number >= keys.oldest);
-        for (number, key) in master_keys.iter() {
+        (keys.issuing, keys.ticket_lifetime) = (master_keys.issuing(), master_keys.interval);
+        let oldest = self.drop_retired(keys);
+        for (number, key) in master_keys.iter().filter(|(number, _)| *number >= oldest) {
             let (windows, windows_held) = Default::default();
             keys.in_use.entry(number).or_insert_with(|| KeyInUse {
                 deriver: key.deriver(),
@@ -124,11 +124,28 @@ impl Tickets {
         }
     }
 
+    /// A host that cannot hear the controller learns from other nodes which keys are retired.
+    fn current_keys(&self) -> MutexGuard<'_, Keys> {
+        let mut keys = self.keys.lock();
+        if keys.oldest < self.access.gossip().oldest_master_key() {
+            self.drop_retired(&mut keys);
+        }
+        keys
+    }
+
+    /// Returns the number of the oldest key that is not retired.
+    fn drop_retired(&self, keys: &mut Keys) -> KeyNumber {
+        keys.oldest = self.access.gossip().oldest_master_key();
+        keys.in_use.retain(|number, _| *number >= keys.oldest);
+        keys.issuing.take_if(|number| *number < keys.oldest);
+        keys.oldest
+    }
+
     pub fn issue(&self, token: TokenId) -> Result<IssuedTicket> {
         if token == TokenId::default() {
             return Err(Error::Invalid("only the bearer of a token gets a ticket".into()));
         }
-        let keys = self.keys.lock();
+        let keys = self.current_keys();
         let master_key =
             keys.issuing.ok_or_else(|| Error::Unavailable("the host has no master key yet".into()))?;
         let (serial, lifetime) = (TicketSerial(self.env.secret()), keys.ticket_lifetime);
@@ -145,8 +162,8 @@ impl Tickets {
     fn validate<'a>(&self, packet: &'a mut [u8]) -> Result<(Bearer, &'a [u8]), Rejection> {
         let header = RequestHeader::peek(packet).ok_or(Rejection::Forged)?;
         let (RequestHeader { ticket, recipient, number }, request_bytes) = (header, packet.len());
-        let Keys { in_use, oldest, .. } = &mut *self.keys.lock();
-        if in_use.is_empty() {
+        let Keys { in_use, oldest, .. } = &mut *self.current_keys();
+        if in_use.is_empty() && ticket.master_key >= *oldest {
             return Err(Rejection::TooEarly);
         }
         let no_key = if ticket.master_key < *oldest { Rejection::Expired } else { Rejection::Forged };

@@ -57,13 +57,6 @@ impl fmt::Debug for Secret {
 pub struct TokenHash([u8; 32]);
 
 impl TokenHash {
-    /// No hash with this id is lower.
-    pub fn lowest_with(id: TokenId) -> Self {
-        let mut hash = [0; 32];
-        hash[..size_of::<TokenId>()].copy_from_slice(&id.0.to_be_bytes());
-        Self(hash)
-    }
-
     pub fn id(&self) -> TokenId {
         TokenId(u64::from_be_bytes(*self.0.first_chunk().expect("a hash is longer than an id")))
     }

@@ -15,6 +15,13 @@ pub trait Backend: Send + Sync + 'static {
 
     async fn list(&self, prefix: &str) -> Result<Listing<Bytes>>;
 
+    /// Lists the keys that have been written later than `since`. It does not show deletions.
+    async fn list_changes(&self, prefix: &str, since: Revision) -> Result<Listing<Bytes>> {
+        let mut listing = self.list(prefix).await?;
+        listing.entries.retain(|(_, entry)| entry.revision > since);
+        Ok(listing)
+    }
+
     /// Writes `value`, or deletes for `None`, if the key was last written at `expected`, or is absent for `None`.
     ///
     /// After an error of unknown outcome, the write may still take effect at any later time. It may also be sent

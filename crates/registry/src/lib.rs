@@ -20,4 +20,4 @@ pub use location::Location;
 pub use marks::Marks;
 pub use quotas::QuotaStore;
 pub use registry::{Record, Registry};
-pub use tokens::Tokens;
+pub use tokens::{Gossip, Tokens};

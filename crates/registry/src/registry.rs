@@ -1,15 +1,17 @@
 //! Typed records, and writes whose outcome is always known.
 
 use std::fmt::Display;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use anabranch_model::formats::{REGISTRY, STORED};
 use anabranch_model::{ClusterId, NodeName, Result, codec};
 use anabranch_platform::{Backoff, Env};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::records::{Cluster, Drainable};
+use crate::tokens::Following;
 use crate::{Backend, Listing, Revision, Swap, Versioned};
 
 /// Takes the place of a deleted record. No record is empty, since each begins with its version.
@@ -25,11 +27,13 @@ pub trait Record: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub struct Registry {
     env: Env,
     backend: Arc<dyn Backend>,
+    /// See [`Tokens`](crate::Tokens).
+    pub(crate) tokens: Arc<Mutex<Weak<Following>>>,
 }
 
 impl Registry {
     pub fn new(env: &Env, backend: Arc<dyn Backend>) -> Self {
-        Self { env: env.clone(), backend }
+        Self { env: env.clone(), backend, tokens: Arc::default() }
     }
 
     /// The cluster's id, which the first caller draws. Waits for the registry for as long as it takes.
@@ -57,10 +61,12 @@ impl Registry {
 
     /// Every record of one kind. The listing's keys lack the folder.
     pub async fn list<R: Record>(&self) -> Result<Listing<R>> {
-        let Listing { entries, revision } = self.backend.list(R::FOLDER).await?;
-        let entries = entries.into_iter().filter(|(_, value)| is_record(value));
-        let entries = entries.map(|(key, value)| Ok((key[R::FOLDER.len()..].into(), decode(value)?)));
-        Ok(Listing { entries: entries.collect::<Result<_>>()?, revision })
+        decode_all(self.backend.list(R::FOLDER).await?)
+    }
+
+    /// As [`Registry::list`], with only the records that have been written later than `since`.
+    pub async fn list_changes<R: Record>(&self, since: Revision) -> Result<Listing<R>> {
+        decode_all(self.backend.list_changes(R::FOLDER, since).await?)
     }
 
     /// As [`Registry::list`], but waits for the registry for as long as it takes.
@@ -158,6 +164,12 @@ fn is_record(stored: &Versioned<Bytes>) -> bool {
 
 fn path<R: Record>(key: &R::Key) -> String {
     format!("{}{key}", R::FOLDER)
+}
+
+fn decode_all<R: Record>(Listing { entries, revision }: Listing<Bytes>) -> Result<Listing<R>> {
+    let entries = entries.into_iter().filter(|(_, value)| is_record(value));
+    let entries = entries.map(|(key, value)| Ok((key[R::FOLDER.len()..].into(), decode(value)?)));
+    Ok(Listing { entries: entries.collect::<Result<_>>()?, revision })
 }
 
 /// It warns, since those who follow the registry try again after any error, and this one will not pass.

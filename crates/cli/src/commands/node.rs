@@ -7,6 +7,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 
 use crate::connection::ClientArgs;
+use crate::exit::require_confirmed;
 use crate::node::RegistryArgs;
 use crate::output::{joined, note};
 
@@ -40,6 +41,8 @@ enum Command {
         registry: RegistryArgs,
     },
     /// Replaces the key that hosts vouch for transactions' writes with, ends every ticket for datagrams, and aborts every undecided transaction
+    ///
+    /// It exits with 4, and names them, if some hosts have not confirmed that the old keys are retired.
     RotateKey,
     /// Waits until every node that is not drained does its share, and every log has all its copies
     Wait {
@@ -91,7 +94,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             }
             Command::DeclareLost { .. } => unreachable!("it needs no client"),
             Command::RotateKey => {
-                client.rotate_key().await?;
+                require_confirmed("the keys are replaced", &client.rotate_key().await?)?;
                 ("rotated", "The key is replaced. Transactions that were open have been aborted.".into())
             }
             Command::Wait { controllers } => {

@@ -2,11 +2,14 @@
 
 use anabranch_client::TokenDescription;
 use anabranch_model::{ClientName, Grant, Principal, Right, StreamName, TokenId};
+use anabranch_registry::Tokens;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
 use crate::connection::ClientArgs;
+use crate::exit::require_confirmed;
+use crate::node::RegistryArgs;
 use crate::output::{joined, time};
 
 #[derive(Args)]
@@ -45,13 +48,25 @@ enum Action {
     /// Lists the tokens, without their secrets
     List,
     /// Ends a token for good, and closes its connections
+    ///
+    /// It exits with 4, and names them, if some hosts have not confirmed the revocation. It is safe to run again.
     Revoke {
         #[arg(value_parser = id)]
         id: TokenId,
     },
+    /// Ends every token for good, after a machine's certificates have been stolen
+    ///
+    /// It needs the registry and a node's --certs. Stop all hosts first, or a thief's token could make another meanwhile.
+    RevokeAll {
+        #[command(flatten)]
+        registry: RegistryArgs,
+    },
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
+    if let Action::RevokeAll { registry } = &settings.action {
+        return revoke_all(&settings.client, registry);
+    }
     settings.client.run(async |_, cluster, output| match &settings.action {
         Action::Create { client, read, write, admin, monitor } => {
             let rights = [(Right::Read, read), (Right::Write, write), (Right::Admin, admin)];
@@ -80,9 +95,18 @@ pub fn run(settings: &Settings) -> Result<()> {
             output.list(&cluster.tokens().await?, json, "ID\tCLIENT\tRIGHTS\tCREATED\tSTATE", row)
         }
         Action::Revoke { id } => {
-            cluster.revoke_token(*id).await?;
+            require_confirmed(&format!("token {id} is revoked"), &cluster.revoke_token(*id).await?)?;
             output.confirm(&json!({ "revoked": id.to_string() }), format!("revoked {id}"))
         }
+        Action::RevokeAll { .. } => unreachable!("it needs no client"),
+    })
+}
+
+fn revoke_all(args: &ClientArgs, registry: &RegistryArgs) -> Result<()> {
+    args.run_as_node(async |env, output| {
+        let count = Tokens::revoke_all(&registry.connect(env)).await?;
+        let text = format!("revoked {count} tokens. No host that starts from now on honours them.");
+        output.confirm(&json!({ "revoked": count }), text)
     })
 }
 

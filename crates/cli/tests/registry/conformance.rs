@@ -33,6 +33,7 @@ macro_rules! on_both {
 on_both!(
     a_write_needs_the_revision_that_it_replaces,
     a_listing_holds_the_live_keys_under_its_prefix,
+    a_listing_of_changes_holds_only_the_keys_written_since,
     the_largest_value_fits_and_a_larger_is_refused,
     a_watch_wakes_for_its_own_keys_and_no_others,
     racing_writers_lose_nothing_through_crashes_of_everything,
@@ -74,6 +75,16 @@ async fn a_listing_holds_the_live_keys_under_its_prefix(deployment: &mut Deploym
     let entries = vec![("a/1".into(), stored("early", early)), ("a/é".into(), stored("late", late))];
     assert_eq!(settle(env, || backend.list("a/")).await, Listing { entries, revision });
     assert_eq!(settle(env, || backend.list("")).await.entries.len(), 5);
+}
+
+async fn a_listing_of_changes_holds_only_the_keys_written_since(deployment: &mut Deployment) {
+    let (env, backend) = (&deployment.env, &*deployment.connect());
+    set(env, backend, "a/changed", Some("old")).await;
+    let since = set(env, backend, "a/kept", Some("old")).await;
+    let changed = set(env, backend, "a/changed", Some("new")).await;
+    let revision = set(env, backend, "b/other", Some("new")).await;
+    let entries = vec![("a/changed".into(), stored("new", changed))];
+    assert_eq!(settle(env, || backend.list_changes("a/", since)).await, Listing { entries, revision });
 }
 
 async fn the_largest_value_fits_and_a_larger_is_refused(deployment: &mut Deployment) {

@@ -7,7 +7,9 @@ use anabranch_wire::calls::events::{
     Append, ChangeWriter, GetMarks, GetRoutes, GetTicket, Pull, Sequenced, ShadowRange, Source, Subscribe,
     WatchRoutes, Write, WriterChange,
 };
-use anabranch_wire::calls::tokens::{CreateToken, GetQuotas, ListTokens, RevokeToken, SetQuotas};
+use anabranch_wire::calls::tokens::{
+    CreateToken, ExchangeRevocations, GetQuotas, ListTokens, RevokeToken, SetQuotas, TellHosts,
+};
 
 use self::Holder::*;
 use crate::raw::Request;
@@ -256,6 +258,8 @@ impl Scene {
             ),
             (Request::of(SetQuotas { table: QuotaTable::default(), replaces: None, nonce: 1 }), &[Root]),
             (Request::of(RevokeToken { id: hash.id() }), &[Root]),
+            (Request::of(ExchangeRevocations::default()), &[]),
+            (Request::of(TellHosts::default()), &[]),
             (Request::of(Identify::Segment(self.segment.id)), &[]),
             (Request::of(GetOwner { txn: self.txn }), &[]),
         ]

@@ -145,6 +145,7 @@ fn each_call_is_allowed_to_exactly_those_with_the_right() -> Result<()> {
         }
         let grants = vec![Grant { right: Right::Admin, prefix: String::new() }];
         let forged = codec::encode(&control::OnBehalfOf {
+            token: Default::default(),
             principal: Principal { client: "owner".parse()?, grants },
             quotas: Default::default(),
         });

@@ -6,10 +6,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use anabranch_client::{Credentials, Right, Secret};
-use anabranch_processes::{Plan, Port, Process, Role};
+use anabranch_client::{Client, Credentials, Right, Secret};
+use anabranch_model::Error;
+use anabranch_processes::{Node, Plan, Port, Process, Role};
 use anabranch_registry::{Location, records::HostRecord};
-use anabranch_tls::CA_FILE;
+use anabranch_tls::{CA_FILE, NodeCerts};
 use anyhow::{Result, ensure};
 
 use crate::rig::{BINARY, Rig, connect, contents};
@@ -169,4 +170,66 @@ fn nodes_speak_mutual_tls_to_etcd_and_a_token_gets_nothing_from_it() -> Result<(
             Ok(())
         },
     )
+}
+
+#[test]
+fn revoking_a_token_or_rotating_the_keys_fails_with_the_name_of_a_host_that_has_not_confirmed() -> Result<()>
+{
+    Rig::secure(async |rig| {
+        let id = rig.token("ann", &[(Right::Read, "")]).await?.hash().id();
+        let certs = rig.cluster.certs.clone().unwrap();
+        let common = format!("--connect {} --certs {}", rig.hosts()[0], certs.display());
+        rig.cluster.node(Role::Host, 2).process.kill()?;
+        for words in [format!("token revoke {id} {common}"), format!("node rotate-key {common}")] {
+            let output = Command::new(BINARY).args(words.split(' ')).output()?;
+            let said = String::from_utf8(output.stderr)?;
+            assert!(said.contains("have not confirmed") && said.contains("host-2"), "{said}");
+            assert_eq!((output.status.code(), output.stdout.len()), (Some(4), 0));
+        }
+        rig.cluster.node(Role::Host, 2).restart()?;
+        rig.root.wait_until_whole(1, |_| {}).await?;
+        while run(&certs, &[], &format!("token revoke {id} {common}")).is_err() {}
+        Ok(())
+    })
+}
+
+/// The steps are those of docs/security.md.
+#[test]
+fn the_recovery_from_a_stolen_folder_leaves_the_thief_no_certificate_and_no_token() -> Result<()> {
+    Rig::secure(async |rig| {
+        let mut writer = rig.stream("payments").await?.writer();
+        writer.write("key", "kept").await?.await?;
+        let made = rig.token("thief", &[(Right::Admin, "")]).await?;
+        let collected = rig.token("ann", &[(Right::Write, "payments")]).await?;
+
+        let (folder, registry) = (rig.cluster.launcher.folder.clone(), rig.cluster.launcher.registry.clone());
+        rig.cluster.nodes.iter_mut().try_for_each(|node| node.process.kill())?;
+        fs::remove_dir_all(folder.join("certs"))?;
+        run(&folder, &[], "certs certs localhost")?;
+        rig.cluster.node(Role::Registry, 0).restart()?;
+        let said =
+            run(&folder, &[], &format!("token revoke-all --registry {registry} --certs certs/localhost"))?;
+        assert!(said.starts_with("revoked 2 tokens"), "{said}");
+        rig.cluster
+            .nodes
+            .iter_mut()
+            .filter(|node| node.role != Role::Registry)
+            .try_for_each(Node::restart)?;
+        let common = format!("--connect {} --certs certs/localhost", rig.cluster.hosts());
+        run(&folder, &[], &format!("node wait {common}"))?;
+        while run(&folder, &[], &format!("node rotate-key {common}")).is_err() {}
+        let new = run(&folder, &[], &format!("token create ann --read payments* {common}"))?.parse()?;
+
+        let stolen = rig.certs.replace(NodeCerts::load(&folder.join("certs/localhost"))?);
+        for host in rig.hosts() {
+            assert!(rig.env.with_shield(stolen.clone()).connect(&host).await.is_err());
+            for token in [&made, &collected] {
+                let (env, hosts) = (rig.bearing(token), [host.clone()]);
+                let thief = Client::connect_with(&env, &hosts, Default::default()).await;
+                assert!(matches!(thief, Err(Error::Denied(_))));
+            }
+        }
+        assert_eq!(contents(&connect(&rig.bearing(&new), &rig.hosts()).await?, "payments").await?, ["kept"]);
+        Ok(())
+    })
 }

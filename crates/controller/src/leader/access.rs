@@ -42,6 +42,17 @@ impl Leader {
         }
     }
 
+    /// The host that passed the call on may not have heard of a revocation.
+    pub(super) fn require_not_revoked(&self, caller: &Option<OnBehalfOf>) -> Result<()> {
+        match (caller, &self.around.tokens) {
+            (Some(caller), Some(tokens)) if tokens.gossip().is_revoked(caller.token) => {
+                self.around.env.count("call_with_revoked_token");
+                Err(Error::Denied("the token has been revoked".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether a listing may show the caller what `shows` asks about.
     pub(super) fn shows(&self, shows: impl FnOnce(Rules) -> bool) -> bool {
         self.caller

@@ -103,7 +103,10 @@ impl Leader {
             let Some((client, work)) = self.backlog.queue.pop() else { return };
             let began = self.around.env.now();
             match work {
-                Work::Call(call, caller) => match self.require_room_for(&call, &caller) {
+                Work::Call(call, caller) => match self
+                    .require_not_revoked(&caller)
+                    .and_then(|()| self.require_room_for(&call, &caller))
+                {
                     Ok(()) => self.handle_call(call, caller),
                     Err(error) => call.fail(&error),
                 },

@@ -37,7 +37,7 @@ use anabranch_ledger::{LogClient, Progress, Replicated, Stopped};
 use anabranch_model::{ContainerId, Error, Machine, NodeName, OrderNumber, OwnerEpoch, Result};
 use anabranch_platform::{Env, Timing};
 use anabranch_registry::records::{HostRecord, Salvage};
-use anabranch_registry::{QuotaStore, Registry};
+use anabranch_registry::{QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
 use anabranch_wire::calls::health::{Component, LinkReport, Reach, Verdict};
 use anabranch_wire::calls::orders::{HostReport, Obeyed};
@@ -67,6 +67,8 @@ pub struct Surroundings {
     pub name: NodeName,
     pub machine: Machine,
     pub registry: Registry,
+    /// Only a secure cluster has any. A standby follows them too, so that it knows what is revoked as soon as it leads.
+    pub tokens: Option<Tokens>,
     pub peers: Arc<Peers>,
     pub logs: LogClient,
     pub settings: Settings,

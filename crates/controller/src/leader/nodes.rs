@@ -121,7 +121,17 @@ impl Leader {
         let outcome = self
             .require_log_for_administrator()
             .and_then(|()| self.once(request.request_id, Subject::VoucherKey, |_| Ok(Some(change))));
-        self.journal.answer(responder, outcome);
+        let (Ok(()), Some(tokens)) = (&outcome, self.around.tokens.clone()) else {
+            return self.journal.answer(responder, outcome.map(|()| Vec::new()));
+        };
+        let (env, oldest) = (self.around.env.clone(), self.state().placement.master_keys.oldest());
+        let tell_hosts = async move {
+            tokens.gossip().retire_master_keys(oldest);
+            // Without the registry, the hosts that it last named will do: no other has been told the keys.
+            tokens.gossip().find_hosts().await.ok();
+            responder.reply(&tokens.gossip().tell_all().await);
+        };
+        self.journal.when_durable(move || env.spawn(tell_hosts).detach());
     }
 
     pub(super) fn get_pending(&mut self, Inbound { request, responder, .. }: Inbound<GetPending>) {

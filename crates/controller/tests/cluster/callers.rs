@@ -25,7 +25,7 @@ impl Caller {
         let principal = Principal { client: client.parse().unwrap(), grants };
         Self {
             peer: cluster.peer(&cluster.leader().await),
-            identity: OnBehalfOf { principal, quotas: Quotas::default() },
+            identity: OnBehalfOf { token: Default::default(), principal, quotas: Quotas::default() },
             attempts: Cell::new(cluster.world.env().random() / 2),
         }
     }

@@ -13,13 +13,13 @@ use anabranch_model::{
     CallerId, ClientId, Error, Principal, Resource, Result, Right, Secret, SegmentId, TokenId, codec,
 };
 use anabranch_platform::Env;
-use anabranch_registry::{QuotaStore, Registry, Tokens};
+use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, EventsCall, GetMarks, GetRoutes, GetTicket, MAX_CALL_ITEMS, Source, Subscribe,
     WatchRoutes, Write,
 };
-use anabranch_wire::calls::tokens::TokensCall;
+use anabranch_wire::calls::tokens::{ExchangeRevocations, TellHosts, TokensCall};
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
 use async_trait::async_trait;
 
@@ -39,6 +39,15 @@ impl Access {
     pub fn new(env: &Env, registry: &Registry, forwarder: Arc<Forwarder>, quotas: QuotaStore) -> Arc<Self> {
         let (tokens, directory) = (Tokens::follow(env, registry.clone()), Directory::new(forwarder));
         Arc::new(Self { env: env.clone(), registry: registry.clone(), tokens, quotas, directory })
+    }
+
+    /// A revocation waits only for the hosts that have registered, so a host does this between registering and serving.
+    pub async fn catch_up(&self) -> Result<()> {
+        self.tokens.catch_up().await
+    }
+
+    pub fn gossip(&self) -> &Gossip {
+        self.tokens.gossip()
     }
 
     /// Lets clients with tokens into `server`, if the cluster is secure. Only then does it have `access`.
@@ -65,6 +74,12 @@ impl Access {
                 tracing::info!(token = %request.id, "revoking a token");
                 responder.finish(self.tokens.revoke(request.id).await);
             }
+            TokensCall::ExchangeRevocations(Inbound { request, responder, .. }) => {
+                responder.reply(&self.gossip().answer(request));
+            }
+            TokensCall::TellHosts(Inbound { request, responder, .. }) => {
+                responder.reply(&self.gossip().pass_on(request).await);
+            }
             TokensCall::GetQuotas(Inbound { responder, .. }) => responder.finish(self.quotas.get().await),
             TokensCall::SetQuotas(Inbound { request, responder, .. }) => {
                 tracing::info!(table = ?request.table, "setting quotas");
@@ -88,7 +103,7 @@ impl Access {
         Ok(())
     }
 
-    /// What a token stands for, as last heard from the registry. `None` if it is revoked or unknown.
+    /// What a token stands for, as last heard. `None` if it is revoked or unknown.
     pub fn principal(&self, token: TokenId) -> Option<Arc<Principal>> {
         self.tokens.principal(token)
     }
@@ -169,8 +184,10 @@ impl Gate for Access {
             }
             method if method.service == ControlCall::NUMBER => {
                 let quotas = self.quotas.table().of(caller.client);
-                call.set_body(codec::encode(&OnBehalfOf { principal: principal.clone(), quotas }).into());
+                let caller = OnBehalfOf { token: caller.token, principal: principal.clone(), quotas };
+                call.set_body(codec::encode(&caller).into());
             }
+            ExchangeRevocations::METHOD | TellHosts::METHOD => return Err(only_for_nodes()),
             method if method.service == TokensCall::NUMBER => principal.require_cluster_admin()?,
             _ => return Err(only_for_nodes()),
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
-use anabranch_wire::calls::registry::{CompareAndSet, Get, List, Watch};
+use anabranch_wire::calls::registry::{CompareAndSet, Get, List, ListChanges, Watch};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -38,6 +38,10 @@ impl Backend for Client {
 
     async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
         self.peer.call(&List { prefix: prefix.into() }).await
+    }
+
+    async fn list_changes(&self, prefix: &str, since: Revision) -> Result<Listing<Bytes>> {
+        self.peer.call(&ListChanges { prefix: prefix.into(), since }).await
     }
 
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anabranch_model::{Error, Result};
 use anabranch_platform::{Env, Listener};
-use anabranch_wire::calls::registry::{CompareAndSet, RegistryCall, Watch};
+use anabranch_wire::calls::registry::{CompareAndSet, RegistryCall, Revision, Watch};
 use anabranch_wire::rpc::{Inbound, Server};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -55,7 +55,10 @@ impl Handler {
         match call {
             RegistryCall::Get(call) => call.responder.reply(&self.state.lock().table.get(&call.request.key)),
             RegistryCall::List(call) => {
-                call.responder.reply(&self.state.lock().table.list(&call.request.prefix))
+                call.responder.reply(&self.state.lock().table.list(&call.request.prefix, Revision::default()))
+            }
+            RegistryCall::ListChanges(Inbound { request, responder, .. }) => {
+                responder.reply(&self.state.lock().table.list(&request.prefix, request.since))
             }
             RegistryCall::CompareAndSet(call) => {
                 if let Err(full) = self.writes.try_send(call) {

@@ -24,8 +24,10 @@ impl Table {
         self.rows.get(key).and_then(present)
     }
 
-    pub fn list(&self, prefix: &str) -> Listing<Bytes> {
-        let entries = under(&self.rows, prefix).filter_map(|(key, row)| Some((key.clone(), present(row)?)));
+    /// Every row is later than the default revision.
+    pub fn list(&self, prefix: &str, since: Revision) -> Listing<Bytes> {
+        let changed = under(&self.rows, prefix).filter(|(_, row)| row.revision > since);
+        let entries = changed.filter_map(|(key, row)| Some((key.clone(), present(row)?)));
         Listing { entries: entries.collect(), revision: self.revision }
     }
 

@@ -35,6 +35,14 @@ impl Client {
         Self { env: env.clone(), members: Members::new(env, members), prefix: prefix.into() }
     }
 
+    async fn read(&self, range: Range) -> Result<Listing<Bytes>> {
+        let reply = self.members.run(&Txn::reading([range])).await?;
+        let (revision, root_bytes) = (Revision(reply.header.revision), self.kept("").len());
+        let entry =
+            |found: KeyValue| (String::from_utf8_lossy(&found.key[root_bytes..]).into(), versioned(found));
+        Ok(Listing { entries: reply.found().map(entry).collect(), revision })
+    }
+
     fn kept(&self, key: &str) -> Vec<u8> {
         format!("/{}/{KEPT}/{key}", self.prefix).into()
     }
@@ -52,11 +60,11 @@ impl Backend for Client {
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
-        let reply = self.members.run(&Txn::reading([Range::under(self.kept(prefix))])).await?;
-        let (revision, root_bytes) = (Revision(reply.header.revision), self.kept("").len());
-        let entry =
-            |found: KeyValue| (String::from_utf8_lossy(&found.key[root_bytes..]).into(), versioned(found));
-        Ok(Listing { entries: reply.found().map(entry).collect(), revision })
+        self.read(Range::under(self.kept(prefix))).await
+    }
+
+    async fn list_changes(&self, prefix: &str, since: Revision) -> Result<Listing<Bytes>> {
+        self.read(Range::under(self.kept(prefix)).written_from(since.0 + 1)).await
     }
 
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {

@@ -90,8 +90,12 @@ impl Range {
         Self { end: [&prefix[..], &[0xff]].concat(), ..Self::one(prefix) }
     }
 
+    pub fn written_from(self, revision: u64) -> Self {
+        Self { min_mod_revision: revision, ..self }
+    }
+
     pub fn keys_written_from(self, revision: u64) -> Self {
-        Self { keys_only: true, min_mod_revision: revision, ..self }
+        Self { keys_only: true, ..self.written_from(revision) }
     }
 }
 

@@ -1,11 +1,14 @@
 //! A revocation must reach a host by any path that still works.
 
 use anabranch_client::{Client, Grant, Principal, Right};
+use anabranch_model::{Error, NodeName, Result, Secret, codec};
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::Tuning;
-use anabranch_wire::calls::control::OpenStream;
+use anabranch_wire::calls::control::{OnBehalfOf, OpenStream};
+use anabranch_wire::calls::events::GetRoutes;
+use anabranch_wire::calls::tokens::RevokeToken;
 use anabranch_wire::rpc::{Peer, PeerSettings};
-use anabranch_world::World;
+use anabranch_world::{Node, World};
 
 use crate::rig::{Rig, SECOND};
 
@@ -40,7 +43,116 @@ fn control_a_revoked_token_stops_working() {
 }
 
 #[test]
-#[should_panic(expected = "a revoked token was honoured")] // Known bug 58
 fn a_revoked_token_stops_working_at_a_host_that_cannot_reach_the_registry() {
     assert!(!is_honoured(true), "a revoked token was honoured");
+}
+
+/// The first host is the thief's, and the administrator uses only the second.
+struct Scene {
+    rig: Rig,
+    token: Secret,
+    thief: Peer,
+    administrator: Peer,
+}
+
+fn principal() -> Principal {
+    let grants = vec![Grant { right: Right::Admin, prefix: "payments".into() }];
+    Principal { client: "thief".parse().unwrap(), grants }
+}
+
+fn run(test: impl AsyncFnOnce(&Scene)) {
+    World::run(0, async |world| {
+        world.set_shield(Credential::node());
+        let rig = Rig::start(&world, Tuning { hosts: 3, ..Tuning::default() }, 1).await;
+        let token = rig.client.create_token(principal()).await.unwrap();
+        let (env, hosts) =
+            (world.env().with_shield(Some(Credential::bearer(&token))), rig.deployment.host_addresses());
+        let settings = PeerSettings { cluster: None, patience: SECOND };
+        let thief = Peer::new(&env, hosts[0].clone(), settings);
+        thief.call(&GetRoutes).await.unwrap();
+        let administrator = Peer::new(&world.env(), hosts[1].clone(), settings);
+        test(&Scene { rig, token, thief, administrator }).await;
+    });
+}
+
+impl Scene {
+    fn host(&self, index: usize) -> Node {
+        self.rig.deployment.hosts()[index].node.clone()
+    }
+
+    fn controllers(&self) -> Vec<Node> {
+        self.rig.deployment.controllers.iter().map(|controller| controller.node.clone()).collect()
+    }
+
+    fn cut_thiefs_host_off(&self) {
+        let others = [self.rig.world.node("registry"), self.host(1), self.host(2)];
+        others.iter().chain(&self.controllers()).for_each(|node| self.rig.world.cut(&self.host(0), node));
+    }
+
+    async fn revoke(&self) -> Vec<NodeName> {
+        self.administrator.call(&RevokeToken { id: self.token.hash().id() }).await.unwrap()
+    }
+
+    /// The host answers this call by itself.
+    async fn is_honoured(&self) -> bool {
+        self.thief.call(&GetRoutes).await.is_ok()
+    }
+}
+
+#[test]
+fn a_revocation_names_a_host_that_is_cut_off_and_reaches_it_by_whichever_one_link_is_mended() {
+    let ways: [fn(&Scene) -> Vec<Node>; 3] =
+        [|scene| vec![scene.rig.world.node("registry")], |scene| vec![scene.host(2)], Scene::controllers];
+    for way in ways {
+        run(async |scene| {
+            let world = &scene.rig.world;
+            scene.cut_thiefs_host_off();
+            assert_eq!(scene.revoke().await, [scene.host(0).name().parse().unwrap()]);
+            assert!(scene.is_honoured().await, "the host was not cut off");
+            way(scene).iter().for_each(|node| world.mend(&scene.host(0), node));
+            world.sleep(10 * SECOND).await;
+            assert!(!scene.is_honoured().await);
+        });
+    }
+}
+
+#[test]
+fn a_revocation_holds_as_soon_as_it_is_confirmed_even_through_a_third_host() {
+    run(async |scene| {
+        scene.cut_thiefs_host_off();
+        scene.rig.world.mend(&scene.host(0), &scene.host(2));
+        assert_eq!(scene.revoke().await, []);
+        assert!(!scene.is_honoured().await);
+    });
+}
+
+#[test]
+fn a_controller_refuses_a_revoked_tokens_calls_even_if_it_cannot_reach_the_registry() {
+    run(async |scene| {
+        let (world, token) = (&scene.rig.world, scene.token.hash().id());
+        let body = codec::encode(&OnBehalfOf { token, principal: principal(), quotas: Default::default() });
+        // A host passes a node's call on as it is, and so acts here as one that has not heard.
+        let open = async || -> Result<_> {
+            let request = OpenStream { name: "payments".parse().unwrap() };
+            scene.administrator.call_with(&request, &[body.clone().into()]).await
+        };
+        open().await.unwrap();
+        scene.controllers().iter().for_each(|node| world.cut(node, &world.node("registry")));
+        assert_eq!(scene.revoke().await, []);
+        world.sleep(2 * SECOND).await;
+        assert!(matches!(open().await, Err(Error::Denied(_))));
+    });
+}
+
+#[test]
+fn a_good_token_connects_and_appends_while_the_registry_is_down_for_all() {
+    run(async |scene| {
+        let (world, hosts) = (&scene.rig.world, scene.rig.deployment.host_addresses());
+        world.node("registry").pause();
+        world.sleep(600 * SECOND).await;
+        let env = world.env().with_shield(Some(Credential::bearer(&scene.token)));
+        let client = Client::connect_with(&env, &hosts, Default::default()).await.unwrap();
+        let mut writer = client.stream("payments").await.unwrap().writer();
+        writer.write("card", "payment").await.unwrap().await.unwrap();
+    });
 }

@@ -444,3 +444,28 @@ fn a_sick_host_that_is_left_out_of_the_routes_spoils_no_datagrams_to_the_others(
         assert_eq!(world.count("datagram_for_earlier_boot"), 0);
     });
 }
+
+#[test]
+fn a_host_that_cannot_hear_the_controller_retires_its_master_keys_and_is_named_until_it_has() {
+    for hears_other_hosts in [true, false] {
+        run(Tuning::default(), async |scene| {
+            let (world, deployment) = (scene.rig.world.clone(), scene.rig.deployment.clone());
+            let (hosts, addresses) = (deployment.hosts(), deployment.host_addresses());
+            let deaf = &hosts[addresses.iter().position(|host| *host == scene.owner).unwrap()].node;
+            let others = hosts.iter().filter(|host| !hears_other_hosts && host.node.name() != deaf.name());
+            others.chain(&deployment.controllers).for_each(|other| world.cut(deaf, &other.node));
+            world.sleep(10 * SECOND).await;
+            let unconfirmed = deployment.finish("the rotation", scene.rig.client.rotate_key()).await;
+            assert_eq!(
+                unconfirmed,
+                Vec::from_iter((!hears_other_hosts).then(|| deaf.name().parse().unwrap()))
+            );
+            if !hears_other_hosts {
+                hosts.iter().for_each(|host| world.mend(deaf, &host.node));
+                world.sleep(10 * SECOND).await;
+            }
+            let packet = scene.new_write();
+            scene.require_dropped(&scene.owner, &packet, "datagram_expired").await;
+        });
+    }
+}

@@ -9,6 +9,7 @@ crate::service! {
         2: List -> Listing<Bytes>,
         3: CompareAndSet -> Swap<Bytes>,
         4: Watch -> (),
+        5: ListChanges -> Listing<Bytes>,
     }
 }
 
@@ -46,6 +47,13 @@ pub struct Get {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct List {
     pub prefix: String,
+}
+
+/// The keys under `prefix` that have been written later than `since`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListChanges {
+    pub prefix: String,
+    pub since: Revision,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,17 +1,20 @@
-//! What a cluster's administrator asks of any host. No secret is ever in these.
+//! What a cluster's administrator asks of any host, and how nodes spread revocations. No secret is ever in these.
 
-use anabranch_model::{Principal, QuotaTable, Timestamp, TokenHash, TokenId};
+use anabranch_model::{BootId, NodeName, Principal, QuotaTable, Timestamp, TokenHash, TokenId};
 use serde::{Deserialize, Serialize};
 
 use super::registry::Revision;
+use crate::encryption::KeyNumber;
 
 crate::service! {
     TokensCall = 8 {
         1: CreateToken -> (),
         2: ListTokens -> Vec<TokenDescription>,
-        3: RevokeToken -> (),
+        3: RevokeToken -> Vec<NodeName>,
         4: GetQuotas -> StoredQuotas,
         5: SetQuotas -> bool,
+        6: ExchangeRevocations -> Revocations,
+        7: TellHosts -> Vec<NodeName>,
     }
 }
 
@@ -33,9 +36,32 @@ pub struct TokenDescription {
     pub revoked: bool,
 }
 
+/// The reply names the hosts that have not confirmed the revocation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevokeToken {
     pub id: TokenId,
+}
+
+/// What a node has heard must no longer be honoured.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Revocations {
+    /// The next few that the other node is not known to have, in the order in which this one heard of them.
+    pub tokens: Vec<TokenId>,
+    pub oldest_master_key: KeyNumber,
+}
+
+/// Only for nodes. The host honours what it is `told` before it replies.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ExchangeRevocations {
+    pub told: Revocations,
+    /// How many tokens the caller has had from this boot of the host.
+    pub received: u64,
+}
+
+/// Only for nodes. The host exchanges revocations with these, and replies with those that have confirmed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TellHosts {
+    pub hosts: Vec<(NodeName, BootId)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

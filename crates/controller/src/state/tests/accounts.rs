@@ -6,7 +6,11 @@ use super::*;
 impl Story {
     fn call_as(&mut self, client: &str, quotas: &[(Resource, u64)]) {
         let principal = Principal { client: client.parse().unwrap(), grants: Vec::new() };
-        self.caller = Some(OnBehalfOf { principal, quotas: Quotas(quotas.iter().copied().collect()) });
+        self.caller = Some(OnBehalfOf {
+            token: Default::default(),
+            principal,
+            quotas: Quotas(quotas.iter().copied().collect()),
+        });
     }
 
     fn usage(&self, client: &str) -> Usage {

@@ -13,7 +13,9 @@ mod status;
 mod streams;
 mod transactions;
 
-use anabranch_model::{ClientName, CommitNumber, Cut, Position, Principal, Quotas, Segment, StreamMap};
+use anabranch_model::{
+    ClientName, CommitNumber, Cut, NodeName, Position, Principal, Quotas, Segment, StreamMap, TokenId,
+};
 use serde::{Deserialize, Serialize};
 
 pub use clients::*;
@@ -63,7 +65,7 @@ crate::service! {
         62: GetPending -> Pending,
         63: GetUsage -> ClusterUsage,
         64: FreeClient -> (),
-        65: RotateKey -> (),
+        65: RotateKey -> Vec<NodeName>,
         69: GetDrain -> Pending,
 
         80: Identify -> Identified,
@@ -80,6 +82,8 @@ pub struct Attempt(pub u64);
 /// The body of each call that a host passes on for a client. A call without a body is a node's own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OnBehalfOf {
+    /// The host may not have heard that it is revoked.
+    pub token: TokenId,
     pub principal: Principal,
     pub quotas: Quotas,
 }

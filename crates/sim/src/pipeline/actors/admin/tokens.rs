@@ -22,8 +22,8 @@ impl Actor {
         let state = self.play.administration.tokens.of(&id.to_string());
         state.set(TokenState::Good, create_token(&self.env, &self.play.hosts, &token, &self.name)).await?;
         self.use_token(&token).await?;
-        state.set(TokenState::Revoked, self.client.revoke_token(id)).await?;
-        // Each host must hear of it from the registry first.
+        state.set(TokenState::Revoked, async { self.client.revoke_token(id).await.map(drop) }).await?;
+        // Each host must hear of it first.
         while self.play.is_calm() && !matches!(self.use_token(&token).await, Err(Error::Denied(_))) {
             self.wait().await;
         }

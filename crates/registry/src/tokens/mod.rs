@@ -1,0 +1,245 @@
+//! The cluster's tokens, of which only hashes are kept.
+//!
+//! A node follows them in memory, so clients can connect while the registry is away. A token that it does not know
+//! makes it ask for that one record, so a new token works everywhere at once. Revocations also spread by [`gossip`].
+
+mod gossip;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use anabranch_model::{Error, NodeName, Principal, Result, Secret, TokenHash, TokenId};
+use anabranch_platform::{Backoff, Env, Task};
+use anabranch_wire::calls::tokens::TokenDescription;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+pub use self::gossip::Gossip;
+use crate::{Record, Registry, Revision, Swap};
+
+/// Anyone can show an unknown token, so a node asks the registry about one at most this often.
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
+/// A token that would wait longer for its turn gets none. If it is real, the node hears of it anyway.
+const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(1);
+/// The registry goes through all tokens to find the changed ones, so changes that come together are fetched together.
+const CHANGES_INTERVAL: Duration = Duration::from_millis(50);
+const CONCURRENT_REVOCATIONS: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TokenRecord {
+    hash: TokenHash,
+    description: TokenDescription,
+}
+
+impl Record for TokenRecord {
+    const FOLDER: &str = "tokens/";
+    type Key = TokenId;
+}
+
+impl TokenRecord {
+    /// Whoever has had a node's certificates may have written a record that no revocation would find. It is ignored.
+    fn belongs_at(&self, key: &str) -> bool {
+        self.description.id == self.hash.id() && self.hash.id().to_string() == key
+    }
+}
+
+/// All the parts of a node that use one [`Registry`] share these, so what one has heard holds for all.
+#[derive(Clone)]
+pub struct Tokens(Arc<Following>);
+
+pub(crate) struct Following {
+    known: Arc<Known>,
+    _task: Task<Infallible>,
+}
+
+type Issued = BTreeMap<TokenId, (TokenHash, Arc<Principal>)>;
+
+struct Known {
+    env: Env,
+    registry: Registry,
+    /// Some may have been revoked since.
+    issued: watch::Sender<Issued>,
+    gossip: Gossip,
+    next_lookup: Mutex<Instant>,
+}
+
+impl Tokens {
+    pub fn follow(env: &Env, registry: Registry) -> Self {
+        let mut shared = registry.tokens.lock();
+        let following = Weak::upgrade(&shared).unwrap_or_else(|| {
+            let known = Arc::new(Known {
+                env: env.clone(),
+                registry: registry.clone(),
+                issued: Default::default(),
+                gossip: Gossip::new(env, registry.clone()),
+                next_lookup: Mutex::new(env.now()),
+            });
+            Arc::new(Following { _task: env.spawn(known.clone().run()), known })
+        });
+        *shared = Arc::downgrade(&following);
+        Self(following)
+    }
+
+    /// Learns of every revocation that has been made so far. Waits for the registry for as long as it takes.
+    pub async fn catch_up(&self) -> Result<()> {
+        let Known { registry, gossip, .. } = &*self.0.known;
+        let tokens = registry.list_patiently::<TokenRecord>().await?.entries;
+        let revoked =
+            tokens.iter().filter(|(key, it)| it.value.belongs_at(key) && it.value.description.revoked);
+        gossip.note_revoked(revoked.map(|(_, it)| it.value.hash.id()));
+        Ok(())
+    }
+
+    pub fn gossip(&self) -> &Gossip {
+        &self.0.known.gossip
+    }
+
+    pub async fn authenticate(&self, token: &Secret) -> Result<Arc<Principal>> {
+        let (hash, known) = (token.hash(), &self.0.known);
+        if !known.issued.borrow().contains_key(&hash.id()) {
+            known.look_up(hash.id()).await?;
+        }
+        let is_genuine = known.issued.borrow().get(&hash.id()).is_some_and(|(genuine, _)| *genuine == hash);
+        let principal = self.principal(hash.id()).filter(|_| is_genuine);
+        principal.ok_or_else(|| Error::Denied("the token is unknown, or has been revoked".into()))
+    }
+
+    /// `None` if the token is revoked, or has not been heard of here. No two tokens have the same id.
+    pub fn principal(&self, id: TokenId) -> Option<Arc<Principal>> {
+        let principal = self.0.known.issued.borrow().get(&id).map(|(_, principal)| principal.clone());
+        principal.filter(|_| !self.gossip().is_revoked(id))
+    }
+
+    pub async fn revoked(&self, token: &Secret) {
+        self.gossip().revoked(token.hash().id()).await;
+    }
+
+    pub async fn create(&self, hash: TokenHash, principal: Principal) -> Result<()> {
+        let Known { env, registry, .. } = &*self.0.known;
+        let description =
+            TokenDescription { id: hash.id(), principal, created: env.wall_clock(), revoked: false };
+        match registry.swap(&hash.id(), None, &TokenRecord { hash, description }).await? {
+            Swap::Conflict(Some(found)) if found.value.hash != hash => {
+                Err(Error::Invalid("another token has the same id; create a new one".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn list(registry: &Registry) -> Result<Vec<TokenDescription>> {
+        let records = registry.list::<TokenRecord>().await?.entries.into_iter();
+        Ok(records.filter(|(key, it)| it.value.belongs_at(key)).map(|(_, it)| it.value.description).collect())
+    }
+
+    /// Returns the hosts that have not confirmed it. One that registers later learns of it before it serves.
+    pub async fn revoke(&self, id: TokenId) -> Result<Vec<NodeName>> {
+        let Known { registry, gossip, .. } = &*self.0.known;
+        record_revocation(registry, id).await?;
+        gossip.note_revoked([id]);
+        gossip.find_hosts().await.map_err(Error::in_doubt)?;
+        Ok(gossip.tell_all().await)
+    }
+
+    /// For a cluster whose hosts are stopped, so that no token can make another meanwhile. Returns how many were good.
+    pub async fn revoke_all(registry: &Registry) -> Result<usize> {
+        let good = Vec::from_iter(Self::list(registry).await?.into_iter().filter(|token| !token.revoked));
+        let revocations = stream::iter(&good).map(|token| record_revocation(registry, token.id));
+        let revocations = revocations.buffer_unordered(CONCURRENT_REVOCATIONS).try_collect::<()>();
+        revocations.await.map(|()| good.len()).map_err(Error::in_doubt)
+    }
+}
+
+async fn record_revocation(registry: &Registry, id: TokenId) -> Result<()> {
+    loop {
+        let found = registry.get::<TokenRecord>(&id).await?;
+        let mut found = found.ok_or_else(|| Error::NotFound(format!("token {id}")))?;
+        if std::mem::replace(&mut found.value.description.revoked, true) {
+            return Ok(());
+        }
+        registry.swap(&id, Some(found.revision), &found.value).await?;
+    }
+}
+
+impl Known {
+    async fn run(self: Arc<Self>) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.follow() => never,
+            never = self.gossip.run() => never,
+        }
+    }
+
+    /// After a failure it starts afresh, since the registry that answers next may have been restored from a backup.
+    async fn follow(&self) -> Infallible {
+        let (mut backoff, mut seen) = (Backoff::default(), None);
+        loop {
+            seen = self.fetch_changes(seen).await.ok();
+            match seen {
+                Some(_) => backoff.reset(),
+                None => backoff.wait(&self.env).await,
+            }
+        }
+    }
+
+    async fn fetch_changes(&self, seen: Option<Revision>) -> Result<Revision> {
+        let listing = match seen {
+            Some(seen) => {
+                self.env.sleep(CHANGES_INTERVAL).await;
+                self.registry.watch::<TokenRecord>(seen).await?;
+                self.registry.list_changes::<TokenRecord>(seen).await?
+            }
+            None => self.registry.list::<TokenRecord>().await?,
+        };
+        let tokens = self.sift(listing.entries.into_iter().map(|(key, record)| (key, record.value)));
+        self.issued.send_modify(|issued| match seen {
+            Some(_) => issued.extend(tokens),
+            None => *issued = tokens,
+        });
+        Ok(listing.revision)
+    }
+
+    /// Returns once the token is known here, or the registry has said that there is none.
+    async fn look_up(&self, id: TokenId) -> Result<()> {
+        let ask = async {
+            let Some(turn) = self.take_turn() else {
+                self.env.count("token_lookup_over_limit");
+                self.env.sleep(LONGEST_LOOKUP_WAIT).await;
+                return Err(Error::Unavailable(
+                    "too many unknown tokens are being shown to this node".into(),
+                ));
+            };
+            self.env.sleep_until(turn).await;
+            if let Some(found) = self.registry.get::<TokenRecord>(&id).await? {
+                let token = self.sift([(id.to_string(), found.value)]);
+                self.issued.send_modify(|issued| issued.extend(token));
+            }
+            Ok(())
+        };
+        let mut issued = self.issued.subscribe();
+        tokio::select! {
+            biased;
+            _ = issued.wait_for(|issued| issued.contains_key(&id)) => Ok(()),
+            asked = ask => asked,
+        }
+    }
+
+    fn take_turn(&self) -> Option<Instant> {
+        let (now, mut next) = (self.env.now(), self.next_lookup.lock());
+        let turn = Some(now.max(*next)).filter(|turn| *turn <= now + LONGEST_LOOKUP_WAIT)?;
+        *next = turn + LOOKUP_INTERVAL;
+        Some(turn)
+    }
+
+    /// Notes the revocations among these, and returns all that are to be known as issued.
+    fn sift(&self, records: impl IntoIterator<Item = (String, TokenRecord)>) -> Issued {
+        let records = records.into_iter().filter(|(key, record)| record.belongs_at(key));
+        let records = Vec::from_iter(records.map(|(_, record)| record));
+        self.gossip.note_revoked(records.iter().filter(|it| it.description.revoked).map(|it| it.hash.id()));
+        let entry = |it: TokenRecord| (it.hash.id(), (it.hash, Arc::new(it.description.principal)));
+        records.into_iter().map(entry).collect()
+    }
+}
