@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anabranch_model::{Address, BootId, Epoch, Error, LogId, OwnerEpoch, Result, StreamId, StreamMap};
+use anabranch_model::{Address, BootId, Epoch, Error, LogId, OwnerEpoch, Result, StreamId};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
 use anabranch_wire::calls::control::GetMap;
-use anabranch_wire::rpc::{Call, Inbound, Peer, PeerSettings, Unparsed};
+use anabranch_wire::rpc::{Call, Encoded, Inbound, Peer, PeerSettings, Unparsed};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::tuning::MAX_CONTROL_CALL_BYTES;
+
+/// It is encoded once, however many calls it answers.
+type Map = (Epoch, Encoded<GetMap>);
 
 #[derive(Default)]
 pub(crate) struct Forwarder {
@@ -21,7 +24,7 @@ pub(crate) struct Forwarder {
     leader_epoch: Mutex<OwnerEpoch>,
     /// The latest map of each stream that has just been asked about. After a scale every client asks for it at once,
     /// and one call serves them all.
-    maps: Mutex<BTreeMap<StreamId, watch::Receiver<Option<Result<StreamMap>>>>>,
+    maps: Mutex<BTreeMap<StreamId, watch::Receiver<Option<Result<Map>>>>>,
 }
 
 impl Forwarder {
@@ -97,35 +100,34 @@ impl Forwarder {
             return call.forward(&leader).await.unwrap_or_else(|(call, error)| call.fail(&error));
         }
         if let Some(Inbound { request, responder, .. }) = call.parse::<GetMap>() {
-            responder.finish(self.map(env, request).await);
+            match self.map(env, request).await {
+                Ok((_, map)) => responder.reply_in_turn(map).await,
+                Err(error) => responder.fail(&error),
+            }
         }
     }
 
-    async fn map(self: &Arc<Self>, env: &Env, GetMap { stream, after }: GetMap) -> Result<StreamMap> {
+    async fn map(self: &Arc<Self>, env: &Env, GetMap { stream, after }: GetMap) -> Result<Map> {
         let follow = || {
             let (sender, receiver) = watch::channel(None);
             env.spawn(self.clone().follow_maps(stream, sender)).detach();
             receiver
         };
         let mut latest = self.maps.lock().entry(stream).or_insert_with(follow).clone();
-        let is_answer = |it: &Result<StreamMap>| !it.as_ref().is_ok_and(|map| map.epoch <= after);
+        let is_answer = |it: &Result<Map>| !it.as_ref().is_ok_and(|(epoch, _)| *epoch <= after);
         let answer = latest.wait_for(|it| it.as_ref().is_some_and(is_answer)).await;
         answer.ok().and_then(|it| it.clone()).unwrap_or(Err(Error::NotLeader))
     }
 
     /// Asks for each epoch in turn, until the leader has no later one. No caller chooses what is asked, so none can
     /// keep a map from the others, and no map is kept for long.
-    async fn follow_maps(
-        self: Arc<Self>,
-        stream: StreamId,
-        latest: watch::Sender<Option<Result<StreamMap>>>,
-    ) {
+    async fn follow_maps(self: Arc<Self>, stream: StreamId, latest: watch::Sender<Option<Result<Map>>>) {
         let mut after = Epoch(0);
         let error = loop {
             match async { self.leader()?.call(&GetMap { stream, after }).await }.await {
                 Ok(map) => {
                     after = map.epoch;
-                    latest.send_replace(Some(Ok(map)));
+                    latest.send_replace(Some(Ok((map.epoch, Encoded::new(&map)))));
                 }
                 Err(error) => break error,
             }

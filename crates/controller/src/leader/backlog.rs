@@ -17,7 +17,10 @@ use super::{Leader, TURN_SIZE};
 use crate::policy::FairQueue;
 use crate::state::Owner;
 
-/// The bytes of one client's unanswered calls, here or anywhere else in the leader, and of their replies.
+/// What a call is charged while it asks the registry and every log server or container.
+pub const SURVEY_BYTES: usize = 512 << 10;
+
+/// The bytes of one client's unanswered calls, here or anywhere else in the leader, and of its replies that are unsent.
 pub type Account = Arc<AtomicU64>;
 
 pub struct Backlog {
@@ -110,10 +113,14 @@ impl Leader {
                     Ok(()) => self.handle_call(call, caller),
                     Err(error) => call.fail(&error),
                 },
-                Work::Woken(call, caller) => match self.require_remembered(&call) {
-                    Ok(()) => self.handle_call(call, caller),
-                    Err(error) => call.fail(&error),
-                },
+                Work::Woken(call, caller) => {
+                    // Calls that were small while they waited may each have a large reply.
+                    let room = self.require_quota(&caller).map_err(Error::in_doubt);
+                    match room.and_then(|()| self.require_remembered(&call)) {
+                        Ok(()) => self.handle_call(call, caller),
+                        Err(error) => call.fail(&error),
+                    }
+                }
                 Work::Job(job) => self.do_job(job),
             }
             self.follow_changes();
@@ -145,11 +152,14 @@ impl Leader {
             _ if adds_to_state(call) => self.require_log()?,
             _ => self.require_quorum()?,
         }
+        if matches!(call, ControlCall::Abort(_)) { Ok(()) } else { self.require_quota(caller) }
+    }
+
+    fn require_quota(&mut self, caller: &Option<OnBehalfOf>) -> Result<()> {
         let resource = Resource::WaitingCallBytes;
         let bytes = self.backlog.waiting_bytes[&client_of(caller)].load(Relaxed);
         let limit = self.around.settings.limits.total(resource);
         let room = match caller {
-            _ if matches!(call, ControlCall::Abort(_)) => Ok(()),
             Some(caller) => caller.quotas.require(resource, bytes),
             None => (bytes <= limit).then_some(()).ok_or(Error::ClusterFull { resource, limit }),
         };

@@ -9,6 +9,7 @@ use anabranch_wire::rpc::{Inbound, Responder};
 use futures::FutureExt;
 use futures::future::join_all;
 
+use super::backlog::SURVEY_BYTES;
 use super::{Event, Leader};
 use crate::state::{Record, Subject};
 
@@ -16,7 +17,8 @@ use crate::state::{Record, Subject};
 pub type Freeing = Vec<(Responder<FreeClient>, Vec<(ContainerId, OrderNumber)>)>;
 
 impl Leader {
-    pub(super) fn get_usage(&mut self, call: Inbound<GetUsage>) {
+    pub(super) fn get_usage(&mut self, mut call: Inbound<GetUsage>) {
+        call.responder.charge_more(SURVEY_BYTES);
         let (state, peers) = (self.state(), &self.around.peers);
         let clients = state.usage().into_iter().map(|(client, usage)| (ClientId::of(&client), usage));
         let mut all = ClusterUsage { clients: clients.collect(), unanswered: Vec::new() };

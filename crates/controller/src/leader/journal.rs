@@ -122,22 +122,19 @@ impl Journal {
     }
 
     /// For a result that the request's own record proves, or that does no harm if it is out of date.
-    pub fn answer<C: Call>(&mut self, mut responder: Responder<C>, result: Result<C::Reply>) {
+    pub fn answer<C: Call>(&mut self, responder: Responder<C>, result: Result<C::Reply>) {
         match result {
-            Ok(reply) => {
-                responder.charge_more(codec::encoded_bytes(&reply));
-                self.when_durable(move || responder.reply(&reply));
-            }
+            Ok(reply) => self.when_durable(responder.prepare(Ok(&reply))),
             Err(_) => self.answer_freshly(responder, result),
         }
     }
 
     /// For a result that must have been true at some time after the request arrived.
-    pub fn answer_freshly<C: Call>(&mut self, mut responder: Responder<C>, result: Result<C::Reply>) {
-        responder.charge_more(codec::encoded_bytes(&result));
-        self.when_confirmed(move || responder.finish(result));
+    pub fn answer_freshly<C: Call>(&mut self, responder: Responder<C>, result: Result<C::Reply>) {
+        self.when_confirmed(responder.prepare(result.as_ref()));
     }
 
+    /// Nothing counts what `answer` holds or does. So a reply of any size must come from [`Responder::prepare`].
     pub fn when_durable(&mut self, answer: impl FnOnce() + Send + 'static) {
         if self.vital <= self.durable() {
             return answer();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{ContainerId, Error, LogId, NodeName, Result};
+use anabranch_model::{ContainerId, Error, LogId, NodeName, Result, codec};
 use anabranch_platform::Timing;
 use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord};
 use anabranch_wire::calls::control::{GetStatus, HostStatus, LogServerStatus, LogStatus, Status};
@@ -12,12 +12,15 @@ use anabranch_wire::rpc::Inbound;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 
+use super::backlog::SURVEY_BYTES;
 use super::{Leader, Surroundings};
 use crate::policy::Observation;
 
 impl Leader {
-    pub(super) fn get_status(&mut self, call: Inbound<GetStatus>) {
+    pub(super) fn get_status(&mut self, mut call: Inbound<GetStatus>) {
         let (around, observations) = (self.around.clone(), self.hosts.roster.observations());
+        let reports_bytes: usize = observations.values().map(|it| codec::encoded_bytes(&it.containers)).sum();
+        call.responder.charge_more(SURVEY_BYTES + reports_bytes);
         let open_transactions = self.state().transactions.unfinished() as u64;
         let merge_delay =
             self.state().merge_delays(self.uptime).map(|(_, delay)| delay).max().unwrap_or_default();

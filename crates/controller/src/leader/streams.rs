@@ -70,7 +70,7 @@ impl Leader {
             stream.ok_or_else(|| Error::Undone(format!("the creation of {name}")))
         });
         match stream.map(|stream| (stream.id(), stream.published.clone())) {
-            Ok((_, Some(map))) => self.journal.when_confirmed(move || call.responder.reply(&map)),
+            Ok((_, Some(map))) => self.journal.when_confirmed(call.responder.prepare(Ok(&map))),
             Ok((id, None)) => self.waits.hold(id, ControlCall::CreateStream(call)),
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }
@@ -94,7 +94,7 @@ impl Leader {
             return self.waits.hold(former, ControlCall::OpenStream(call));
         }
         match streams.named(name).map(|stream| (stream.id(), stream.published.clone())) {
-            Ok((_, Some(map))) => self.journal.when_confirmed(move || call.responder.reply(&map)),
+            Ok((_, Some(map))) => self.journal.when_confirmed(call.responder.prepare(Ok(&map))),
             Ok((id, None)) => self.waits.hold(id, ControlCall::OpenStream(call)),
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }
@@ -104,7 +104,7 @@ impl Leader {
         let GetMap { stream, after } = call.request;
         match self.state().streams.get(stream).map(|it| it.published.clone().filter(|map| map.epoch > after))
         {
-            Ok(Some(map)) => self.journal.when_durable(move || call.responder.reply(&map)),
+            Ok(Some(map)) => self.journal.when_durable(call.responder.prepare(Ok(&map))),
             Ok(None) => {
                 let until = self.now + self.around.settings.map_wait;
                 self.waits.maps.entry(stream).or_default().push_back((until, call));
@@ -128,7 +128,7 @@ impl Leader {
             Ok(stream) if stream.is_scaling_for(request_id) => self.waits.hold(id, ControlCall::Scale(call)),
             Ok(stream) => {
                 let map = stream.latest.clone();
-                self.journal.when_confirmed(move || call.responder.reply(&map));
+                self.journal.when_confirmed(call.responder.prepare(Ok(&map)));
             }
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }

@@ -7,9 +7,10 @@ use anabranch_model::{Grant, Principal, Quotas, Resource, Result, Right, StreamI
 use anabranch_wire::calls::control::{
     Attempt, Begin, Enlisted, JoinGroup, Membership, NewRequestId, OnBehalfOf, RequestId,
 };
-use anabranch_wire::rpc::{Call, Peer};
+use anabranch_wire::rpc::{Call, Peer, PeerSettings};
+use anabranch_world::Node;
 
-use crate::cluster::{Cluster, SECOND};
+use crate::cluster::{Cluster, PORT, SECOND};
 
 pub const MINUTE: Duration = Duration::from_secs(60);
 
@@ -33,6 +34,12 @@ impl Caller {
     /// As if both were clients of one host.
     pub fn behind(self, other: &Self) -> Self {
         Self { peer: other.peer.clone(), ..self }
+    }
+
+    /// As if it were a client of a host on that machine.
+    pub fn through(self, host: &Node, leader: &Node) -> Self {
+        let settings = PeerSettings { cluster: None, patience: 10 * MINUTE };
+        Self { peer: Peer::new(&host.env(), leader.address(PORT), settings), ..self }
     }
 
     pub fn with_quota(mut self, resource: Resource, limit: u64) -> Self {

@@ -4,6 +4,7 @@ mod callers;
 mod calls;
 mod cluster;
 mod deletion;
+mod floods;
 mod gateway;
 mod hosts;
 mod late_calls;

@@ -8,6 +8,7 @@
 //! within the caller's patience if the server freezes or is cut off.
 
 mod branch;
+mod charge;
 mod connection;
 mod crowd;
 #[cfg(test)]
@@ -30,6 +31,6 @@ pub use gate::Gate;
 pub use hello::PROTOCOL_VERSION;
 pub use peer::{ClusterPin, Peer, PeerSettings, Peers};
 pub use replies::{Replies, Reply};
-pub use responder::{Inbound, Responder, Unparsed};
+pub use responder::{Encoded, Inbound, Responder, Unparsed};
 pub use server::Server;
 pub use service::{Call, CallVisitor, Method, Service};

@@ -3,14 +3,17 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::{Error, Result, codec};
+use anabranch_platform::Env;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
+use super::charge::Charge;
 use super::crowd::Seat;
 use super::frame::{HEADER_BYTES, Header, Kind, check_sizes};
 
@@ -20,6 +23,9 @@ const MAX_PARTS_PER_WRITE: usize = 256;
 const MAX_BYTES_BEFORE_YIELD: usize = 512 << 10;
 /// A buffer that has grown beyond this is not kept for use again, since there may be thousands of them.
 const MAX_KEPT_BYTES: usize = 16 << 10;
+/// A connection that has charged replies among this much, and sends nothing for this long, is given up.
+const JAMMED_BYTES: usize = 256 << 10;
+const JAMMED_FOR: Duration = Duration::from_secs(5);
 
 /// What a frame says ahead of its body.
 pub(super) trait Head {
@@ -44,6 +50,7 @@ pub(super) struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
     drained: Notify,
+    backed_up: Notify,
     seat: Option<Arc<Seat>>,
 }
 
@@ -55,6 +62,9 @@ struct Queue {
     /// How much the last buffer held that was not kept. The next begins as large, and need not grow.
     expected_bytes: usize,
     unsent_bytes: usize,
+    sent_bytes: u64,
+    /// Each ends when so many bytes have been sent.
+    charges: VecDeque<(u64, Charge)>,
     closed: bool,
 }
 
@@ -78,6 +88,17 @@ impl Outbox {
 
     /// Queues a frame and gives its size. Fails, with nothing queued, only if it is too large.
     pub fn push(&self, header: Header, head: impl Head, body: &[Bytes]) -> Result<usize> {
+        self.push_charged(header, head, body, None)
+    }
+
+    /// The charge becomes the frame's size, and lasts until that has been sent.
+    pub fn push_charged(
+        &self,
+        header: Header,
+        head: impl Head,
+        body: &[Bytes],
+        charge: Option<Charge>,
+    ) -> Result<usize> {
         let body_bytes = body.iter().map(Bytes::len).sum();
         let mut queue = self.queue.lock();
         if queue.closed {
@@ -102,6 +123,14 @@ impl Outbox {
         }
         let frame_bytes = HEADER_BYTES + head_bytes + body_bytes;
         queue.unsent_bytes += frame_bytes;
+        if let Some(mut charge) = charge {
+            charge.set(frame_bytes);
+            let end = queue.sent_bytes + queue.unsent_bytes as u64;
+            queue.charges.push_back((end, charge));
+            if queue.unsent_bytes > JAMMED_BYTES {
+                self.backed_up.notify_one();
+            }
+        }
         self.seat.iter().for_each(|seat| seat.queued(frame_bytes));
         self.filled.notify_one();
         Ok(frame_bytes)
@@ -130,6 +159,25 @@ impl Outbox {
             let drained = self.drained.notified();
             if self.queue.lock().unsent_bytes > bytes {
                 drained.await;
+            }
+        }
+    }
+
+    /// Waits until the caller has stopped taking charged replies. A host that is frozen or cut off must not use up the
+    /// accounts of its clients, which have gone on to other hosts.
+    pub async fn jammed(&self, env: &Env) {
+        let jammed_at = || {
+            let queue = self.queue.lock();
+            (!queue.charges.is_empty() && queue.unsent_bytes > JAMMED_BYTES).then_some(queue.sent_bytes)
+        };
+        loop {
+            let Some(sent_bytes) = jammed_at() else {
+                self.backed_up.notified().await;
+                continue;
+            };
+            env.sleep(JAMMED_FOR).await;
+            if jammed_at() == Some(sent_bytes) {
+                return;
             }
         }
     }
@@ -175,6 +223,9 @@ impl Outbox {
     fn note_written(&self, bytes: usize) {
         let mut queue = self.queue.lock();
         queue.unsent_bytes = queue.unsent_bytes.saturating_sub(bytes);
+        queue.sent_bytes += bytes as u64;
+        let sent = queue.charges.partition_point(|(end, _)| *end <= queue.sent_bytes);
+        queue.charges.drain(..sent);
         self.seat.iter().for_each(|seat| seat.moved(bytes, 0));
         self.drained.notify_waiters();
     }

@@ -2,12 +2,13 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 
 use anabranch_model::{Error, Result, codec};
 use anabranch_platform::Lull;
 use bytes::Bytes;
 
+use super::charge::Charge;
 use super::frame::{CallId, Frame, Header, Kind};
 use super::outbox::Head;
 use super::session::{Cost, Credit, Session};
@@ -22,19 +23,24 @@ pub struct Inbound<C> {
 
 pub struct Responder<C> {
     debt: Debt,
-    charge: Option<Charge>,
     call: PhantomData<fn(C)>,
 }
 
-/// Bytes that count in an account for as long as a call is unanswered.
-struct Charge {
-    account: Arc<AtomicU64>,
-    bytes: u64,
+/// A reply as it will be sent. Its size is known, and any number of calls can share it.
+pub struct Encoded<C> {
+    head: Bytes,
+    call: PhantomData<fn(C)>,
 }
 
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.account.fetch_sub(self.bytes, Relaxed);
+impl<C: Call> Encoded<C> {
+    pub fn new(reply: &C::Reply) -> Self {
+        Self { head: codec::encode(reply).into(), call: PhantomData }
+    }
+}
+
+impl<C> Clone for Encoded<C> {
+    fn clone(&self) -> Self {
+        Self { head: self.head.clone(), call: PhantomData }
     }
 }
 
@@ -58,22 +64,39 @@ impl<C: Call> Responder<C> {
         }
     }
 
-    /// Adds the call's bytes to `account` until it is answered, for a server that bounds each of many clients.
+    /// Encodes and charges an answer that must wait, so that all the work is done and all that is held is counted now.
+    /// Gives what sends it.
+    pub fn prepare(mut self, result: Result<&C::Reply, &Error>) -> impl FnOnce() + Send + use<C> {
+        let result = result.map(Encoded::<C>::new).map_err(Error::clone);
+        self.charge_more(result.as_ref().map_or_else(codec::encoded_bytes, |reply| reply.head.len()));
+        move || match result {
+            Ok(reply) => self.debt.settle(reply.head, &[]),
+            Err(error) => self.fail(&error),
+        }
+    }
+
+    /// For a reply that very many calls may be due at once. It is copied only when the connection has room for it.
+    pub async fn reply_in_turn(self, reply: Encoded<C>) {
+        let session = self.debt.session.clone();
+        let _turn = session.reply_turn.lock().await;
+        session.room_for_reply().await;
+        self.debt.settle(reply.head, &[]);
+    }
+
+    /// Adds the call's bytes to `account` until it is answered, and then its reply's until that has been sent. It is for
+    /// a server that bounds each of many clients.
     pub fn charge_to(&mut self, account: &Arc<AtomicU64>) {
-        self.charge = Some(Charge { account: account.clone(), bytes: 0 });
+        self.debt.charge = Some(Charge::new(account));
         self.charge_more(self.debt.cost.kept_bytes);
     }
 
     pub fn is_charged_to(&self, account: &Arc<AtomicU64>) -> bool {
-        self.charge.as_ref().is_some_and(|charge| Arc::ptr_eq(&charge.account, account))
+        self.debt.charge.as_ref().is_some_and(|charge| charge.is_to(account))
     }
 
-    /// For a reply that is kept until it may be sent.
+    /// For whatever else is held until the call is answered.
     pub fn charge_more(&mut self, bytes: usize) {
-        if let Some(charge) = &mut self.charge {
-            charge.bytes += bytes as u64;
-            charge.account.fetch_add(bytes as u64, Relaxed);
-        }
+        self.debt.charge.iter_mut().for_each(|charge| charge.add(bytes));
     }
 
     /// From now on, this call's connection is served ahead of the server's other work. So its caller hears
@@ -133,7 +156,10 @@ impl Unparsed {
         let Header { id, credit_bytes, .. } = frame.header;
         let cost = session.cost_of(&frame);
         let credit = session.begin_call(id, cost, credit_bytes);
-        Self { frame, debt: Debt { session: session.clone(), id, cost, credit, settled: false } }
+        Self {
+            frame,
+            debt: Debt { session: session.clone(), id, cost, credit, charge: None, settled: false },
+        }
     }
 
     pub fn method(&self) -> Method {
@@ -160,7 +186,7 @@ impl Unparsed {
     pub fn parse<C: Call>(self) -> Option<Inbound<C>> {
         match self.peek() {
             Ok(request) => {
-                let responder = Responder { debt: self.debt, charge: None, call: PhantomData };
+                let responder = Responder { debt: self.debt, call: PhantomData };
                 Some(Inbound { request, body: self.frame.body, responder })
             }
             Err(error) => {
@@ -205,12 +231,14 @@ struct Debt {
     id: CallId,
     cost: Cost,
     credit: Option<Credit>,
+    charge: Option<Charge>,
     settled: bool,
 }
 
 impl Debt {
     fn settle(mut self, head: impl Head, body: &[Bytes]) {
-        match self.session.outbox.push(Header::new(Kind::Reply, self.id), head, body) {
+        let header = Header::new(Kind::Reply, self.id);
+        match self.session.outbox.push_charged(header, head, body, self.charge.take()) {
             Ok(_) if self.credit.is_some() => self.end_with(Kind::End),
             Ok(_) => self.settled = true,
             Err(error) => self.fail(&Error::Interrupted(format!("the reply could not be sent ({error})"))),

@@ -244,6 +244,7 @@ impl Server {
                     self.env.count("connection_revoked");
                 }
                 _ = running.changed() => {}
+                () = session.outbox.jammed(&self.env) => self.env.count("connection_jammed"),
             }
         };
         tokio::select! {

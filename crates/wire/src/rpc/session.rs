@@ -44,6 +44,8 @@ pub(super) struct Session {
     pub outbox: Outbox,
     pub seat: Option<Arc<Seat>>,
     pub hastened: Notify,
+    /// Held by the one reply that is waiting for room, so that a write wakes no other.
+    pub reply_turn: tokio::sync::Mutex<()>,
     damper: Damper,
     /// The latest calls that have all asked for a lull.
     lulls: Mutex<Streak>,
@@ -77,6 +79,7 @@ impl Session {
             outbox: Outbox::starting_with(hello, seat.clone()),
             seat,
             hastened: Notify::new(),
+            reply_turn: tokio::sync::Mutex::default(),
             damper,
             lulls: Mutex::default(),
             debts: Mutex::default(),
