@@ -231,13 +231,8 @@ impl Cluster {
     /// Restarts and records nodes that have ended by themselves, and measures the disks.
     pub fn watch(&mut self, recorder: &Recorder) -> Result<()> {
         for node in &mut self.nodes {
-            if let Some(status) = node.supervise()? {
-                let log = fs::read_to_string(&node.log)?;
-                let what = format!(
-                    "{} ended by itself ({status}): {}",
-                    node.name,
-                    log.lines().next_back().unwrap_or_default()
-                );
+            if let Some((status, log)) = node.supervise()? {
+                let what = format!("{} ended by itself ({status}): {}", node.name, node::last_words(&log));
                 recorder.add(if node.may_stop {
                     Fact::Note { at: recorder.now(), text: what }
                 } else {
@@ -332,6 +327,7 @@ impl Cluster {
             process,
             state: node::State::Running,
             log,
+            logged_before: 0,
             disk,
             clock,
             may_stop: false,

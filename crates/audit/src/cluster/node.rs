@@ -44,6 +44,8 @@ pub struct Node {
     pub process: Process,
     pub state: State,
     pub log: PathBuf,
+    /// How many bytes of the log its earlier processes wrote.
+    pub logged_before: usize,
     pub disk: Option<Disk>,
     pub clock: Option<Clock>,
     /// Its disk has been full since it started, which is a fair reason to stop.
@@ -84,18 +86,73 @@ impl Node {
 
     pub fn revive(&mut self) -> Result<()> {
         match std::mem::replace(&mut self.state, State::Running) {
-            State::Dead => self.process.restart(),
+            State::Dead => self.restart().map(drop),
             State::Frozen if self.process.ended()?.is_none() => self.process.resume(),
             State::Frozen | State::Running => Ok(()),
         }
     }
 
-    /// Starts it again if it has ended by itself, as a supervisor would, and tells how it ended.
-    pub fn supervise(&mut self) -> Result<Option<ExitStatus>> {
+    /// Starts it again if it has ended by itself, as a supervisor would, and tells how it ended and what it had logged.
+    pub fn supervise(&mut self) -> Result<Option<(ExitStatus, String)>> {
         let ended = if self.state == State::Running { self.process.ended()? } else { None };
-        if ended.is_some() {
-            self.process.restart()?;
-        }
-        Ok(ended)
+        ended.map(|status| Ok((status, self.restart()?))).transpose()
+    }
+
+    /// Gives the last process's part of the log, which is read before the next one can add to it.
+    fn restart(&mut self) -> Result<String> {
+        let log = std::fs::read(&self.log)?;
+        let start = std::mem::replace(&mut self.logged_before, log.len());
+        self.process.restart()?;
+        Ok(String::from_utf8_lossy(&log[start..]).into())
+    }
+}
+
+/// A panic, in Rust or in Go, with the lines around it. Without one, the last line.
+pub fn last_words(log: &str) -> String {
+    const LINES_BEFORE: usize = 3;
+    const MOST_LINES: usize = 40;
+    let lines: Vec<_> = log.lines().collect();
+    let is_panic =
+        |line: &&str| ["panicked at", "panic: ", "fatal error: "].iter().any(|it| line.contains(it));
+    match lines.iter().position(is_panic) {
+        Some(at) => lines[at.saturating_sub(LINES_BEFORE)..lines.len().min(at + MOST_LINES)].join("\n"),
+        None => lines.last().copied().unwrap_or_default().into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::process::Command;
+
+    use anabranch_processes::wait_for;
+
+    use super::*;
+
+    #[test]
+    fn a_dead_nodes_panic_is_kept_though_a_long_trace_follows_it_and_is_not_blamed_on_the_next() -> Result<()>
+    {
+        let folder = tempfile::tempdir()?;
+        let (log, mut command) = (folder.path().join("log"), Command::new("sh"));
+        let script =
+            "if [ -s log ]; then echo refused; else seq 100; echo 'panic: out of range'; seq 500; fi";
+        command.args(["-c", script]).current_dir(folder.path());
+        command.stdout(File::options().create(true).append(true).open(&log)?);
+        let mut node = Node {
+            name: "etcd-0".into(),
+            role: Role::Etcd,
+            process: Process::start(command)?,
+            state: State::Running,
+            log,
+            logged_before: 0,
+            disk: None,
+            clock: None,
+            may_stop: false,
+            occurrences: BTreeMap::new(),
+        };
+        let mut next_end = || wait_for("its end", || node.supervise()).map(|(_, log)| last_words(&log));
+        assert!(next_end()?.contains("100\npanic: out of range\n1\n"));
+        assert_eq!(next_end()?, "refused");
+        Ok(())
     }
 }
