@@ -1,5 +1,6 @@
 //! The record: all that clients sent and got back, as one fact on each line. The checker sees nothing else.
 
+use std::fmt::Debug;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, Write as _};
 use std::ops::RangeInclusive;
@@ -125,6 +126,19 @@ pub enum Fact {
         claim: Claim,
         found: u64,
     },
+    /// What the documents say of one request, and what came of it.
+    Compared {
+        rule: Rule,
+        what: String,
+        expected: String,
+        found: String,
+    },
+    /// The most memory that a node has had, and the most that the documents allow it under attack.
+    Peaked {
+        node: String,
+        peak_bytes: u64,
+        bound_bytes: u64,
+    },
     /// `anabranch node wait` returned, although this was so.
     CalledWhole {
         despite: String,
@@ -189,6 +203,55 @@ pub enum Claimant {
     SharedName,
     /// The acknowledgement of new events under numbers that are used.
     UsedNumbers,
+    /// Two writers of one name that are open at once, and give each number another key.
+    RacingKeys,
+    /// A replay with other keys, of numbers that were never flushed.
+    UnflushedNumbers,
+    /// The same, of flushed numbers with many gaps.
+    SpacedNumbers,
+    /// The acknowledgement of numbers that earlier writers of the name have passed over.
+    UnusedNumbers,
+    /// The answer to a scenario's own write or commit.
+    Probe,
+}
+
+/// Which rows of docs/promises.md a comparison is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rule {
+    /// S11.
+    LossIsReported,
+    /// S15.
+    SalvageKeepsTheBackup,
+    /// W12 and W15.
+    Generations,
+    /// W21.
+    LargeEvents,
+    /// T8, T9 and T19.
+    OutcomeStands,
+    /// T16.
+    CommitWaitsForAll,
+    /// T18.
+    ScalesSpareTransactions,
+    /// E6.
+    ReadsAreNeverUnknown,
+    /// L4.
+    RacingAdministrators,
+    /// L10.
+    Groups,
+    /// X3 and X23.
+    Doors,
+    /// X6.
+    Revocation,
+    /// X9.
+    OnlyHashes,
+    /// X14.
+    Rotation,
+    /// X15, X16 and E11.
+    Quotas,
+    /// X18 and X21.
+    OthersAreUnharmed,
+    /// O3 to O5.
+    Drains,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -336,6 +399,11 @@ impl Recorder {
             eprintln!("cannot write the record ({error}), and one with a hole would be misjudged");
             std::process::exit(1);
         }
+    }
+
+    pub fn compare<T: Debug>(&self, rule: Rule, what: &str, expected: T, found: T) {
+        let [expected, found] = [expected, found].map(|value| format!("{value:?}"));
+        self.add(Fact::Compared { rule, what: what.into(), expected, found });
     }
 
     pub fn flush(&self) -> Result<()> {

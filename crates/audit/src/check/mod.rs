@@ -20,7 +20,7 @@ use strum::VariantArray;
 
 use self::history::History;
 use crate::admin::{Period, Property};
-use crate::record::{Answer, Claimant, Fact, Request};
+use crate::record::{Answer, Claimant, Fact, Request, Rule};
 
 const EXAMPLES: usize = 3;
 /// The calls that change something. A run should deliver each late.
@@ -85,6 +85,8 @@ pub enum Promise {
     OneReadShowsAll,
     SaysWhatHappened(Claimant),
     WholeMeansWhole,
+    AsDocumented(Rule),
+    WithinMemory,
     Progress,
 }
 
@@ -194,6 +196,18 @@ impl Verdict {
                 self.count("claims read back", &format!("{:?}", claim.by), 1);
                 self.require(claim.stored.contains(found), Promise::SaysWhatHappened(claim.by), || {
                     format!("{}, so {:?} should be stored, but {found} are", claim.words, claim.stored)
+                });
+            }
+            Fact::Compared { rule, what, expected, found } => {
+                self.count("answers compared", &format!("{rule:?}"), 1);
+                self.require(expected == found, Promise::AsDocumented(*rule), || {
+                    format!("{what} should be {expected}, but is {found}")
+                });
+            }
+            Fact::Peaked { node, peak_bytes, bound_bytes } => {
+                self.count("peaks in MB", node, (peak_bytes >> 20) as usize);
+                self.require(peak_bytes <= bound_bytes, Promise::WithinMemory, || {
+                    format!("{node} took {peak_bytes} bytes, with a bound of {bound_bytes}")
                 });
             }
             Fact::CalledWhole { despite } => self.fail(Promise::WholeMeansWhole, || despite.clone()),

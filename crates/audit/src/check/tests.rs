@@ -189,6 +189,25 @@ fn a_stream_holds_more_or_less_than_an_interface_claimed() {
 }
 
 #[test]
+fn an_answer_that_the_documents_rule_out_and_too_much_memory_are_caught() {
+    let rule = crate::record::Rule::Groups;
+    let compared = |found: &str| {
+        Story::sound().add(Fact::Compared {
+            rule,
+            what: "it".into(),
+            expected: "1".into(),
+            found: found.into(),
+        })
+    };
+    compared("1").breaks(&[]);
+    compared("2").breaks(&[AsDocumented(rule)]);
+    let peaked =
+        |peak_bytes| Story::sound().add(Fact::Peaked { node: "a".into(), peak_bytes, bound_bytes: 5 });
+    peaked(5).breaks(&[]);
+    peaked(6).breaks(&[WithinMemory]);
+}
+
+#[test]
 fn a_sound_record_passes() {
     Story::sound().stage(&[1, 2]).read(None, &[A1, B1, A2, S1, S2]).reach_cut(15).breaks(&[]);
     Story::sound().read(Some(15), &[S1, S2, T1, T2]).reach_cut(30).breaks(&[]);

@@ -1,4 +1,4 @@
-//! Other clusters on this one's network: a stranger at a host's address, and a copy that is restored from a backup.
+//! Other clusters on this one's network: a stranger at a host's address, a neighbour on its storage, and a copy that is restored from a backup.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -15,14 +15,30 @@ pub struct Guest {
     node: usize,
     folder: PathBuf,
     host: String,
+    storage: PathBuf,
+    log_servers: usize,
     processes: Vec<Process>,
+}
+
+/// Which of a backup's nodes are started.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Copied {
+    Everything,
+    /// So its registry still gives the addresses of the original's.
+    AllButLogServers,
+}
+
+impl Guest {
+    fn new(node: usize, folder: PathBuf, host: String) -> Self {
+        Self { node, storage: folder.join("storage"), folder, host, log_servers: 3, processes: Vec::new() }
+    }
 }
 
 impl Cluster {
     /// Starts a new cluster whose one host listens where `host` does, which must be dead. It has streams of its own.
     pub fn start_stranger(&self, host: usize, streams: usize) -> Result<Guest> {
         let (folder, [address, _]) = (self.aside("stranger"), &self.addresses[host]);
-        let mut guest = Guest { node: host, folder, host: address.clone(), processes: Vec::new() };
+        let mut guest = Guest::new(host, folder, address.clone());
         // At first its host is elsewhere, so that no client meets it before it has streams.
         let address = std::mem::replace(&mut guest.host, format!("{}:7600", Network::ip(host)));
         self.start_guest(&mut guest, "host-0")?;
@@ -36,7 +52,7 @@ impl Cluster {
         Ok(guest)
     }
 
-    /// Copies the registry, the log servers' folders and the storage. Every node must be dead.
+    /// Copies the registry, the log servers' folders and the storage. Every node must be dead or frozen.
     pub fn back_up(&self) -> Result<PathBuf> {
         let backup = self.aside("backup");
         std::fs::create_dir_all(&backup)?;
@@ -50,22 +66,35 @@ impl Cluster {
     }
 
     /// Starts a backup beside the original, with a host and a controller of other names.
-    pub fn start_copy(&self, backup: PathBuf) -> Result<Guest> {
-        let node = self.nodes.iter().position(|node| node.role == Role::FileStore).expect("there is one");
-        let host = format!("{}:7600", Network::ip(node));
-        let mut guest = Guest { node, folder: backup, host, processes: Vec::new() };
+    pub fn start_copy(&self, backup: PathBuf, copied: Copied) -> Result<Guest> {
+        let log_servers = if copied == Copied::Everything { 3 } else { 0 };
+        let mut guest = Guest { log_servers, ..self.guest_beside(backup) };
         self.start_guest(&mut guest, "host-of-the-copy")?;
         Ok(guest)
     }
 
-    /// Runs a command that names only the guest's host, and tells whether it succeeded.
+    /// Starts a new cluster that has the same folder for long-term storage, and a host of the same name.
+    pub fn start_neighbour(&self) -> Result<Guest> {
+        let mut guest = Guest { storage: self.storage(), ..self.guest_beside(self.aside("neighbour")) };
+        self.start_guest(&mut guest, "host-0")?;
+        Ok(guest)
+    }
+
+    fn guest_beside(&self, folder: PathBuf) -> Guest {
+        let node = self.nodes.iter().position(|node| node.role == Role::FileStore).expect("there is one");
+        Guest::new(node, folder, format!("{}:7600", Network::ip(node)))
+    }
+
+    /// Runs a command that names only the guest's host, and tells whether it succeeded. Its input is one line.
     pub fn tell_guest(&self, guest: &Guest, words: &str) -> Result<bool> {
         let mut command = self.guest_command(guest, &self.binary)?;
         command
             .args(words.split(' '))
             .args(["--wait", "10s", "--connect", &guest.host])
             .args(self.certs_flag());
-        Ok(Process::start(command)?.wait()?.success())
+        let input = guest.folder.join("input");
+        std::fs::write(&input, "a guest's event\n")?;
+        Ok(command.stdin(File::open(input)?).status()?.success())
     }
 
     fn start_guest(&self, guest: &mut Guest, host_name: &str) -> Result<()> {
@@ -82,16 +111,17 @@ impl Cluster {
             (role, format!("{} --name {name} --listen {address} {registry} {rest}", role.word()))
         };
         let mut lines = vec![(Role::Etcd, etcd)];
-        for index in 0..3 {
+        for index in 0..guest.log_servers {
             let name = format!("log-server-{index}");
             let rest =
                 format!("--machine machine-{index} --budget {BUDGET_BYTES} --data-dir {folder}/{name}");
             lines.push(member(Role::LogServer, &name, &format!("{ip}:751{index}"), rest));
         }
-        let storage = format!("--long-term {folder}/storage --memory 256MB");
+        let storage = format!("--long-term {} --memory 256MB --tier-after 2s", guest.storage.display());
         lines.push(member(Role::Host, host_name, &guest.host, storage));
         lines.push(member(Role::Controller, "guest", &format!("{ip}:7520"), "--copies 3".into()));
-        std::fs::create_dir_all(guest.folder.join("storage"))?;
+        std::fs::create_dir_all(&guest.storage)?;
+        std::fs::create_dir_all(&guest.folder)?;
         for (role, line) in lines {
             let program = if role == Role::Etcd { Path::new("etcd") } else { &self.binary };
             let mut command = self.guest_command(guest, program)?;

@@ -12,7 +12,7 @@ mod storage;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 
 use anabranch_processes::{Port, Process, wait_for};
 use anyhow::{Context, Result, ensure};
@@ -20,6 +20,7 @@ use anyhow::{Context, Result, ensure};
 pub use self::clock::Clock;
 pub use self::datagrams::{Tap, Weather};
 pub use self::disk::{Disk, copy};
+pub use self::guests::Copied;
 pub use self::network::{End, Network, can_isolate, isolated};
 pub use self::node::{Node, Role};
 use self::proxy::Proxy;
@@ -55,8 +56,25 @@ pub enum Setup {
     Folder,
     /// Nothing is tiered, so no log is truncated, and its record in the registry stays as it is.
     NoTiering,
-    /// Nodes reach etcd through proxies that can delay its answers.
+    /// As `NoTiering`, and log servers are given the flag that does nothing unless the registry is stale.
+    AcceptsStaleRegistry,
+    /// Nodes reach etcd through proxies that can delay its answers, or lose one node's writes.
     ProxiedRegistry,
+    /// Takeovers wait only 30 s for a missing log server.
+    BelievesRestarted,
+    /// Transactions' outcomes are forgotten after 5 s.
+    ShortMemory,
+}
+
+impl Setup {
+    fn flag(self, role: Role) -> Option<&'static str> {
+        match (self, role) {
+            (Self::AcceptsStaleRegistry, Role::LogServer) => Some("--accept-stale-registry"),
+            (Self::BelievesRestarted, Role::Host | Role::Controller) => Some("--believe-after=30s"),
+            (Self::ShortMemory, Role::Controller) => Some("--outcome-memory=5s"),
+            _ => None,
+        }
+    }
 }
 
 impl Shape {
@@ -195,6 +213,16 @@ impl Cluster {
         Process::start(command)
     }
 
+    /// Runs an `anabranch` command to its end.
+    pub fn ask(&self, words: &[&str]) -> Result<Output> {
+        Ok(self.as_operator(words).output()?)
+    }
+
+    /// Where a node listens, and where it serves HTTP.
+    pub fn addresses(&self, node: usize) -> &[String; 2] {
+        &self.addresses[node]
+    }
+
     /// Gives the operator's word that a log server's disk is gone for good.
     pub fn declare_lost(&self, server: usize) -> Result<()> {
         let members: Vec<_> = self.addresses_of(Role::Etcd).map(|[address, _]| address.as_str()).collect();
@@ -303,6 +331,7 @@ impl Cluster {
         let program = if role == Role::Etcd { Path::new("etcd") } else { &self.binary };
         let mut command = self.command(node, program);
         command.args(self.flags(node, role, index, &name).split(' ')).args(self.security_flags(role));
+        command.args(self.shape.setup.flag(role));
 
         let disk_bytes = self.network.as_ref().map(|_| BUDGET_BYTES * 2);
         let disk = (role == Role::LogServer).then(|| Disk::new(folder.clone(), disk_bytes)).transpose()?;
@@ -374,7 +403,8 @@ impl Cluster {
                     Setup::Folder => self.storage().display().to_string(),
                     _ => format!("file-store://{store}"),
                 };
-                let tier_after = if self.shape.setup == Setup::NoTiering { "1h" } else { "2s" };
+                let tiers = !matches!(self.shape.setup, Setup::NoTiering | Setup::AcceptsStaleRegistry);
+                let tier_after = if tiers { "2s" } else { "1h" };
                 format!(
                     "{member} --copies {copies} --long-term {storage} --memory 256MB --tier-after {tier_after} \
                      --marks-for {marks_for_s}s --containers {containers} --threads {containers}"

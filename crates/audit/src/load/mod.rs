@@ -5,6 +5,7 @@ mod actor;
 mod admin;
 mod api;
 mod applications;
+mod contracts;
 mod http;
 mod intruders;
 mod late;
@@ -25,10 +26,12 @@ use std::time::{Duration, Instant};
 
 use anabranch_client::{Autoscale, Error, Retention, Right, Secret, StreamSettings};
 use anyhow::{Context, Result, anyhow, ensure};
+use strum::VariantArray;
 
 pub use self::access::Access;
 use self::actor::{Actor, Shared, Temper};
-use self::applications::{Claims, Interrupted, Job, Language, Namesakes, Script};
+pub use self::applications::implied;
+use self::applications::{Claims, Interrupted, Job, Language, Namesakes, Renumberer, Script};
 use self::writers::Pace;
 use crate::event::Topic;
 use crate::record::{Fact, Recorder};
@@ -48,6 +51,12 @@ const RESTLESS: Autoscale = Autoscale { min_segments: 1, max_segments: 12, event
 /// Which actors there are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mix {
+    /// None, for a scenario whose own requests are all that it judges.
+    Idle,
+    /// The quiet ones, and writers that give one number several keys.
+    Renumbering,
+    /// The quiet ones, and callers that hold single answers to the documents.
+    Contracts,
     /// A few patient writers, workers and readers, with no scales, so that the logs grow slowly.
     Quiet,
     /// Those that use the Rust client for events. None needs any particular host.
@@ -83,7 +92,10 @@ impl Load {
         finish_in_time("create the streams", create_streams(&shared))?;
 
         let (mut producers, mut consumers) = (Crew::new(&shared), Crew::new(&shared));
-        let is_quiet = mix == Mix::Quiet;
+        if mix == Mix::Idle {
+            return Ok(Self { mix, shared, producers, consumers });
+        }
+        let is_quiet = matches!(mix, Mix::Quiet | Mix::Renumbering | Mix::Contracts);
         for temper in Temper::ALL.into_iter().filter(|&temper| !is_quiet || temper == Temper::Patient) {
             for topic in Topic::WRITTEN {
                 producers.add(temper, writers::Anonymous { topic, pace: Pace::Easy });
@@ -95,6 +107,14 @@ impl Load {
             for (input, output) in Topic::STAGES {
                 consumers.add(temper, stages::Stage { input, output });
             }
+        }
+        if mix == Mix::Renumbering {
+            for temper in Temper::ALL {
+                Renumberer::all(&shared.prefix, temper).for_each(|actor| producers.add(temper, actor));
+            }
+        }
+        if mix == Mix::Contracts {
+            contracts::Contract::VARIANTS.iter().for_each(|&actor| producers.add(Temper::Patient, actor));
         }
         if is_quiet {
             consumers.add(Temper::Patient, readers::Follower::default());
@@ -224,6 +244,10 @@ impl Load {
 
     pub fn recorder(&self) -> &Recorder {
         &self.shared.recorder
+    }
+
+    pub fn access(&self) -> &Access {
+        &self.shared.access
     }
 
     pub fn name_of(&self, topic: Topic) -> String {

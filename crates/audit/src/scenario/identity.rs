@@ -1,9 +1,10 @@
 //! A registry or a cluster that is not the one that it seems to be.
 
+use anabranch_processes::wait_for;
 use anyhow::Result;
 
 use super::rig::Rig;
-use crate::cluster::{Cover, End, Role, copy};
+use crate::cluster::{Copied, Cover, End, Role, copy};
 use crate::event::Topic;
 use crate::schedule::Harm;
 
@@ -62,7 +63,7 @@ pub fn restored_copy(rig: &mut Rig) -> Result<()> {
     rig.leader()?;
     rig.pass_ms(3000)?;
     rig.note("a restored copy");
-    let copy = rig.storm.cluster.start_copy(backup)?;
+    let copy = rig.storm.cluster.start_copy(backup, Copied::Everything)?;
     rig.pass_ms(12_000)?;
     let words = format!("stream delete {}", rig.storm.load.name_of(Topic::Transfers));
     let deleted = rig.storm.cluster.tell_guest(&copy, &words)?;
@@ -71,5 +72,49 @@ pub fn restored_copy(rig: &mut Rig) -> Result<()> {
     drop(copy);
     rig.mend()?;
     rig.start(&[leader])?;
+    rig.recover()
+}
+
+/// Snapshots of the running cluster are started beside it, while it is idle and has no controller. The copy's log servers stay
+/// off, so the copy turns to the original's. A stream is deleted there.
+pub fn running_copy(rig: &mut Rig) -> Result<()> {
+    let (everything, controllers) = (rig.everything(), rig.all(&[Role::Controller]));
+    // While the original works, its log servers soon show the copy's registry to be stale.
+    let to = rig.all(&[Role::Host]).into_iter().map(End::Node).collect();
+    rig.inflict(&Harm::Cut { from: vec![End::Clients], to, both_ways: true })?;
+    rig.pass_ms(25_000)?;
+    // The copy would stand by for a leader that is still where the snapshots say.
+    rig.kill(&controllers)?;
+    rig.pass_ms(5000)?;
+    let mut others = everything;
+    others.retain(|node| !controllers.contains(node));
+    rig.freeze(&others)?;
+    let backup = rig.storm.cluster.back_up()?;
+    rig.start(&others)?;
+    rig.note("a copy of the running cluster");
+    let copy = rig.storm.cluster.start_copy(backup, Copied::AllButLogServers)?;
+    rig.pass_ms(12_000)?;
+    let words = format!("stream delete {}", rig.storm.load.name_of(Topic::Transfers));
+    let deleted = rig.storm.cluster.tell_guest(&copy, &words)?;
+    rig.note(&format!("the copy was told to delete a stream, and said that it had: {deleted}"));
+    rig.pass_ms(3000)?;
+    drop(copy);
+    rig.mend()?;
+    rig.start(&controllers)?;
+    rig.recover()
+}
+
+/// Another cluster has the same storage. It makes streams with the same ids, writes to them, and deletes them.
+pub fn shared_storage(rig: &mut Rig) -> Result<()> {
+    rig.pass_ms(5000)?;
+    rig.note("a neighbour on the same storage");
+    let neighbour = rig.storm.cluster.start_neighbour()?;
+    for verb in ["stream create", "write", "stream delete"] {
+        for stream in 0..Topic::ALL.len() {
+            let words = format!("{verb} unrelated-{stream}");
+            wait_for(&words, || Ok(rig.storm.cluster.tell_guest(&neighbour, &words)?.then_some(())))?;
+        }
+        rig.pass_ms(8000)?;
+    }
     rig.recover()
 }

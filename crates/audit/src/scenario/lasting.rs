@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
+use anabranch_client::{ErrorKind, NodeRole};
 use anyhow::Result;
 
+use super::probe::{RUNTIME, within, write};
 use super::rig::Rig;
-use crate::cluster::Role;
-use crate::record::Fact;
+use crate::chore::Step;
+use crate::cluster::{End, Network, Role};
+use crate::load::STALLED_AFTER;
+use crate::record::{Fact, Rule};
+use crate::schedule::Harm;
 
 /// At the load's pace, this is several times a log server's budget.
 const FILLS_THE_LOGS_MS: u64 = 30_000;
@@ -72,6 +77,95 @@ fn without_registry(rig: &mut Rig, node: usize) -> Result<()> {
     rig.cut(&[node], &rig.all(&[Role::Etcd]))?;
     rig.pass_ms(FILLS_THE_LOGS_MS)?;
     rig.progress()
+}
+
+pub fn host_cannot_write_registry(rig: &mut Rig) -> Result<()> {
+    let [host, ..] = rig.three(Role::Host);
+    cannot_write_registry(rig, host)
+}
+
+pub fn leader_cannot_write_registry(rig: &mut Rig) -> Result<()> {
+    cannot_write_registry(rig, rig.leader()?)
+}
+
+fn cannot_write_registry(rig: &mut Rig, node: usize) -> Result<()> {
+    rig.note(&format!("{}'s writes to the registry are lost", rig.storm.cluster.nodes[node].name));
+    rig.storm.cluster.proxies.iter().for_each(|proxy| proxy.lose_writes_of(Network::ip(node).into()));
+    // Twice, since the controller's log grows slowly, and the hosts' must then fill around it.
+    for _ in 0..2 {
+        rig.pass_ms(FILLS_THE_LOGS_MS)?;
+        rig.progress()?;
+    }
+    if rig.storm.cluster.proxies.iter().all(|proxy| proxy.writes_lost() == 0) {
+        rig.storm.say("NOT TESTED: no write was lost".into());
+    }
+    Ok(())
+}
+
+/// After a power cut one log server stays away. The leader changes more often than a takeover would wait for it.
+pub fn changing_leaders(rig: &mut Rig) -> Result<()> {
+    let stream = rig.create(&rig.client()?, "probe", 6)?;
+    rig.must("a write", write(stream.clone(), "before"))?;
+    let ([lost, ..], mut others) = (rig.three(Role::LogServer), rig.everything());
+    rig.kill(&others)?;
+    others.retain(|&node| node != lost);
+    rig.start(&others)?;
+    rig.pass_ms(30_000)?;
+    let written = RUNTIME.spawn(write(stream, "after"));
+    for _ in 0..STALLED_AFTER.as_secs() / 15 {
+        let leader = rig.leader()?;
+        rig.pass_ms(15_000)?;
+        if written.is_finished() {
+            return rig.progress();
+        }
+        rig.restart(&[leader])?;
+    }
+    rig.stalled("a write, while the leader kept changing".into())
+}
+
+/// Writers are cut from each host in turn while no controller runs, and then while the registry is out too.
+pub fn no_controller(rig: &mut Rig) -> Result<()> {
+    let (hosts, mut streams) = (rig.all(&[Role::Host]), Vec::new());
+    for &host in hosts.repeat(2).iter() {
+        let client = rig.client_at(host, None)?;
+        let stream = rig.create(&client, &format!("probe-{}", streams.len()), 1)?;
+        rig.must("a write", write(stream.clone(), "before"))?;
+        streams.push(stream);
+    }
+    for (role, streams) in [Role::Controller, Role::Etcd].into_iter().zip(streams.chunks(hosts.len())) {
+        rig.kill(&rig.all(&[role]))?;
+        for &host in &hosts {
+            rig.inflict(&Harm::Cut { from: vec![End::Clients], to: vec![End::Node(host)], both_ways: true })?;
+            for stream in streams {
+                rig.must(&format!("a write with no {}", role.word()), write(stream.clone(), "after"))?;
+            }
+            rig.mend()?;
+        }
+    }
+    rig.start(&rig.everything())?;
+    rig.recover()
+}
+
+/// Drains that would leave too little, and one that must last through a restart of everything.
+pub fn drains(rig: &mut Rig) -> Result<()> {
+    let (client, recorder) = (rig.client()?, rig.recorder());
+    for (role, kind) in [(Role::Host, NodeRole::Host), (Role::LogServer, NodeRole::LogServer)] {
+        let [first, second, last] = rig.three(role);
+        let drained = if role == Role::Host { &[first, second][..] } else { &[first] };
+        rig.operate(&Vec::from_iter(drained.iter().map(|&node| Step::Tell("drain", node))))?;
+        rig.restart(&rig.everything())?;
+        rig.progress()?;
+        let name = &rig.storm.cluster.nodes[last].name;
+        let answer = within(STALLED_AFTER, client.drain_node(kind, name, |_| {})).map_err(|it| it.kind());
+        recorder.compare(Rule::Drains, &format!("the drain of {name}"), Err(ErrorKind::Refused), answer);
+        if role == Role::Host {
+            let readiness = [first, second, last].map(|host| rig.http_status(host, "/readyz", None));
+            recorder.compare(Rule::Drains, "the hosts' readiness", [503, 503, 200], readiness);
+        }
+        rig.operate(&Vec::from_iter(drained.iter().map(|&node| Step::Tell("undrain", node))))?;
+        rig.operate(&[Step::Wait])?;
+    }
+    rig.recover()
 }
 
 /// With both standbys frozen the leader cannot be lost, so the cluster is not whole.

@@ -1,10 +1,15 @@
 //! Scripted faults that a storm would not combine, or would heal too soon. Each runs on a cluster of its own, so
 //! that one broken promise hides no other. The load, the record and the checker are those of a storm.
 
+mod commits;
 mod disks;
+mod hostile;
 mod identity;
 mod lasting;
+mod probe;
+mod restores;
 mod rig;
+mod security;
 mod storage;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -46,6 +51,24 @@ enum Scenario {
     SlowRegistry,
     HostWithoutRegistry,
     LeaderWithoutRegistry,
+    StaleTakeover,
+    UnwitnessedStaleRegistry,
+    AcceptedStaleRegistry,
+    RunningCopy,
+    SharedStorage,
+    UsedNumbers,
+    Contracts,
+    LateAppends,
+    LostRelay,
+    LostPiece,
+    ChangingLeaders,
+    NoController,
+    HostCannotWriteRegistry,
+    LeaderCannotWriteRegistry,
+    Drains,
+    Doors,
+    Revocation,
+    HostileClient,
 }
 
 use Scenario::*;
@@ -57,17 +80,34 @@ impl Scenario {
 
     /// How many it runs at once.
     fn clusters(self) -> usize {
-        if matches!(self, Stranger | RestoredCopy) { 2 } else { 1 }
+        if matches!(self, Stranger | RestoredCopy | RunningCopy | SharedStorage) { 2 } else { 1 }
+    }
+
+    fn can_run_with(self, security: Security) -> bool {
+        match self {
+            Doors | Revocation | HostileClient => security == Security::On,
+            // The proxy must be able to tell a write from a read.
+            HostCannotWriteRegistry | LeaderCannotWriteRegistry => security == Security::Off,
+            _ => true,
+        }
     }
 
     fn shape(self, is_secure: bool) -> Shape {
         let (hosts, log_servers, setup) = match self {
-            UnmountedStorage | OldStorage | ShortReads | RestoredCopy => (3, 3, Setup::Folder),
+            UnmountedStorage | OldStorage | ShortReads | RestoredCopy | RunningCopy | SharedStorage
+            | LostPiece => (3, 3, Setup::Folder),
             // Two logs leave at least three servers idle.
-            StaleRegistry => (1, 9, Setup::NoTiering),
+            StaleRegistry | StaleTakeover => (1, 9, Setup::NoTiering),
+            UnwitnessedStaleRegistry => (1, 6, Setup::NoTiering),
+            AcceptedStaleRegistry => (3, 3, Setup::AcceptsStaleRegistry),
+            NoController => (3, 3, Setup::NoTiering),
+            ChangingLeaders => (3, 3, Setup::BelievesRestarted),
+            LateAppends => (3, 3, Setup::ShortMemory),
             // With one host each, two clusters place their segments alike.
             Stranger => (1, 3, Setup::Usual),
-            SlowRegistry => (3, 3, Setup::ProxiedRegistry),
+            SlowRegistry | HostCannotWriteRegistry | LeaderCannotWriteRegistry => {
+                (3, 3, Setup::ProxiedRegistry)
+            }
             _ => (3, 3, Setup::Usual),
         };
         Shape { hosts, log_servers, copies: 3, marks_for_s: 3600, is_secure, containers: 1, setup }
@@ -77,6 +117,13 @@ impl Scenario {
         match self {
             OldDiskAndPause | EmptyDiskAndPause | DamagedDiskAndPause | EmptyFolders => Mix::Quiet,
             StaleRegistry | Stranger | RestoredCopy | FrozenStandbys => Mix::Quiet,
+            StaleTakeover | RunningCopy | SharedStorage | ChangingLeaders | NoController => Mix::Quiet,
+            Drains | Doors | Revocation | HostileClient => Mix::Quiet,
+            UnwitnessedStaleRegistry | AcceptedStaleRegistry | LateAppends | LostRelay | LostPiece => {
+                Mix::Idle
+            }
+            UsedNumbers => Mix::Renumbering,
+            Contracts => Mix::Contracts,
             LongOutage => Mix::Crowded,
             Applications => Mix::Applications,
             _ => Mix::Core,
@@ -97,7 +144,7 @@ impl Scenario {
             StaleRegistry => identity::stale_registry(rig),
             Stranger => identity::stranger(rig),
             RestoredCopy => identity::restored_copy(rig),
-            Applications => lasting::interruptions(rig),
+            Applications | UsedNumbers | Contracts => lasting::interruptions(rig),
             FrozenStandbys => lasting::frozen_standbys(rig),
             LostHost => lasting::lost_host(rig),
             LostLogServer => lasting::lost_log_server(rig),
@@ -105,6 +152,22 @@ impl Scenario {
             SlowRegistry => lasting::slow_registry(rig),
             HostWithoutRegistry => lasting::host_without_registry(rig),
             LeaderWithoutRegistry => lasting::leader_without_registry(rig),
+            StaleTakeover => restores::takeover(rig),
+            UnwitnessedStaleRegistry => restores::unwitnessed(rig),
+            AcceptedStaleRegistry => restores::accepted(rig),
+            RunningCopy => identity::running_copy(rig),
+            SharedStorage => identity::shared_storage(rig),
+            LateAppends => commits::late_appends(rig),
+            LostRelay => commits::lost_relay(rig),
+            LostPiece => commits::lost_piece(rig),
+            ChangingLeaders => lasting::changing_leaders(rig),
+            NoController => lasting::no_controller(rig),
+            HostCannotWriteRegistry => lasting::host_cannot_write_registry(rig),
+            LeaderCannotWriteRegistry => lasting::leader_cannot_write_registry(rig),
+            Drains => lasting::drains(rig),
+            Doors => security::doors(rig),
+            Revocation => security::revocation(rig),
+            HostileClient => hostile::client(rig),
         }
     }
 }
@@ -158,6 +221,7 @@ impl Scenarios {
         let chosen = if self.only.is_empty() { Scenario::value_variants() } else { &self.only };
         let mut waiting: VecDeque<_> =
             self.security.iter().flat_map(|&security| chosen.iter().map(move |&it| (it, security))).collect();
+        waiting.retain(|&(scenario, security)| scenario.can_run_with(security));
         let (total, program) = (waiting.len(), env::current_exe()?);
         let (mut running, mut failed) = (Vec::<(Scenario, String, Process)>::new(), Vec::new());
         while !waiting.is_empty() || !running.is_empty() {
@@ -203,6 +267,7 @@ impl Scenarios {
             stutters: BTreeMap::new(),
             tap: None,
         };
+        let _context = probe::RUNTIME.enter();
         let mut rig = Rig::new(storm, seed);
         let played = rig.progress().and_then(|()| scenario.play(&mut rig));
         let faults = rig.faults;

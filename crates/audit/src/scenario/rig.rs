@@ -9,6 +9,7 @@ use anyhow::Result;
 
 use crate::chore::{Chore, Step};
 use crate::cluster::{End, Role};
+use crate::record::{Fact, Recorder};
 use crate::schedule::Harm;
 use crate::storm::Storm;
 
@@ -35,6 +36,16 @@ pub struct Rig<'a> {
 impl<'a> Rig<'a> {
     pub fn new(storm: Storm<'a>, seed: u64) -> Self {
         Self { storm, rng: fastrand::Rng::with_seed(seed), faults: 0 }
+    }
+
+    pub fn recorder(&self) -> &'a Recorder {
+        self.storm.load.recorder()
+    }
+
+    /// Records what has made no progress, and ends the scenario.
+    pub fn stalled<T>(&self, what: String) -> Result<T> {
+        self.recorder().add(Fact::Stalled { what });
+        Err(Stalled.into())
     }
 
     pub fn all(&self, roles: &[Role]) -> Vec<usize> {

@@ -3,6 +3,7 @@
 
 mod jobs;
 mod names;
+mod numbers;
 mod scripts;
 mod workers;
 
@@ -13,6 +14,7 @@ use anabranch_client::{Error, ErrorKind, Position, ReadOptions, Result, Start, S
 
 pub use self::jobs::{Job, Language};
 pub use self::names::Namesakes;
+pub use self::numbers::Renumberer;
 pub use self::scripts::Script;
 pub use self::workers::Interrupted;
 use super::actor::{Life, Temper};
@@ -64,7 +66,7 @@ impl Claims {
 }
 
 /// With a patient client. It makes the stream if need be.
-async fn open(life: &Life, name: &str) -> Result<Stream> {
+pub async fn open(life: &Life, name: &str) -> Result<Stream> {
     let client = life.shared.connect(Temper::Patient).await?;
     match client.stream(name).await {
         Err(Error::UnknownStream(_)) => client.create_stream(name, 4, StreamSettings::default()).await,
@@ -73,7 +75,7 @@ async fn open(life: &Life, name: &str) -> Result<Stream> {
 }
 
 /// How many of a request's events may be stored, if its answer is true.
-fn implied<T>(answer: &Result<T>, events: u64) -> RangeInclusive<u64> {
+pub fn implied<T>(answer: &Result<T>, events: u64) -> RangeInclusive<u64> {
     match answer.as_ref().map_err(Error::kind) {
         Ok(_) => events..=events,
         Err(ErrorKind::Unknown) => 0..=events,

@@ -1,0 +1,159 @@
+//! A registry that is restored from a backup, after the logs have been taken over or moved to other servers.
+
+use std::path::PathBuf;
+
+use anabranch_processes::wait_for;
+use anyhow::Result;
+
+use super::probe::{EVENTS, Tags};
+use super::rig::Rig;
+use crate::cluster::{Cover, Role, copy};
+use crate::record::{Fact, Rule};
+use crate::storm::disk;
+
+/// Each etcd member's folder, and its old copy.
+struct Backup(Vec<(PathBuf, PathBuf)>);
+
+impl Backup {
+    /// The nodes in `dying` are killed at the same moment.
+    fn take(rig: &mut Rig, dying: &[usize]) -> Result<Self> {
+        let (members, cluster) = (rig.all(&[Role::Etcd]), &*rig.storm.cluster);
+        let folders: Vec<_> =
+            members.iter().map(|&it| (cluster.data(it), cluster.aside(&it.to_string()))).collect();
+        rig.freeze(&members)?;
+        if !dying.is_empty() {
+            rig.kill(dying)?;
+        }
+        folders.iter().try_for_each(|(data, old)| copy(data, old))?;
+        rig.start(&members)?;
+        Ok(Self(folders))
+    }
+
+    /// The newest registry is back when the covers are dropped. Until then nodes may refuse to run.
+    fn restore(&self, rig: &mut Rig) -> Result<Vec<Cover>> {
+        let members = rig.all(&[Role::Etcd]);
+        rig.kill(&members)?;
+        rig.note("a stale registry");
+        let covers = self.0.iter().map(|(data, old)| Cover::new(data, old)).collect();
+        rig.allow_to_stop(&rig.all(&[Role::LogServer, Role::Controller, Role::Host]));
+        rig.start(&members)?;
+        covers
+    }
+}
+
+fn put_the_newest_back(rig: &mut Rig, covers: Vec<Cover>) -> Result<()> {
+    rig.kill(&rig.everything())?;
+    drop(covers);
+    rig.start(&rig.everything())?;
+    rig.recover()
+}
+
+fn servers_in_use(rig: &Rig) -> Result<Vec<usize>> {
+    let status = rig.must("the status", rig.client()?.status())?;
+    Ok(status.logs.iter().flat_map(|log| &log.servers).map(|name| rig.named(&name.to_string())).collect())
+}
+
+/// Owners start on a stale registry. The logs' own servers cannot see it, and answer later than the idle ones.
+pub fn takeover(rig: &mut Rig) -> Result<()> {
+    let (mut tags, owners) = (Tags::create(rig, "probe")?, rig.owners());
+    tags.must_write(rig, "before")?;
+    let mut busy = servers_in_use(rig)?;
+    busy.sort_unstable();
+    busy.dedup();
+    let (servers, members) = (rig.all(&[Role::LogServer]), rig.all(&[Role::Etcd]));
+    let idle: Vec<_> = servers.iter().copied().filter(|server| !busy.contains(server)).collect();
+    // So that they know of nothing that the backup lacks.
+    rig.cut(&idle, &members)?;
+    let backup = Backup::take(rig, &[])?;
+    rig.restart(&owners)?;
+    tags.must_write(rig, "since")?;
+    rig.pass_ms(5000)?;
+
+    rig.kill(&[&owners[..], &members].concat())?;
+    rig.mend()?;
+    rig.cut(&servers, &members)?;
+    let covers = backup.restore(rig)?;
+    rig.pass_ms(3000)?;
+    rig.note("the logs' servers stutter");
+    for step in 0..150 {
+        busy.iter().try_for_each(|&server| rig.storm.cluster.nodes[server].freeze())?;
+        if step == 0 {
+            rig.start(&owners)?;
+        }
+        rig.pass_ms(60)?;
+        rig.start(&busy)?;
+        std::thread::sleep(std::time::Duration::from_millis(3));
+    }
+    tags.try_to_read(rig);
+    tags.try_to_write(rig, "meanwhile");
+    rig.kill(&rig.everything())?;
+    rig.mend()?;
+    put_the_newest_back(rig, covers)?;
+    tags.must_read(rig)
+}
+
+/// All of the logs' servers go down as the backup is taken, and the logs go on with others. After the restore only the
+/// first ones run, so none has seen what the registry lacks.
+pub fn unwitnessed(rig: &mut Rig) -> Result<()> {
+    let (servers, controllers) = (rig.all(&[Role::LogServer]), rig.all(&[Role::Controller]));
+    let ((first, others), owners) = (servers.split_at(3), [controllers[0], rig.all(&[Role::Host])[0]]);
+    // Owners on the first machine keep their logs on the first three.
+    rig.kill(&controllers[1..])?;
+    let mut tags = Tags::create(rig, "probe")?;
+    tags.must_write(rig, "before")?;
+    wait_for("the logs to be on the first servers", || {
+        Ok(servers_in_use(rig)?.iter().all(|server| first.contains(server)).then_some(()))
+    })?;
+    rig.pass_ms(5000)?;
+    let backup = Backup::take(rig, first)?;
+    tags.must_write(rig, "since")?;
+    rig.pass_ms(5000)?;
+
+    rig.kill(&[others, &owners].concat())?;
+    let covers = backup.restore(rig)?;
+    rig.start(&[first, &owners].concat())?;
+    rig.pass_ms(15_000)?;
+    tags.try_to_read(rig);
+    tags.try_to_write(rig, "meanwhile");
+    put_the_newest_back(rig, covers)?;
+    tags.must_read(rig)
+}
+
+/// The runbook's last resort. What it then acknowledges must stay, and what the backup had must be there to salvage.
+/// At the end a newer registry turns up, and is put back with the log servers' folders as they were.
+pub fn accepted(rig: &mut Rig) -> Result<()> {
+    let (servers, owners) = (rig.all(&[Role::LogServer]), rig.owners());
+    let (mut old, mut new) = (Tags::create(rig, "old")?, Tags::create(rig, "new")?);
+    old.must_write(rig, "before")?;
+    let backup = Backup::take(rig, &[])?;
+    rig.restart(&owners)?;
+    // So many that new entries would get the same numbers as these.
+    (0..40).try_for_each(|number| old.must_write(rig, &format!("since {number}")))?;
+    rig.pass_ms(5000)?;
+
+    rig.kill(&[&servers[..], &owners].concat())?;
+    servers.iter().try_for_each(|&server| disk(&rig.storm.cluster.nodes[server]).keep_copy())?;
+    let covers = backup.restore(rig)?;
+    rig.start(&servers)?;
+    rig.pass_ms(3000)?;
+    rig.start(&owners)?;
+    for tag in ["accepted", "taken over"] {
+        let mut wait = rig.storm.cluster.operate(&["node", "wait"])?;
+        rig.pass_ms(8000)?;
+        if wait.ended()?.is_some_and(|status| status.success()) {
+            rig.recorder().add(Fact::CalledWhole { despite: "a stale registry had been accepted".into() });
+        }
+        new.try_to_write(rig, tag);
+        rig.restart(&owners)?;
+    }
+    rig.pass_ms(5000)?;
+    new.try_to_read(rig);
+    let salvaged = rig.storm.cluster.ask(&["salvage", &old.name])?.stdout;
+    let found = String::from_utf8(salvaged)?.matches("before").count() as u64;
+    rig.recorder().compare(Rule::SalvageKeepsTheBackup, "the number of older events", EVENTS, found);
+
+    rig.kill(&rig.everything())?;
+    servers.iter().try_for_each(|&server| disk(&rig.storm.cluster.nodes[server]).restore_copy())?;
+    put_the_newest_back(rig, covers)?;
+    old.must_read(rig)
+}
