@@ -10,21 +10,21 @@ The HTTP server looked at neither `Origin` nor `Host`.
 
 ## Fix
 
-A node without security refuses a request whose `Origin` is not its own. Unless it has `--insecure`, it also refuses a `Host` that is not `localhost`, an IP address or the name in `--http`. That covers every route of every role.
+A node without security refuses a request whose `Origin` is not its own. It also refuses a `Host` that is not `localhost`, an IP address, or a name in `--http`, `--listen`, `--advertise` or `--http-name`. That covers every route of every role.
 
 ## Tests
 
-`a_web_page_cannot_use_a_cluster_that_listens_only_on_loopback` in `cargo test -p anabranch-cli --test hostile`, and `cargo test -p anabranch-http origin`.
+`a_web_page_cannot_use_a_cluster_that_listens_only_on_loopback` and `a_web_page_cannot_use_an_insecure_cluster_by_pointing_its_own_name_at_it` in `cargo test -p anabranch-cli --test hostile`, and `cargo test -p anabranch-http origin`.
 
 ## Cost
 
-A proxy that passes another name on to a node without security needs `--insecure`.
+A proxy that passes another name on to a node without security needs `--http-name`. So does a client that knows an `--insecure` node by another name than it advertises.
 
 ## What failed on the way
 
-Nothing.
+At first `--insecure` turned the check of `Host` off, so a browser behind the same firewall could still be used.
 
 ## Attempt to break it
 
 An independent review sent another site's `Origin`, another `Host`, and both, to the HTTP port of each of the five roles. To a host it also sent an absolute-form request, no `Host`, and the origin `null`. Each got 403.
-A POST to each role's binary port got only the greeting. That protocol must begin with eight fixed bytes, with which no browser's request can begin. With `--insecure`, a page whose name has been pointed at the node is still let in.
+A POST to each role's binary port got only the greeting. That protocol must begin with eight fixed bytes, with which no browser's request can begin. With `--insecure`, a page whose name had been pointed at the node was still let in. That has been fixed since, and the fix has not been attacked.

@@ -30,6 +30,11 @@ pub struct NodeArgs {
     #[arg(long, value_name = "HOST:PORT")]
     http: Option<Address>,
 
+    /// More names by which HTTP clients reach this node, such as a load balancer's. Without --certs it answers only
+    /// to these, to those in --http, --listen and --advertise, to localhost and to IP addresses
+    #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
+    http_name: Vec<String>,
+
     /// This machine's folder from `anabranch certs`. With it, all traffic is TLS, and clients need tokens
     #[arg(long, global = true, value_name = "FOLDER", value_parser = |folder: &str| NodeCerts::load(folder.as_ref()))]
     certs: Option<NodeCerts>,
@@ -106,7 +111,11 @@ impl NodeArgs {
         let guard = self.certs().map(|certs| Guard::new(env, certs, registry));
         let routes = match guard {
             Some(_) => routes,
-            None => anabranch_http::refuse_web_pages(routes, (!self.insecure).then(|| address.host().into())),
+            None => {
+                let names =
+                    [address, &self.listen].into_iter().chain(&self.advertise).map(|it| it.host().into());
+                anabranch_http::refuse_web_pages(routes, names.chain(self.http_name.clone()).collect())
+            }
         };
         tracing::info!(address = %listener.address(), "serving HTTP");
         env.spawn(anabranch_http::serve(env.clone(), listener, guard, routes)).detach();
