@@ -94,7 +94,7 @@ tools:
 	@scripts/require ip nft faketime || echo "The audit will leave out the faults that need it."
 
 # Each fuzz target in turn, guided by coverage, for FUZZ_SECONDS. FUZZ names some to run only those. It needs a C++ compiler.
-FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames journal log-server-calls objects registry-calls values
+FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal log-server-calls objects registry-calls values
 FUZZ_SECONDS = 300
 HOST = $(shell rustc --print host-tuple)
 COVERAGE = level=4 inline-8bit-counters pc-table trace-compares

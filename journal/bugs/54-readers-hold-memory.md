@@ -1,7 +1,5 @@
 # Bug 54: lingering readers and slow HTTP followers take gigabytes
 
-Lingering readers are fixed. The two cases of HTTP followers are **open**, and no fix of those has been tried yet.
-
 ## How it showed
 
 A host with 200 MB of `--memory` took over 1 GB for 500 readers that lingered, and as much for 16 slow HTTP followers of a wide stream. A follower that was behind got 51 MB of events after its token was revoked.
@@ -12,17 +10,32 @@ A subscription kept its last delivery, and with it a whole buffer of the log, wh
 
 ## Fix
 
-A subscription now drops its delivery before it lingers. That costs nothing.
+A subscription now drops its delivery before it lingers.
 
-To try for the rest: charge a follower's deliveries to a quota, and close its connection at a revocation.
+The gateway's reader asks for a *preview* of each delivery, which has its size and no events, and fetches it only once it has room. The room goes back when the last of those events is dropped.
+A reader has 256 KiB of its own. Larger deliveries share 128 MiB, of which one client gets 32 MiB. Pages are turned into JSON only as they are sent, since that can take six times an event's size.
+
+A follower gets no event once the host knows of its token's revocation. Two seconds later its connection is closed, as is any other with an unsent answer for that token.
 
 ## Tests
 
-`readers_that_linger_keep_no_memory_at_a_host`, in `cargo test -p anabranch-cli --test one_client`, shows the part that is fixed.
+`readers_that_linger_keep_no_memory_at_a_host`, in `cargo test -p anabranch-cli --test one_client`.
 
-Expected to fail: `slow_followers_of_many_segments_with_large_events_leave_a_host_bounded` and `a_follower_that_is_behind_gets_nothing_more_once_its_token_is_revoked` in `cargo test -p anabranch-cli --test hostile -- --test-threads 1`.
+`slow_followers_of_many_segments_with_large_events_leave_a_host_bounded` and `a_follower_that_is_behind_gets_nothing_more_once_its_token_is_revoked` in `cargo test -p anabranch-cli --test hostile`. In the first, a host now peaks at 74 MB.
+`deaf_followers_hold_no_event_for_each_segment` and `deaf_followers_hold_no_large_event_as_json`, in `cargo test -p anabranch-fuzz --test costs`, count allocated bytes.
+
+## Cost
+
+The protocol has changed: `Subscribe` has a field `preview`. Each delivery to an HTTP reader takes one more round trip and one more copy, and its host gathers it twice. That was not measured. Other readers are as they were.
+Slow followers of large events can make the same client's other readers of large events wait, or without security anyone's. A page of over 64 KiB has no `Content-Length`.
+
+## What failed on the way
+
+Nothing.
 
 ## Attempt to break it
 
 An independent review only read the fix for lingering readers, and found nothing. All that outlives a delivery holds offsets, and no bytes.
 A subscription does still hold its next delivery while it pauses to spread a burst of commits. That was not measured.
+
+No attempt has yet been made on the fix for followers.

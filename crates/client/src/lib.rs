@@ -55,7 +55,7 @@ pub use anabranch_wire::calls::control::{
 pub use anabranch_wire::calls::events::Routes;
 pub use anabranch_wire::calls::tokens::TokenDescription;
 pub use client::Client;
-pub use reader::{ReadOptions, Reader, Start, StoredEvent};
+pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;
 pub use stream::Stream;
 pub use transaction::Transaction;

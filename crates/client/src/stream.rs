@@ -13,7 +13,7 @@ use anabranch_wire::calls::control::{
 use crate::append::{Atlas, Name};
 use crate::hosts::{Hosts, Probe};
 use crate::writer::{Buffer, Outlet};
-use crate::{NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer, position};
+use crate::{Allowance, NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer, position};
 
 /// It stays with the stream that it was opened on, even if another later takes the name.
 #[derive(Clone)]
@@ -68,7 +68,13 @@ impl Stream {
     }
 
     pub async fn reader(&self, options: ReadOptions) -> Result<Reader> {
-        Reader::open(self, options).await
+        Reader::open(self, options, None).await
+    }
+
+    /// For a gateway: a reader that holds no more than it is allowed, however many segments there are and however
+    /// large their events. Each delivery takes one more round trip.
+    pub async fn reader_within(&self, options: ReadOptions, allowance: Arc<dyn Allowance>) -> Result<Reader> {
+        Reader::open(self, options, Some(allowance)).await
     }
 
     /// Joins a reader group, making it if need be, as one worker of a stage that reads this stream.
@@ -95,6 +101,11 @@ impl Stream {
         let map = self.hosts().query(&OpenStream { name: self.name().clone() }).await?;
         self.require_same(map.stream)?;
         Ok(self.0.atlas.learn(map))
+    }
+
+    /// Its segments in the latest epoch that this client has heard of.
+    pub fn known_map(&self) -> Arc<StreamMap> {
+        self.0.atlas.map()
     }
 
     pub async fn describe(&self) -> Result<StreamDescription> {

@@ -138,6 +138,8 @@ pub const FULL_BATCH_BYTES: usize = 256 << 10;
 pub const MIN_READ_WINDOW_BYTES: u32 = 8 << 10;
 /// Enough to keep one connection full.
 pub const MAX_READ_WINDOW_BYTES: u32 = 4 << 20;
+/// A gateway's reader pauses between tries as long again for each so many places, which bounds the tries of all together.
+pub const PLACES_PER_RETRY_PAUSE: usize = 32;
 /// Long enough for a runtime to look at its sockets, and to run what they wake.
 pub const PAUSE_FOR_HEARTBEATS: Duration = Duration::from_millis(1);
 /// A stage may be blocking the thread that sends its heartbeats, so this many batches fit in the member's timeout.

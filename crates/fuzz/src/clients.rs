@@ -177,8 +177,17 @@ impl<'a> Scene<'a> {
             3 | 4 => {
                 let (from, until) = (Offset(0), caller.dice.pick(&[None, Some(Offset(56))]));
                 let ticks = until.map(|until| Ticks { next_in_ms: from.0 as u32, every_ms: until.0 as u32 });
-                let request =
-                    Subscribe { relayed, container, segment, range, from, until, linger_ms: 0, ticks };
+                let request = Subscribe {
+                    relayed,
+                    container,
+                    segment,
+                    range,
+                    from,
+                    until,
+                    linger_ms: 0,
+                    ticks,
+                    preview: false,
+                };
                 caller.subscribe(request).await.map(drop)
             }
             5 => {

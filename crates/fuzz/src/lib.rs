@@ -10,6 +10,8 @@ mod datagrams;
 mod dice;
 mod encrypted_datagrams;
 mod frames;
+pub mod gateway;
+mod http;
 mod journal;
 mod objects;
 mod rig;
@@ -27,6 +29,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("encrypted-datagrams", encrypted_datagrams::encrypted_datagrams),
     ("file-store-calls", servers::file_store_calls),
     ("frames", frames::frames),
+    ("http", http::requests),
     ("journal", journal::files),
     ("log-server-calls", servers::log_server_calls),
     ("objects", objects::blocks_and_pages),

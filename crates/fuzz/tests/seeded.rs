@@ -19,6 +19,11 @@ fn no_call_or_position_from_a_client_harms_the_cluster() {
 }
 
 #[test]
+fn no_http_request_harms_a_host_or_is_answered_wrongly() {
+    attack("http", 100);
+}
+
+#[test]
 fn no_datagram_harms_a_host() {
     attack("datagrams", 50);
 }

@@ -110,6 +110,9 @@ impl Host {
                 next,
                 successors: successors.filter(|_| next == length),
             };
+            if request.preview {
+                return responder.push(&delivery, &[]);
+            }
             responder.push(&delivery, &selection.parts)?;
             // Each part keeps a whole buffer of the log in memory, and the client chooses how long to linger.
             drop(selection.parts);
@@ -146,7 +149,8 @@ async fn relay(owner: &Peer, request: &Subscribe, responder: &Responder<Subscrib
         loop {
             let Some((delivery, body)) = deliveries.next().await.transpose()? else { return Ok(()) };
             responder.push(&delivery, &[body])?;
-            if delivery.successors.is_some() || request.until.is_some_and(|until| until <= delivery.next) {
+            let has_reached_until = request.until.is_some_and(|until| until <= delivery.next);
+            if request.preview || delivery.successors.is_some() || has_reached_until {
                 return Ok(());
             }
             request.from = delivery.next;

@@ -86,6 +86,10 @@ impl Connection {
         self.evicted.notified().await;
     }
 
+    pub fn close(&self) {
+        self.evicted.notify_one();
+    }
+
     /// `None` if too many are busy. The request is served all the same.
     pub fn busy(self: &Arc<Self>) -> Option<Busy> {
         let Table { open, idle, .. } = &mut *self.all.0.lock();

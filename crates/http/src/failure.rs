@@ -9,6 +9,9 @@ use serde_json::{Value, json};
 
 pub type Answer<T = Json<Value>> = Result<T, Failure>;
 
+/// A message may quote the request, and only large answers are counted.
+const MAX_MESSAGE_BYTES: usize = 1 << 10;
+
 pub struct Failure {
     status: StatusCode,
     kind: ErrorKind,
@@ -37,7 +40,8 @@ impl Failure {
             ErrorKind::Refused => "refused",
             ErrorKind::Unknown => "unknown",
         };
-        let mut json = json!({ "error": self.message, "kind": kind });
+        let message = &self.message[..self.message.floor_char_boundary(MAX_MESSAGE_BYTES)];
+        let mut json = json!({ "error": message, "kind": kind });
         if self.is_final {
             json["final"] = true.into();
         }

@@ -7,11 +7,9 @@ use anabranch_model::{ClientId, Error, Principal, Secret};
 use anabranch_platform::{Env, Socket};
 use anabranch_registry::{Registry, Tokens};
 use anabranch_tls::{Credentials, NodeCerts};
-use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 
-use crate::connections::{Busy, Connection};
 use crate::failure::{Answer, Failure};
 
 pub struct Guard {
@@ -36,12 +34,19 @@ pub(crate) struct Bearer {
     pub token: Secret,
     /// They have the token's rights, and not the node's.
     pub credentials: Credentials,
-    principal: Arc<Principal>,
+    pub principal: Arc<Principal>,
+    guard: Arc<Guard>,
 }
 
 impl Bearer {
     pub fn client(&self) -> ClientId {
         ClientId::of(&self.principal.client)
+    }
+
+    /// Returns once the token is no longer in force.
+    pub fn revoked(&self) -> impl Future<Output = ()> + use<> {
+        let (guard, token) = (self.guard.clone(), self.token.clone());
+        async move { guard.tokens.as_ref().expect("it has checked the token").revoked(&token).await }
     }
 
     /// `None` only if the node is not secure.
@@ -56,30 +61,14 @@ impl Bearer {
         let token: Secret = token.parse().map_err(|error| unknown(&error))?;
         let tokens = guard.tokens.as_ref().ok_or_else(|| unknown(&"this node cannot check tokens"))?;
         match tokens.authenticate(&token).await {
-            Ok(principal) => {
-                Ok(Some(Self { credentials: guard.certs.credentials_for(token.clone()), token, principal }))
-            }
+            Ok(principal) => Ok(Some(Self {
+                credentials: guard.certs.credentials_for(token.clone()),
+                token,
+                principal,
+                guard: guard.clone(),
+            })),
             Err(error @ Error::Denied(_)) => Err(unknown(&error)),
             Err(error) => Err(Failure::harmless(error)),
         }
-    }
-}
-
-/// For a request whose token has been accepted.
-pub(crate) fn mark_busy(request: &Parts) -> Option<Busy> {
-    request.extensions.get::<Arc<Connection>>()?.busy()
-}
-
-/// Proof that the request may see the whole cluster.
-pub(crate) struct Observer {
-    _busy: Option<Busy>,
-}
-
-impl<S: Sync> FromRequestParts<S> for Observer {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
-        Bearer::of(parts).await?.iter().try_for_each(|bearer| bearer.principal.require_monitor())?;
-        Ok(Self { _busy: mark_busy(parts) })
     }
 }

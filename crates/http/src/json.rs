@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use anabranch_client::{SegmentDescription, StoredEvent, StreamDescription, StreamSummary};
 use anabranch_model::{Error, Result, Sequence, StreamSettings, Timestamp};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
@@ -65,9 +66,44 @@ pub(crate) fn invalid(reason: impl ToString) -> Error {
 }
 
 pub fn event(event: &StoredEvent) -> String {
-    let stored = json!({ "segment": event.segment, "offset": event.offset, "commit": event.commit });
     let (key, data) = (field("key", event.key()), field("data", event.payload()));
-    format!(r#"{{{key},{data},"time_us":{},"stored":{stored}}}"#, event.time().0)
+    format!("{{{key},{data},{}", last_fields(event))
+}
+
+fn last_fields(event: &StoredEvent) -> String {
+    let stored = json!({ "segment": event.segment, "offset": event.offset, "commit": event.commit });
+    format!(r#""time_us":{},"stored":{stored}}}"#, event.time().0)
+}
+
+/// A multiple of three, so that pieces of base64 can be joined.
+const PIECE_BYTES: usize = 24 << 10;
+
+pub(crate) type Pieces = Box<dyn Iterator<Item = String> + Send>;
+
+/// The same text as [`event`], of which each piece is made only when it is wanted.
+pub(crate) fn event_in_pieces(whole: StoredEvent) -> Pieces {
+    if whole.payload().len() <= PIECE_BYTES {
+        return Box::new([event(&whole)].into_iter());
+    }
+    let (mut rest, is_text) =
+        (whole.encoded().slice_ref(whole.payload()), str::from_utf8(whole.payload()).is_ok());
+    let first =
+        format!(r#"{{{},"{}":""#, field("key", whole.key()), if is_text { "data" } else { "data_base64" });
+    let payload = std::iter::from_fn(move || (!rest.is_empty()).then(|| take_piece(&mut rest, is_text)));
+    Box::new([first].into_iter().chain(payload).chain([format!(r#"",{}"#, last_fields(&whole))]))
+}
+
+fn take_piece(payload: &mut Bytes, is_text: bool) -> String {
+    let piece = &payload[..payload.len().min(PIECE_BYTES)];
+    let (bytes, encoded) = match piece.utf8_chunks().next().filter(|_| is_text) {
+        Some(whole_characters) => {
+            let quoted = Value::from(whole_characters.valid()).to_string();
+            (whole_characters.valid().len(), quoted[1..quoted.len() - 1].to_owned())
+        }
+        None => (piece.len(), BASE64_STANDARD.encode(piece)),
+    };
+    *payload = payload.slice(bytes..);
+    encoded
 }
 
 fn field(name: &str, bytes: &[u8]) -> String {
@@ -108,4 +144,23 @@ pub fn active_segments(stream: &StreamDescription) -> Vec<&SegmentDescription> {
 
 fn segment(SegmentDescription { segment, created, length, .. }: &SegmentDescription) -> Value {
     json!({ "id": segment.id, "keys": segment.range.to_string(), "container": segment.container, "since_epoch": created, "length": length })
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::{Event, Offset, SegmentId};
+
+    use super::*;
+
+    #[test]
+    fn an_events_pieces_join_up_to_the_event() {
+        let texts =
+            (0..4).map(|shift| ("x".repeat(shift) + &"\u{1}\"\u{1f30a}".repeat(PIECE_BYTES)).into_bytes());
+        for payload in texts.chain((0..4).map(|more| vec![255; 2 * PIECE_BYTES + more])).chain([Vec::new()]) {
+            let encoded = Event::encode(&mut Default::default(), b"key", &payload, Timestamp(1)).unwrap();
+            let stored =
+                StoredEvent { event: encoded, segment: SegmentId(1), offset: Offset(2), commit: None };
+            assert_eq!(String::from_iter(event_in_pieces(stored.clone())), event(&stored));
+        }
+    }
 }

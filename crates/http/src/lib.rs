@@ -1,9 +1,9 @@
 //! All that a node serves over HTTP.
 //!
 //! Every role has [`monitor`]: health, readiness and metrics. A host adds the [`api`], and a controller the status
-//! [`page`]. None of it is part of any protocol: the API is a client like any other, and the rest only looks. So it
-//! is served on real machines alone, and not in the simulator.
+//! [`page`]. None of it is part of any protocol: the API is a client like any other, and the rest only looks.
 
+mod admission;
 pub mod api;
 mod connections;
 mod failure;
@@ -13,6 +13,8 @@ pub mod monitor;
 mod origin;
 pub mod page;
 mod server;
+mod timeouts;
+mod turns;
 
 pub use axum::Router;
 pub use guard::Guard;

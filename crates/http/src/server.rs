@@ -9,13 +9,14 @@ use axum::http::{Request, StatusCode};
 use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tokio_io_timeout::TimeoutWriter;
 
 use crate::Guard;
 use crate::connections::{Connection, Connections};
 use crate::failure::Failure;
+use crate::timeouts::{Clock, TimeoutWriter};
+use crate::turns::Turns;
 
 /// Also the most that a request's head may take, with the positions in its address.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -40,6 +41,7 @@ pub async fn serve(
         });
     let routes = guard.iter().fold(routes, |routes, guard| routes.layer(Extension(guard.clone())));
     let (connections, mut backoff) = (Arc::new(Connections::default()), Backoff::default());
+    let turns = Arc::new(Turns::default());
     loop {
         match listener.accept().await {
             Ok(socket) => {
@@ -47,11 +49,12 @@ pub async fn serve(
                 let connection = connections.admit(&env).await;
                 let conversation =
                     converse(env.clone(), socket, guard.clone(), routes.clone(), connection.clone());
+                let (clock, turns) = (env.clone(), turns.clone());
                 env.spawn(async move {
                     tokio::select! {
                         biased;
                         () = connection.evicted() => {}
-                        () = conversation => {}
+                        () = turns.share(&clock, conversation) => {}
                     }
                 })
                 .detach();
@@ -78,18 +81,17 @@ async fn converse(
         None => Some(Ok(socket)),
     };
     let Some(Ok(Socket { reader, writer, .. })) = socket else { return };
-    let mut writer = TimeoutWriter::new(writer);
-    writer.set_timeout(Some(PATIENCE));
+    let writer = TimeoutWriter::new(&env, writer, PATIENCE);
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request: Request<_>| {
         request.extensions_mut().insert(connection.clone());
         routes.call(request)
     });
     let served = http1::Builder::new()
-        .timer(TokioTimer::new())
+        .timer(Clock(env))
         .header_read_timeout(PATIENCE)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(tokio::io::join(reader, Box::pin(writer))), service);
+        .serve_connection(TokioIo::new(tokio::io::join(reader, writer)), service);
     if let Err(error) = served.await {
         tracing::debug!(%error, "an HTTP connection failed");
     }

@@ -43,6 +43,7 @@ fn subscription_to(Segment { id, container, range }: Segment) -> Request {
         until,
         linger_ms: 0,
         ticks: None,
+        preview: false,
     })
 }
 

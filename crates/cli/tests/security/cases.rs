@@ -136,6 +136,7 @@ impl Scene {
                 until: Some(start),
                 linger_ms: 0,
                 ticks: None,
+                preview: false,
             })
         };
         vec![

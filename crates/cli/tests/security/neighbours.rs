@@ -150,6 +150,7 @@ fn revoking_a_token_ends_its_subscriptions_at_every_host_and_stops_its_readers_a
             until: None,
             linger_ms: 0,
             ticks: None,
+            preview: false,
         };
         let mut sockets = Vec::new();
         for host in rig.hosts() {

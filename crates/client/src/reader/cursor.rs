@@ -9,7 +9,13 @@ use std::iter::repeat;
 
 use anabranch_model::{KeyRange, Offset, Place, Position, Segment};
 
-use crate::position::{overlapping, within};
+use crate::position::within;
+
+#[cfg(test)]
+thread_local! {
+    /// Of one place with another.
+    pub static COMPARISONS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
 
 /// A stretch of one segment that can be read now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,10 +67,16 @@ impl Cursor {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.until.is_some() && self.stops().iter().all(|(_, stop)| *stop == Stop::Here)
+        self.until.is_some() && self.unfinished_places() == 0
+    }
+
+    pub fn unfinished_places(&self) -> usize {
+        self.stops().iter().filter(|(_, stop)| *stop != Stop::Here).count()
     }
 
     /// Joins the places that can be joined, and gives those that can be read.
+    ///
+    /// It takes time in proportion to the places, whatever they are, since a position may have been made up.
     pub fn legs(&mut self) -> Vec<Leg> {
         let mut stops = self.stops();
         stops.dedup_by(|(next, next_stop), (place, stop)| {
@@ -74,7 +86,12 @@ impl Cursor {
         self.position.places = stops.iter().map(|(place, _)| *place).collect();
         stops.retain(|(_, stop)| *stop != Stop::Here);
         let moving: Vec<_> = stops.iter().map(|(place, _)| *place).collect();
-        stops.into_iter().filter_map(|(place, stop)| leg(place, stop, &moving)).collect()
+        let mut from_right = await_earlier_segments(moving.iter().rev());
+        from_right.reverse();
+        let from_left = await_earlier_segments(moving.iter());
+        let arrived = (0..moving.len()).filter(|&index| !from_left[index] && !from_right[index]);
+        let beside = |index: usize| &moving[index.saturating_sub(1)..moving.len().min(index + 2)];
+        arrived.filter_map(|index| leg(moving[index], stops[index].1, beside(index))).collect()
     }
 
     fn stops(&self) -> Vec<(Place, Stop)> {
@@ -100,12 +117,28 @@ impl Cursor {
     }
 }
 
-fn leg(place: Place, stop: Stop, moving: &[Place]) -> Option<Leg> {
+/// For each place, whether one of those before it has keys of its segment, and is still in an earlier segment.
+fn await_earlier_segments<'a>(places: impl Iterator<Item = &'a Place>) -> Vec<bool> {
+    // The places so far that no later one is as far behind as. If the nearest has no keys of a segment, none has.
+    let mut behind: Vec<&Place> = Vec::new();
+    let awaits = |place: &'a Place| {
+        while behind.pop_if(|other| other.segment.id >= place.segment.id).is_some() {}
+        let awaits =
+            behind.last().is_some_and(|other| other.range.intersection(place.segment.range).is_some());
+        behind.push(place);
+        awaits
+    };
+    places.map(awaits).collect()
+}
+
+fn leg(place: Place, stop: Stop, near: &[Place]) -> Option<Leg> {
     let mut until = if let Stop::At(offset) = stop { Some(offset) } else { None };
-    for other in overlapping(moving, place.segment.range) {
+    #[cfg(test)]
+    COMPARISONS.set(COMPARISONS.get() + near.len());
+    for other in near {
         let beside = other.range.join(place.range).or(place.range.join(other.range)).is_some();
         let neighbour = beside && other.segment == place.segment;
-        if other.segment.id < place.segment.id || (neighbour && other.offset < place.offset) {
+        if neighbour && other.offset < place.offset {
             return None;
         }
         if neighbour && other.offset > place.offset {

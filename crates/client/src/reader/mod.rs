@@ -1,5 +1,6 @@
 //! Readers: each key's events in the order written, through splits, merges and failovers.
 
+mod allowance;
 mod cursor;
 mod subscription;
 #[cfg(test)]
@@ -7,6 +8,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{CommitNumber, Error, Event, KeyRange, Offset, Position, Result, SegmentId};
@@ -15,10 +17,11 @@ use tokio::sync::mpsc;
 
 use crate::worker::TickClock;
 use crate::{Stream, position};
+pub use allowance::{Allowance, Room};
 use cursor::{Cursor, Leg};
 use subscription::{Haul, Subscription, Tag};
 
-use crate::tuning::{FULL_BATCH_BYTES, MAX_READ_WINDOW_BYTES, MIN_READ_WINDOW_BYTES};
+use crate::tuning::{FULL_BATCH_BYTES, MAX_READ_WINDOW_BYTES, MIN_READ_WINDOW_BYTES, PLACES_PER_RETRY_PAUSE};
 
 #[derive(Clone, Debug, Default)]
 pub enum Start {
@@ -95,8 +98,13 @@ pub struct Reader {
     linger_ms: u32,
     clock: Option<TickClock>,
     buffer_bytes: u32,
+    allowance: Option<Arc<dyn Allowance>>,
+    /// Why its places are not allowed.
+    objection: Option<Error>,
     head: Head,
     finished: bool,
+    /// Whether any place waited for another when the legs were last planned.
+    has_waiting_places: bool,
     subscriptions: BTreeMap<KeyRange, Running>,
     serial: u64,
     sender: mpsc::Sender<(Tag, Result<Haul>)>,
@@ -121,14 +129,19 @@ enum Head {
 }
 
 impl Reader {
-    pub(crate) async fn open(stream: &Stream, options: ReadOptions) -> Result<Self> {
+    pub(crate) async fn open(
+        stream: &Stream,
+        options: ReadOptions,
+        allowance: Option<Arc<dyn Allowance>>,
+    ) -> Result<Self> {
         let position = match &options.from {
             Start::Head => stream.head().await?,
             Start::Tail => stream.tail().await?,
             Start::At(position) => position.clone(),
         };
         options.until.iter().chain([&position]).try_for_each(|it| position::require_usable(it, stream))?;
-        Ok(Self::new(stream, position, options, None))
+        let mut reader = Self::within(stream, position, options, None, allowance);
+        reader.objection.take().map_or(Ok(reader), Err)
     }
 
     pub(crate) fn new(
@@ -136,6 +149,16 @@ impl Reader {
         position: Position,
         options: ReadOptions,
         clock: Option<TickClock>,
+    ) -> Self {
+        Self::within(stream, position, options, clock, None)
+    }
+
+    fn within(
+        stream: &Stream,
+        position: Position,
+        options: ReadOptions,
+        clock: Option<TickClock>,
+        allowance: Option<Arc<dyn Allowance>>,
     ) -> Self {
         let (sender, hauls) = mpsc::channel(1);
         let mut reader = Self {
@@ -147,6 +170,9 @@ impl Reader {
             buffer_bytes: options.buffer_bytes,
             head: if matches!(options.from, Start::Head) { Head::Following } else { Head::Left },
             finished: false,
+            has_waiting_places: false,
+            allowance,
+            objection: None,
             subscriptions: BTreeMap::new(),
             serial: 0,
             sender,
@@ -193,6 +219,10 @@ impl Reader {
                 let head = self.stream.head().await?;
                 self.head = Head::Following;
                 self.seek(&head);
+            }
+            if self.objection.is_some() {
+                self.plan();
+                self.objection.clone().map_or(Ok(()), Err)?;
             }
             if self.finished {
                 return Ok(None);
@@ -243,17 +273,26 @@ impl Reader {
             if let Some(successors) = &haul.successors {
                 self.cursor.pass(tag.range, successors);
             }
-            self.plan();
+            // A plan goes through every place, so one at each leg's end would take their square.
+            if haul.successors.is_some() || self.has_waiting_places || self.subscriptions.is_empty() {
+                self.plan();
+            }
         }
         batch
     }
 
     fn plan(&mut self) {
-        let legs = self.cursor.legs();
+        let mut legs = self.cursor.legs();
         self.finished = self.cursor.is_finished();
+        self.has_waiting_places = legs.len() < self.cursor.unfinished_places();
+        let places = self.cursor.position().places.len();
+        self.objection = self.allowance.as_ref().and_then(|allowance| allowance.allow_places(places).err());
+        if self.objection.is_some() {
+            legs.clear();
+        }
         // Places that are waiting count too, since they will run beside these. Each holds a haul while its window
         // fills again.
-        let share_bytes = self.buffer_bytes / self.cursor.position().places.len().max(1) as u32;
+        let share_bytes = self.buffer_bytes / places.max(1) as u32;
         let window_bytes = (share_bytes / 2)
             .saturating_sub(MIN_READ_WINDOW_BYTES)
             .clamp(MIN_READ_WINDOW_BYTES, MAX_READ_WINDOW_BYTES);
@@ -270,8 +309,19 @@ impl Reader {
         self.serial += 1;
         let (hosts, tag) = (self.stream.hosts(), Tag { range: leg.from.range, serial: self.serial });
         let (linger_ms, clock, hauls) = (self.linger_ms, self.clock, self.sender.clone());
-        let subscription =
-            Subscription { hosts: hosts.clone(), tag, leg, linger_ms, clock, window_bytes, hauls };
+        let (allowance, places) = (self.allowance.clone(), self.cursor.position().places.len());
+        let pause_factor = allowance.as_ref().map_or(1, |_| 1 + (places / PLACES_PER_RETRY_PAUSE) as u32);
+        let subscription = Subscription {
+            hosts: hosts.clone(),
+            tag,
+            leg,
+            linger_ms,
+            clock,
+            window_bytes,
+            allowance,
+            pause_factor,
+            hauls,
+        };
         Running { leg, tag, _task: hosts.env.spawn(subscription.run()) }
     }
 }

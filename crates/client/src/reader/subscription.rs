@@ -2,18 +2,21 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anabranch_model::{Error, Event, KeyRange, LOSS_MARKER, Offset, Place, Result, Segment};
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::events::{Delivery, Subscribe};
+use anabranch_wire::rpc::Replies;
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::StoredEvent;
+use super::allowance::{Allowance, keep_in};
 use super::cursor::Leg;
 use crate::hosts::{Awaited, Hosts, Need, Route, Wait};
 use crate::tuning::{LONGEST_RETRY_PAUSE, SHORTEST_RETRY_PAUSE};
@@ -43,6 +46,9 @@ pub struct Subscription {
     pub linger_ms: u32,
     pub clock: Option<TickClock>,
     pub window_bytes: u32,
+    pub allowance: Option<Arc<dyn Allowance>>,
+    /// How many times longer than usual it pauses between tries.
+    pub pause_factor: u32,
     pub hauls: mpsc::Sender<(Tag, Result<Haul>)>,
 }
 
@@ -54,8 +60,8 @@ impl Subscription {
     }
 
     async fn follow_to_the_end(mut self, failing_since: &Mutex<Option<Instant>>) {
-        let (hosts, mut backoff) =
-            (self.hosts.clone(), Backoff::new(SHORTEST_RETRY_PAUSE, LONGEST_RETRY_PAUSE));
+        let (hosts, factor) = (self.hosts.clone(), self.pause_factor);
+        let mut backoff = Backoff::new(SHORTEST_RETRY_PAUSE * factor, LONGEST_RETRY_PAUSE * factor);
         loop {
             let (from, version) = (self.leg.from, hosts.routes_version());
             let followed = tokio::select! {
@@ -79,29 +85,77 @@ impl Subscription {
     }
 
     async fn follow(&mut self) -> Result<()> {
-        let Leg { from, until } = self.leg;
-        let Segment { id: segment, container, .. } = from.segment;
-        let route = self.hosts.route(Need::Owner(container))?;
-        let (range, linger_ms, relayed) = (from.range, self.linger_ms, route.direct);
-        let ticks = self.clock.map(|clock| clock.ticks(self.hosts.env.wall_clock()));
-        let request =
-            Subscribe { relayed, container, segment, range, from: from.offset, until, linger_ms, ticks };
-        let mut replies = route.peer.subscribe(&request, self.window_bytes);
+        match self.allowance.clone() {
+            Some(allowance) => self.follow_within(&*allowance).await,
+            None => self.follow_freely().await,
+        }
+    }
+
+    async fn follow_freely(&mut self) -> Result<()> {
+        let (route, mut replies) = self.subscribe(self.leg.until, false)?;
         loop {
-            let ended_early = || Err(Error::Unavailable("a subscription ended early".into()));
-            let reply = async { replies.next().await.unwrap_or_else(ended_early) };
-            let (delivery, body) = self.hosts.attend(&route, Wait::Expected, reply).await?;
-            let mut haul = check(self.leg, delivery, body)?;
-            let (ends_leg, loss) = (haul.ends_leg, haul.loss.take());
-            self.leg.from.offset = haul.next;
-            if self.hauls.send((self.tag, Ok(haul))).await.is_err() || ends_leg {
+            let (delivery, body) = self.next_reply(&route, &mut replies).await?;
+            if self.hand_over(delivery, body).await?.is_break() {
                 return Ok(());
             }
-            loss.map_or(Ok(()), Err)?;
-            if !route.direct && self.hosts.route(Need::Owner(container))?.direct {
+            if !route.direct && self.hosts.route(Need::Owner(self.leg.from.segment.container))?.direct {
                 return Err(Error::Unavailable("the owner can be reached without a relay again".into()));
             }
         }
+    }
+
+    /// Takes no room while it waits for events, for a host or for long-term storage, so other segments go on.
+    async fn follow_within(&mut self, allowance: &dyn Allowance) -> Result<()> {
+        loop {
+            let (route, mut replies) = self.subscribe(self.leg.until, true)?;
+            let (preview, _) = self.next_reply(&route, &mut replies).await?;
+            if preview.stretches.is_empty() {
+                match self.hand_over(preview, Bytes::new()).await? {
+                    ControlFlow::Break(()) => return Ok(()),
+                    ControlFlow::Continue(()) => continue,
+                }
+            }
+            let (end, bytes) = (preview.next, preview.stretches.iter().map(|it| it.bytes as usize).sum());
+            drop((preview, replies));
+            let room = allowance.room_for(bytes).await;
+            let (route, mut replies) = self.subscribe(Some(end), false)?;
+            while self.leg.from.offset < end {
+                let (delivery, body) = self.next_reply(&route, &mut replies).await?;
+                let kept = keep_in(room.clone(), &body);
+                drop(body);
+                if self.hand_over(delivery, kept).await?.is_break() {
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    fn subscribe(&self, until: Option<Offset>, preview: bool) -> Result<(Route, Replies<Subscribe>)> {
+        let Place { segment: Segment { id: segment, container, .. }, range, offset: from } = self.leg.from;
+        let route = self.hosts.route(Need::Owner(container))?;
+        let (linger_ms, relayed) = (self.linger_ms, route.direct);
+        let ticks = self.clock.map(|clock| clock.ticks(self.hosts.env.wall_clock()));
+        let request =
+            Subscribe { relayed, container, segment, range, from, until, linger_ms, ticks, preview };
+        let replies = route.peer.subscribe(&request, self.window_bytes);
+        Ok((route, replies))
+    }
+
+    async fn next_reply(&self, route: &Route, replies: &mut Replies<Subscribe>) -> Result<(Delivery, Bytes)> {
+        let ended_early = || Err(Error::Unavailable("a subscription ended early".into()));
+        let reply = async { replies.next().await.unwrap_or_else(ended_early) };
+        self.hosts.attend(route, Wait::Expected, reply).await
+    }
+
+    /// Breaks if the leg has ended, or the reader has gone.
+    async fn hand_over(&mut self, delivery: Delivery, body: Bytes) -> Result<ControlFlow<()>> {
+        let mut haul = check(self.leg, delivery, body)?;
+        let (ends_leg, loss) = (haul.ends_leg, haul.loss.take());
+        self.leg.from.offset = haul.next;
+        if self.hauls.send((self.tag, Ok(haul))).await.is_err() || ends_leg {
+            return Ok(ControlFlow::Break(()));
+        }
+        loss.map_or(Ok(ControlFlow::Continue(())), Err)
     }
 }
 
@@ -124,6 +178,7 @@ async fn notice_recovery(
             until: Some(from),
             linger_ms: 0,
             ticks: None,
+            preview: false,
         };
         if let Some(Ok(_)) = peer.subscribe(&request, 1).next().await {
             *failing_since.lock() = None;

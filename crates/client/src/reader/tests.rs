@@ -7,7 +7,7 @@ use anabranch_wire::calls::events::{Delivery, Stretch};
 use bytes::Bytes;
 use fastrand::Rng;
 
-use super::cursor::{Cursor, Leg};
+use super::cursor::{COMPARISONS, Cursor, Leg};
 use super::subscription::check;
 use crate::position;
 use crate::testing::{Epochs, KEYS, by_key, eighths, event, take_any};
@@ -128,6 +128,18 @@ fn keys_that_change_hands_are_read_once_and_end_up_in_one_place_for_each_segment
         assert_eq!(by_key(&read), by_key(&stream.written), "seed {seed}");
         assert_eq!(*heir.position(), stream.tail(), "seed {seed}");
     }
+}
+
+/// If each place were compared with every other in its segment's range, this would take ten billion steps.
+#[test]
+fn a_hundred_thousand_places_in_one_segment_are_planned_without_comparing_each_with_all() {
+    let mut position = Stream::new(&[]).tail();
+    let whole = position.places[0];
+    let place = |index: u64| Place { range: KeyRange::new(2 * index, 2 * index + 1).unwrap(), ..whole };
+    position.places = (0..100_000).map(place).collect();
+    let before = COMPARISONS.get();
+    assert_eq!(Cursor::new(position, None).legs().len(), 100_000);
+    assert!(COMPARISONS.get() - before <= 3 * 100_000);
 }
 
 #[test]

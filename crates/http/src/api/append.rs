@@ -4,21 +4,26 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use anabranch_client::{Ack, Stream};
-use anabranch_model::{Error, ErrorKind, Event, Result, Sequence};
+use anabranch_model::{Error, ErrorKind, Event, Resource, Result, Right, Sequence};
 use axum::Json;
 use axum::extract::State;
 use bytes::BytesMut;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::body::Received;
+use super::body::Incoming;
 use super::caller::Target;
 use super::writers::Generation;
 use super::{Gateway, Parameters};
+use crate::admission::Admitted;
 use crate::failure::{Answer, Failure};
 use crate::json::{self, Given, invalid};
 
 const MAX_BATCH_EVENTS: usize = 10_000;
+/// Roughly what an event costs beyond its own bytes, from when it is parsed until it is acknowledged.
+const EVENT_OVERHEAD_BYTES: usize = 384;
+/// A default quota. Any body fits, unless its events take a long key from the query.
+const MAX_BATCH_BYTES: usize = 16 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,6 +42,8 @@ struct Batch {
     next: Option<Sequence>,
     /// An anonymous writer numbers its events itself, so theirs are all 0 here.
     events: Vec<(Sequence, Event)>,
+    /// What they take, which can be a hundred times what the body did.
+    bytes: usize,
 }
 
 /// The body is one event's payload.
@@ -44,10 +51,11 @@ pub async fn event(
     State(gateway): State<Arc<Gateway>>,
     target: Target,
     Parameters(options): Parameters<Options>,
-    Received { bytes }: Received,
+    body: Incoming,
 ) -> Answer {
+    let bytes = body.receive_events(target.require(Right::Write)).await?;
     let mut batch = Batch::new(options)?;
-    batch.push(&gateway, Given { payload: bytes.into(), ..Given::default() })?;
+    batch.push(&gateway, &target.admitted, Given { payload: bytes.into(), ..Given::default() })?;
     batch.store(&target).await
 }
 
@@ -56,11 +64,12 @@ pub async fn batch(
     State(gateway): State<Arc<Gateway>>,
     target: Target,
     Parameters(options): Parameters<Options>,
-    Received { bytes }: Received,
+    body: Incoming,
 ) -> Answer {
+    let bytes = body.receive_events(target.require(Right::Write)).await?;
     let mut batch = Batch::new(options)?;
     for (number, line) in (1..).zip(bytes.trim_ascii_end().split(|&byte| byte == b'\n')) {
-        let pushed = json::parse_event(line).and_then(|given| batch.push(&gateway, given));
+        let pushed = json::parse_event(line).and_then(|given| batch.push(&gateway, &target.admitted, given));
         pushed.map_err(|error| match error {
             Error::Invalid(reason) => invalid(format!("line {number}: {reason}")),
             error => error,
@@ -81,10 +90,16 @@ impl Batch {
         }
         let writer = writer.zip(generation);
         let key = json::either("key", key, key_base64)?.unwrap_or_default();
-        Ok(Self { writer, key, next: sequence.map(|first| Sequence(first.get())), events: Vec::new() })
+        Ok(Self {
+            writer,
+            key,
+            next: sequence.map(|first| Sequence(first.get())),
+            events: Vec::new(),
+            bytes: 0,
+        })
     }
 
-    fn push(&mut self, gateway: &Gateway, given: Given) -> Result<()> {
+    fn push(&mut self, gateway: &Gateway, admitted: &Admitted, given: Given) -> Result<()> {
         let last = self.events.last().map_or(Sequence(0), |(sequence, _)| *sequence);
         let sequence = match (&self.writer, given.sequence.or(self.next)) {
             _ if self.events.len() == MAX_BATCH_EVENTS => {
@@ -99,7 +114,11 @@ impl Batch {
         };
         let key = given.key.as_deref().unwrap_or(&self.key);
         let time = given.time.unwrap_or_else(|| gateway.env.wall_clock());
-        self.events.push((sequence, Event::encode(&mut BytesMut::new(), key, &given.payload, time)?));
+        let event = Event::encode(&mut BytesMut::new(), key, &given.payload, time)?;
+        self.bytes += event.encoded().len() + EVENT_OVERHEAD_BYTES;
+        Error::require_size("an encoded batch", self.bytes, MAX_BATCH_BYTES)?;
+        admitted.take_up_to(Resource::HttpBodyBytes, self.bytes as u64)?;
+        self.events.push((sequence, event));
         self.next = self.writer.as_ref().map(|_| Sequence(sequence.0.saturating_add(1)));
         Ok(())
     }

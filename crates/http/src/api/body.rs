@@ -5,21 +5,74 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{Error, Resource};
+use anabranch_model::{Error, Resource, Result};
+use anabranch_platform::Env;
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, Request};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 
 use super::Gateway;
-use super::admission::Admitted;
+use crate::admission::Admitted;
 use crate::failure::{Answer, Failure};
 use crate::json::invalid;
 use crate::server::PATIENCE;
 
 /// Room for the largest event in base64.
 const MAX_BODY_BYTES: usize = 12 << 20;
+/// Of a request that has no events. It is parsed before the store checks any right.
+const MAX_JSON_BYTES: usize = 64 << 10;
 
+/// A body that has not been read yet.
+pub struct Incoming {
+    env: Env,
+    admitted: Admitted,
+    body: Body,
+}
+
+impl FromRequest<Arc<Gateway>> for Incoming {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Answer<Self> {
+        let (parts, body) = request.into_parts();
+        Ok(Self { env: gateway.env.clone(), admitted: Admitted::of(&parts).clone(), body })
+    }
+}
+
+impl Incoming {
+    /// Keeps none of it unless the request is `allowed`.
+    pub async fn receive_events(self, allowed: Result<()>) -> Result<Vec<u8>> {
+        self.receive(allowed, MAX_BODY_BYTES).await
+    }
+
+    async fn receive(self, allowed: Result<()>, limit_bytes: usize) -> Result<Vec<u8>> {
+        let Self { env, admitted, body } = self;
+        Error::require_size("a body", body.size_hint().lower() as usize, limit_bytes)?;
+        let (mut kept, mut arrived_bytes, mut chunks) =
+            (allowed.map(|()| Vec::new()), 0, body.into_data_stream());
+        // A body that is not kept is still read to its end, or its sender would get a reset instead of the answer.
+        let read = async {
+            while let Some(chunk) = chunks.next().await {
+                let chunk = chunk.map_err(invalid)?;
+                arrived_bytes += chunk.len();
+                Error::require_size("a body", arrived_bytes, limit_bytes)?;
+                let Ok(bytes) = &mut kept else { continue };
+                match admitted.take(Resource::HttpBodyBytes, chunk.len() as u64) {
+                    Ok(()) => bytes.extend_from_slice(&chunk),
+                    Err(error) => {
+                        kept = Err(error);
+                        admitted.give_back(Resource::HttpBodyBytes);
+                    }
+                }
+            }
+            kept
+        };
+        let late = || Err(Error::Unavailable(format!("the body took over {PATIENCE:?} to arrive")));
+        env.timeout(PATIENCE, read).await.unwrap_or_else(late)
+    }
+}
+
+/// The body of an administrative request.
 pub struct Received {
     pub bytes: Vec<u8>,
 }
@@ -28,36 +81,14 @@ impl FromRequest<Arc<Gateway>> for Received {
     type Rejection = Failure;
 
     async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Answer<Self> {
-        let (parts, body) = request.into_parts();
-        let received = gateway.env.timeout(PATIENCE, Self::receive(body, Admitted::of(&parts))).await;
-        Ok(received
-            .ok_or_else(|| Error::Unavailable(format!("the body took over {PATIENCE:?} to arrive")))??)
+        let incoming = Incoming::from_request(request, gateway).await?;
+        Ok(Self { bytes: incoming.receive(Ok(()), MAX_JSON_BYTES).await? })
     }
 }
 
 impl Received {
-    async fn receive(body: Body, admitted: &Admitted) -> Result<Self, Error> {
-        Error::require_size("a body", body.size_hint().lower() as usize, MAX_BODY_BYTES)?;
-        let (mut kept, mut arrived_bytes, mut chunks) = (Ok(Vec::new()), 0, body.into_data_stream());
-        // A body that finds no room is still read to its end, or its sender would get a reset instead of the answer.
-        while let Some(chunk) = chunks.next().await {
-            let chunk = chunk.map_err(invalid)?;
-            arrived_bytes += chunk.len();
-            Error::require_size("a body", arrived_bytes, MAX_BODY_BYTES)?;
-            let Ok(bytes) = &mut kept else { continue };
-            match admitted.take(Resource::HttpBodyBytes, chunk.len() as u64) {
-                Ok(()) => bytes.extend_from_slice(&chunk),
-                Err(error) => {
-                    kept = Err(error);
-                    admitted.give_back(Resource::HttpBodyBytes);
-                }
-            }
-        }
-        kept.map(|bytes| Self { bytes })
-    }
-
     /// Whatever its `Content-Type`, so that `curl -d` is enough.
-    pub fn json<T: DeserializeOwned>(self) -> Result<T, Error> {
+    pub fn json<T: DeserializeOwned>(self) -> Result<T> {
         serde_json::from_slice(&self.bytes).map_err(invalid)
     }
 }

@@ -4,62 +4,70 @@
 //! and named writers are kept open between appends, since opening one asks the controller. That is only a saving:
 //! the least recently used are dropped, and opened again when they are next wanted.
 
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{Client, NamedWriter, Settings, Stream};
 use anabranch_model::{
-    Error, Sequence, StreamId, StreamName, TokenHash, WriterGeneration, WriterId, WriterName,
+    Error, Result, Right, Sequence, StreamId, StreamName, TokenHash, WriterGeneration, WriterId, WriterName,
 };
+use anabranch_platform::Env;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
-use lru::LruCache;
 use parking_lot::Mutex;
-use rustc_hash::FxBuildHasher;
+use tokio::sync::Semaphore;
 
 use super::Gateway;
-use super::admission::Admitted;
+use super::recent::Recent;
+use crate::admission::Admitted;
 use crate::failure::{Answer, Failure};
 use crate::json::invalid;
 
 const CALLERS: usize = 64;
 const STREAMS_PER_CALLER: usize = 64;
 const WRITERS_PER_CALLER: usize = 1024;
+/// An idle writer keeps its stream's map, and a mark for each segment. So it counts once for each so many.
+const SEGMENTS_PER_WRITER: usize = 128;
+/// A listing or a description can take megabytes, which are counted only once they have been made into an answer.
+const LISTINGS_PER_CALLER: usize = 2;
 const WRITE_BUFFER_BYTES: u32 = 8 << 20;
 /// How long a request waits for a cluster that cannot answer. A failover takes far less.
 pub const DEADLINE: Duration = Duration::from_secs(15);
 
-struct Recent<K, V>(Mutex<LruCache<K, V, FxBuildHasher>>);
-
-impl<K: Eq + std::hash::Hash, V> Recent<K, V> {
-    fn new(capacity: usize) -> Self {
-        let capacity = NonZeroUsize::new(capacity).expect("a cache has room");
-        Self(Mutex::new(LruCache::with_hasher(capacity, FxBuildHasher)))
-    }
-}
-
-pub struct Callers(Recent<Option<TokenHash>, Caller>);
+pub struct Callers(Mutex<Recent<Option<TokenHash>, Caller>>);
 
 impl Default for Callers {
     fn default() -> Self {
-        Self(Recent::new(CALLERS))
+        Self(Mutex::new(Recent::new(CALLERS)))
     }
 }
 
 #[derive(Clone)]
 pub struct Caller {
     pub client: Client,
-    streams: Arc<Recent<StreamName, Stream>>,
-    /// Those that are idle, each with the last number that it wrote.
-    writers: Arc<Recent<(StreamId, WriterId), (NamedWriter, Sequence)>>,
+    env: Env,
+    streams: Arc<Mutex<Recent<StreamName, Stream>>>,
+    writers: Arc<Mutex<IdleWriters>>,
+    listings: Arc<Semaphore>,
+}
+
+/// Each with the last number that it wrote.
+type IdleWriters = Recent<(StreamId, WriterId), (NamedWriter, Sequence)>;
+
+impl Caller {
+    /// Asks for something whose reply may be very large, when few others of this caller's are on their way.
+    pub async fn list<T>(&self, ask: impl Future<Output = Result<T>>) -> Result<T> {
+        let busy = || Error::Unavailable("this token's earlier listings have not been answered yet".into());
+        let _turn = self.env.timeout(DEADLINE, self.listings.acquire()).await.ok_or_else(busy)?;
+        ask.await
+    }
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
-        let (Callers(Recent(callers)), bearer) = (&gateway.callers, Admitted::of(parts).bearer());
+        let (Callers(callers), bearer) = (&gateway.callers, Admitted::of(parts).bearer());
         let token = bearer.map(|bearer| bearer.token.hash());
         if let Some(caller) = callers.lock().get(&token) {
             return Ok(caller.clone());
@@ -81,18 +89,23 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         );
         let client =
             Client::connect_with(&gateway.env, std::slice::from_ref(&gateway.host), settings).await?;
-        let caller = || Self {
+        let mut callers = callers.lock();
+        let caller = callers.pop(&token).unwrap_or_else(|| Self {
             client,
-            streams: Arc::new(Recent::new(STREAMS_PER_CALLER)),
-            writers: Arc::new(Recent::new(WRITERS_PER_CALLER)),
-        };
-        Ok(callers.lock().get_or_insert(token, caller).clone())
+            env: gateway.env.clone(),
+            streams: Arc::new(Mutex::new(Recent::new(STREAMS_PER_CALLER))),
+            writers: Arc::new(Mutex::new(Recent::new(WRITERS_PER_CALLER))),
+            listings: Arc::new(Semaphore::new(LISTINGS_PER_CALLER)),
+        });
+        callers.put(token, caller.clone(), 1);
+        Ok(caller)
     }
 }
 
 /// The caller, and the stream that the path names.
 pub struct Target {
     pub caller: Caller,
+    pub admitted: Admitted,
     name: StreamName,
 }
 
@@ -102,25 +115,30 @@ impl FromRequestParts<Arc<Gateway>> for Target {
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Self> {
         let caller = Caller::from_request_parts(parts, gateway).await?;
         let path = Path::<String>::from_request_parts(parts, gateway).await;
-        Ok(Self { caller, name: path.map_err(|error| invalid(error.body_text()))?.parse()? })
+        let name = path.map_err(|error| invalid(error.body_text()))?.parse()?;
+        Ok(Self { caller, admitted: Admitted::of(parts).clone(), name })
     }
 }
 
 impl Target {
+    pub fn require(&self, right: Right) -> Result<()> {
+        self.admitted.require(right, &self.name)
+    }
+
     /// The stream that has the name now. Only a refusal makes it forget the last, so appends need no controller.
     pub async fn open(&self) -> Answer<Stream> {
         let opened = self.caller.client.stream(self.name.as_str()).await.map_err(Failure::from);
         if opened.as_ref().is_err_and(Failure::is_refusal) {
-            self.caller.streams.0.lock().pop(&self.name);
+            self.caller.streams.lock().pop(&self.name);
         }
         let stream = opened?;
-        self.caller.streams.0.lock().put(self.name.clone(), stream.clone());
+        self.caller.streams.lock().put(self.name.clone(), stream.clone(), 1);
         Ok(stream)
     }
 
     /// The stream that had the name when it was last opened. It may have been deleted since.
     pub fn remembered(&self) -> Option<Stream> {
-        self.caller.streams.0.lock().get(&self.name).cloned()
+        self.caller.streams.lock().get(&self.name).cloned()
     }
 
     /// A writer that can go on from `first`. A replay gets a new life of it, which skips what is stored.
@@ -132,7 +150,7 @@ impl Target {
         first: Sequence,
     ) -> Answer<NamedWriter> {
         let id = WriterId::Named(WriterName::of(name), generation);
-        let idle = self.caller.writers.0.lock().pop(&(stream.id(), id));
+        let idle = self.caller.writers.lock().pop(&(stream.id(), id));
         match idle {
             Some((writer, last)) if last < first => Ok(writer),
             _ => stream.resume_writer(name, generation).await.map_err(Failure::harmless),
@@ -141,6 +159,7 @@ impl Target {
 
     pub fn keep_writer(&self, stream: &Stream, name: &str, writer: NamedWriter, last: Sequence) {
         let id = WriterId::Named(WriterName::of(name), writer.generation());
-        self.caller.writers.0.lock().put((stream.id(), id), (writer, last));
+        let weight = stream.known_map().segments.len().div_ceil(SEGMENTS_PER_WRITER);
+        self.caller.writers.lock().put((stream.id(), id), (writer, last), weight);
     }
 }

@@ -1,10 +1,12 @@
 //! The HTTP API: a gateway over the Rust client. It keeps nothing that matters, so any host can take any request.
 
-mod admission;
 mod append;
 mod body;
 mod caller;
+mod pages;
 mod read;
+mod read_ahead;
+mod recent;
 mod request_id;
 mod streams;
 mod writers;
@@ -24,6 +26,7 @@ use futures::future::{BoxFuture, Shared};
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
+use crate::admission::{Limits, admit};
 use crate::failure::{Answer, Failure};
 use crate::json::invalid;
 
@@ -35,7 +38,7 @@ struct Gateway {
     /// This host's own, since `host` may come to lead to another cluster.
     cluster: Shared<BoxFuture<'static, anabranch_model::Result<ClusterId>>>,
     callers: caller::Callers,
-    limits: Arc<admission::Limits>,
+    read_ahead: read_ahead::SharedRoom,
 }
 
 /// `host` is where this host takes clients.
@@ -50,7 +53,7 @@ pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
         env: env.clone(),
         host,
         callers: caller::Callers::default(),
-        limits: admission::Limits::new(quotas),
+        read_ahead: read_ahead::SharedRoom::default(),
     });
     Router::new()
         .route("/v1/request-ids", post(request_id::issue))
@@ -63,7 +66,7 @@ pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
         .route("/v1/streams/{stream}/batch", post(append::batch))
         .route("/v1/streams/{stream}/follow", get(read::follow))
         .route("/v1/streams/{stream}/writer", post(writers::open).delete(writers::forget))
-        .route_layer(middleware::from_fn_with_state(gateway.clone(), admission::admit))
+        .route_layer(middleware::from_fn_with_state(Limits::new(env, quotas), admit))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .with_state(gateway)
 }

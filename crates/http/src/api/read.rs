@@ -1,12 +1,10 @@
 //! Reads. Events come in pages, each with the position just after it, from which any host can go on.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_client::{ReadOptions, Reader, Start, Stream};
-use anabranch_model::{Error, Resource, Result, Token};
-use anabranch_platform::Env;
+use anabranch_client::{ReadOptions, Start};
+use anabranch_model::{Error, Position, Resource, Result, Right, Token};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
@@ -14,14 +12,12 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 
-use super::admission::Admitted;
 use super::caller::{DEADLINE, Target};
-use super::{Gateway, Parameters};
+use super::pages::{Chunk, Ending, Pages};
+use super::{Gateway, Parameters, read_ahead};
 use crate::failure::{Answer, Failure};
-use crate::json::{self, invalid};
+use crate::json::invalid;
 
-const READ_AHEAD_BYTES: u32 = 1 << 20;
-const FULL_PAGE_BYTES: usize = 1 << 20;
 const DEFAULT_PAGE_EVENTS: usize = 1000;
 /// A position can be far larger than an event, so a follower's page waits this long for more.
 const GATHER: Duration = Duration::from_millis(10);
@@ -37,115 +33,79 @@ pub struct Options {
 /// One page, which stops at `until`, or at a cut that is taken now.
 pub async fn page(
     State(gateway): State<Arc<Gateway>>,
-    admitted: Admitted,
     target: Target,
     Parameters(options): Parameters<Options>,
 ) -> Answer<Response> {
-    let read = async |stream| {
-        let mut pages = Pages::open(&gateway, admitted, &stream, options, false).await?;
-        match pages.next(DEADLINE).await? {
-            page if page.events.is_empty() && !page.done => {
-                Err(Error::Unavailable("no host has answered".into()))
-            }
-            page => Ok((pages.render(&page), pages.admitted)),
+    let mut pages = open(&gateway, &target, options, false).await?;
+    let Chunk { text, ending } = pages.next().await.map_err(Failure::harmless)?;
+    let body = match ending {
+        Some(Ending::Empty) => {
+            let reason = "no host has answered, or slower readers have all the room for large events";
+            return Err(Error::Unavailable(reason.into()).into());
+        }
+        Some(_) => Body::from(text),
+        None => {
+            Body::from_stream(stream::iter([Ok(text)]).chain(stream::try_unfold(Some(pages), rest_of_page)))
         }
     };
-    let (page, admitted) = read(target.open().await?).await.map_err(Failure::harmless)?;
-    // The room is held for as long as the page is, however slowly that is taken.
-    let body = bytes::Bytes::from_owner(Held(page, admitted));
     Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+async fn rest_of_page(pages: Option<Pages>) -> Result<Option<(String, Option<Pages>)>> {
+    let Some(mut pages) = pages else { return Ok(None) };
+    let Chunk { text, ending } = pages.next().await?;
+    Ok(Some((text, ending.is_none().then_some(pages))))
 }
 
 /// A page on each line, as events come. The first is empty, and tells where the reader starts.
 pub async fn follow(
     State(gateway): State<Arc<Gateway>>,
-    admitted: Admitted,
     target: Target,
     Parameters(options): Parameters<Options>,
 ) -> Answer<Response> {
-    let pages = Pages::open(&gateway, admitted, &target.open().await?, options, true)
-        .await
-        .map_err(Failure::harmless)?;
-    let first = pages.render(&Page::default());
-    let rest = stream::unfold(Some(pages), async |pages| {
-        let mut pages = pages?;
-        Some(match pages.next(GATHER).await {
-            Ok(page) => (pages.render(&page), (!page.done).then_some(pages)),
-            Err(error) => (format!("{}\n", Failure::harmless(error).json()), None),
-        })
-    });
-    let lines = stream::iter([first]).chain(rest).map(Ok::<_, Infallible>);
+    let pages = open(&gateway, &target, options, true).await?;
+    let lines = stream::iter([Ok(pages.empty_page())]).chain(stream::try_unfold(Some(pages), further_lines));
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
 }
 
-struct Held(String, #[expect(dead_code, reason = "it is given back when dropped")] Admitted);
-
-impl AsRef<[u8]> for Held {
-    fn as_ref(&self) -> &[u8] {
-        self.0.as_bytes()
+/// An error breaks the connection, so that half a page is not taken for the end.
+async fn further_lines(pages: Option<Pages>) -> Result<Option<(String, Option<Pages>)>> {
+    let Some(mut pages) = pages else { return Ok(None) };
+    match pages.next().await {
+        Ok(Chunk { text, ending }) => Ok(Some((text, (ending != Some(Ending::Done)).then_some(pages)))),
+        Err(error) if pages.is_within_page() => Err(error),
+        Err(error) => Ok(Some((format!("{}\n", Failure::harmless(error).json()), None))),
     }
 }
 
-#[derive(Default)]
-struct Page {
-    events: Vec<String>,
-    done: bool,
-}
-
-struct Pages {
-    env: Env,
-    reader: Reader,
-    limit: usize,
-    admitted: Admitted,
-}
-
-impl Pages {
-    async fn open(
-        gateway: &Gateway,
-        admitted: Admitted,
-        stream: &Stream,
-        options: Options,
-        follows: bool,
-    ) -> Result<Self> {
-        admitted.take(Resource::HttpReaders, 1)?;
-        let position = |token: Token| token.position_in(stream.id(), stream.name());
-        let from = match options.from.as_deref() {
-            None | Some("head") => Start::Head,
-            Some("tail") => Start::Tail,
-            Some(text) => Start::At(position(
-                text.parse().map_err(|error| invalid(format!("{error}, nor head or tail")))?,
-            )?),
-        };
-        let until = match options.until {
-            Some(text) => Some(position(text.parse()?)?),
-            None if follows => None,
-            None => Some(stream.tail().await?),
-        };
-        let wanted = ReadOptions { from, until, buffer_bytes: READ_AHEAD_BYTES, ..ReadOptions::default() };
-        let limit = options.limit.map_or(DEFAULT_PAGE_EVENTS, usize::from);
-        Ok(Self { env: gateway.env.clone(), reader: stream.reader(wanted).await?, limit, admitted })
-    }
-
-    /// Empty if no event comes in time, which also finds out a follower that has vanished.
-    async fn next(&mut self, gather: Duration) -> Result<Page> {
-        let (mut page, mut bytes, mut alarm) = (Page::default(), 0, self.env.sleep(DEADLINE));
-        while page.events.len() < self.limit && bytes < FULL_PAGE_BYTES && !page.done {
-            let event = tokio::select! {
-                biased;
-                event = self.reader.next_event() => event?.as_ref().map(json::event),
-                () = &mut alarm => break,
-            };
-            if page.events.is_empty() {
-                alarm = self.env.sleep(gather);
-            }
-            (bytes, page.done) = (bytes + event.as_ref().map_or(0, String::len), event.is_none());
-            page.events.extend(event);
+async fn open(gateway: &Gateway, target: &Target, options: Options, follows: bool) -> Answer<Pages> {
+    target.require(Right::Read)?;
+    target.admitted.take(Resource::HttpReaders, 1)?;
+    let stream = target.open().await?;
+    // A position of another version or cluster is the request's fault, and not the server's.
+    let position = |token: Token| match token.position_in(stream.id(), stream.name())? {
+        Position { cluster: Some(found), .. } if found != target.caller.client.cluster() => {
+            let (what, expected) = ("that cut or position".into(), target.caller.client.cluster());
+            Err(invalid(Error::WrongCluster { what, found, expected }))
         }
-        Ok(page)
-    }
-
-    fn render(&self, Page { events, done }: &Page) -> String {
-        let (events, position) = (events.join(","), Token::from(self.reader.position()));
-        format!("{{\"events\":[{events}],\"position\":\"{position}\",\"done\":{done}}}\n")
-    }
+        position => Ok(position),
+    };
+    let from = match options.from.as_deref() {
+        None | Some("head") => Start::Head,
+        Some("tail") => Start::Tail,
+        Some(text) => {
+            Start::At(position(text.parse().map_err(|error| invalid(format!("{error}, nor head or tail")))?)?)
+        }
+    };
+    let until = match options.until {
+        Some(text) => Some(position(text.parse().map_err(invalid)?)?),
+        None if follows => None,
+        None => Some(stream.tail().await.map_err(Failure::harmless)?),
+    };
+    let wanted =
+        ReadOptions { from, until, buffer_bytes: read_ahead::OWN_BYTES as u32, ..ReadOptions::default() };
+    let allowance = gateway.read_ahead.allowance(&target.admitted);
+    let reader = stream.reader_within(wanted, allowance).await.map_err(Failure::harmless)?;
+    let limit = options.limit.map_or(DEFAULT_PAGE_EVENTS, usize::from);
+    Ok(Pages::new(&gateway.env, &target.admitted, reader, limit, if follows { GATHER } else { DEADLINE }))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_client::ScalePlan;
-use anabranch_model::{Autoscale, Error, Result, Retention, StreamName, StreamSettings, Token};
+use anabranch_model::{Autoscale, Error, Result, Retention, Right, StreamName, StreamSettings, Token};
 use anabranch_wire::calls::control::{self, ConfigureStream, CreateStream, DeleteStream};
 use axum::Json;
 use axum::http::StatusCode;
@@ -52,7 +52,7 @@ struct Scale {
 }
 
 pub async fn list(caller: Caller) -> Answer {
-    let streams = caller.client.streams().await?;
+    let streams = caller.list(caller.client.streams()).await?;
     Ok(Json(json!({ "streams": streams.iter().map(json::summary).collect::<Value>() })))
 }
 
@@ -72,7 +72,7 @@ pub async fn create(caller: Caller, id: GivenId, body: Received) -> Answer<(Stat
 }
 
 pub async fn describe(target: Target) -> Answer {
-    let description = target.open().await?.describe().await?;
+    let description = target.caller.list(target.open().await?.describe()).await?;
     Ok(Json(json::description(&description)))
 }
 
@@ -98,6 +98,7 @@ pub async fn scale(target: Target, id: GivenId, body: Received) -> Answer {
 }
 
 pub async fn cut(target: Target) -> Answer {
+    target.require(Right::Read)?;
     let tail = target.open().await?.tail().await?;
     Ok(Json(json!({ "cut": Token::from(tail).to_string() })))
 }

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use anabranch_client::Stream;
-use anabranch_model::{Error, Result, StreamId, WriterGeneration};
+use anabranch_model::{Error, Result, Right, StreamId, WriterGeneration};
 use axum::Json;
 use axum::http::StatusCode;
 use serde::Deserialize;
@@ -56,6 +56,7 @@ pub async fn open(target: Target, Parameters(Open { writer }): Parameters<Open>)
     if writer.is_empty() {
         return Err(invalid("`writer` is empty").into());
     }
+    target.require(Right::Write)?;
     let stream = target.open().await?;
     let generation = Generation(stream.id(), stream.named_writer(&writer).await?.generation());
     Ok(Json(json!({ "generation": generation.to_string() })))
@@ -72,6 +73,7 @@ pub async fn forget(
     target: Target,
     Parameters(Forget { writer, generation }): Parameters<Forget>,
 ) -> Answer<StatusCode> {
+    target.require(Right::Write)?;
     let stream = target.open().await?;
     // A deleted stream's writers were forgotten with it.
     if let Ok(generation) = generation.within(&stream) {

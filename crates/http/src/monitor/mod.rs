@@ -6,13 +6,13 @@ mod exposition;
 use std::sync::Arc;
 
 use anabranch_platform::{Checkup, Env, Metric, Timing};
-use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::{Router, middleware};
 
-use crate::guard::Observer;
+use crate::admission::{Limits, Observer, admit};
 use crate::page::Lookout;
 use exposition::Exposition;
 
@@ -61,8 +61,10 @@ struct Monitor {
 
 /// A controller gives its `lookout`, and then tells of the whole cluster while it leads.
 pub fn routes(env: &Env, lookout: Option<Arc<Lookout>>) -> Router {
+    // These limits are apart from the API's, so that metrics are served even when that is full.
+    let admission = middleware::from_fn_with_state(Limits::new(env, None), admit);
     checks()
-        .route("/metrics", get(async |_: Observer, monitor| metrics(monitor).await))
+        .route("/metrics", get(async |_: Observer, monitor| metrics(monitor).await).route_layer(admission))
         .with_state(Monitor { env: env.clone(), lookout })
 }
 

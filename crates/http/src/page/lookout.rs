@@ -33,15 +33,23 @@ pub struct Contents {
 }
 
 pub struct Lookout {
-    env: Env,
+    pub(super) env: Env,
     registry: Registry,
     peers: OnceCell<Peers>,
     latest: Mutex<Option<(Instant, Result<Arc<View>>)>>,
+    /// A description may be very large, and the leader charges no client for what a node asks.
+    describing: Mutex<()>,
 }
 
 impl Lookout {
     pub fn new(env: &Env, registry: Registry) -> Arc<Self> {
-        Arc::new(Self { env: env.clone(), registry, peers: OnceCell::new(), latest: Mutex::default() })
+        Arc::new(Self {
+            env: env.clone(),
+            registry,
+            peers: OnceCell::new(),
+            latest: Mutex::default(),
+            describing: Mutex::default(),
+        })
     }
 
     pub async fn view(&self) -> Result<Arc<View>> {
@@ -68,6 +76,8 @@ impl Lookout {
     }
 
     pub(crate) async fn describe(&self, name: StreamName) -> Result<StreamDescription> {
+        let busy = || Error::Unavailable("too many streams are being described".into());
+        let _turn = self.env.timeout(PATIENCE, self.describing.lock()).await.ok_or_else(busy)?;
         self.ask(DescribeStream { name }).await
     }
 

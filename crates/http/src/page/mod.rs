@@ -9,11 +9,11 @@ use anabranch_client::SegmentDescription;
 use axum::extract::{Path, State};
 use axum::http::header;
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Json, Router, middleware};
 use serde_json::{Value, json};
 
+use crate::admission::{Limits, Observer, admit};
 use crate::failure::{Answer, Failure};
-use crate::guard::Observer;
 pub use lookout::{Lookout, View};
 
 const FILES: [(&str, &str, &str); 6] = [
@@ -33,7 +33,9 @@ pub fn routes(lookout: Arc<Lookout>) -> Router {
         let headers = [(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, policy)];
         routes.route(path, get((headers, text)))
     });
-    files.route("/overview", get(overview)).route("/epochs/{stream}", get(epochs)).with_state(lookout)
+    let admission = middleware::from_fn_with_state(Limits::new(&lookout.env, None), admit);
+    let reports = Router::new().route("/overview", get(overview)).route("/epochs/{stream}", get(epochs));
+    files.merge(reports.route_layer(admission)).with_state(lookout)
 }
 
 async fn overview(_: Observer, State(lookout): State<Arc<Lookout>>) -> Answer {

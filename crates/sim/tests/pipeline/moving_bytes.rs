@@ -111,6 +111,7 @@ fn a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_los
             until: None,
             linger_ms: 0,
             ticks: None,
+            preview: false,
         };
         let error = loyal.subscribe(&request, 1 << 20).next().await.unwrap().unwrap_err();
         assert!(world.count("block_fetched") > 0 && !error.is_refusal(), "{error}");

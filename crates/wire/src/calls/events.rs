@@ -262,6 +262,8 @@ pub struct Subscribe {
     /// How long the host may hold events back at the tail, to send fewer and larger deliveries.
     pub linger_ms: u32,
     pub ticks: Option<Ticks>,
+    /// Asks for only the next delivery, and without its body. The reader then knows how much room it needs.
+    pub preview: bool,
 }
 
 impl Subscribe {

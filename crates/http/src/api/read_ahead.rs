@@ -1,0 +1,78 @@
+//! Bounds what readers hold, however many segments they read and however large the events.
+//!
+//! Each reader has a little room of its own. A delivery that is larger takes all of that, and waits for room that all
+//! readers share, of which one client gets a quarter at most. No event is fetched before there is room for it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use anabranch_client::{Allowance, Room};
+use anabranch_model::{ClientId, Resource, Result};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::admission::Admitted;
+
+pub const OWN_BYTES: usize = 256 << 10;
+const SHARED_BYTES: usize = 128 << 20;
+const CLIENT_BYTES: usize = SHARED_BYTES / 4;
+/// Each place has a subscription, so a reader counts once for each so many. The widest stream takes a default quota.
+const PLACES_PER_READER: usize = 256;
+
+pub struct SharedRoom {
+    total: Arc<Semaphore>,
+    clients: Mutex<BTreeMap<ClientId, Weak<Semaphore>>>,
+}
+
+impl Default for SharedRoom {
+    fn default() -> Self {
+        Self { total: Arc::new(Semaphore::new(SHARED_BYTES)), clients: Mutex::default() }
+    }
+}
+
+impl SharedRoom {
+    pub fn allowance(&self, admitted: &Admitted) -> Arc<dyn Allowance> {
+        let (own, client) = (Arc::new(Semaphore::new(OWN_BYTES)), admitted.client().map(|id| self.of(id)));
+        Arc::new(ReadAhead { admitted: admitted.clone(), own, client, total: self.total.clone() })
+    }
+
+    fn of(&self, client: ClientId) -> Arc<Semaphore> {
+        let mut clients = self.clients.lock();
+        clients.retain(|_, room| room.strong_count() > 0);
+        let room = clients.get(&client).and_then(Weak::upgrade);
+        let room = room.unwrap_or_else(|| Arc::new(Semaphore::new(CLIENT_BYTES)));
+        clients.insert(client, Arc::downgrade(&room));
+        room
+    }
+}
+
+struct ReadAhead {
+    admitted: Admitted,
+    own: Arc<Semaphore>,
+    /// `None` without security.
+    client: Option<Arc<Semaphore>>,
+    total: Arc<Semaphore>,
+}
+
+impl Allowance for ReadAhead {
+    fn allow_places(&self, places: usize) -> Result<()> {
+        self.admitted.take_up_to(Resource::HttpReaders, places.div_ceil(PLACES_PER_READER) as u64)
+    }
+
+    fn room_for(&self, bytes: usize) -> BoxFuture<'_, Room> {
+        async move {
+            let mut permits = vec![take(&self.own, bytes.min(OWN_BYTES)).await];
+            for shared in self.client.iter().chain([&self.total]).filter(|_| bytes > OWN_BYTES) {
+                permits.push(take(shared, bytes.min(CLIENT_BYTES)).await);
+            }
+            Arc::new(permits) as Room
+        }
+        .boxed()
+    }
+}
+
+async fn take(room: &Arc<Semaphore>, bytes: usize) -> OwnedSemaphorePermit {
+    room.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed")
+}
