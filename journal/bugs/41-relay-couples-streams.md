@@ -1,6 +1,4 @@
-# Bug 41: a relay makes one stream's appends wait for another's
-
-This bug is **open**. No fix has been tried yet.
+# Bug 41: a relay made one stream's appends wait for another's
 
 ## How it showed
 
@@ -8,12 +6,25 @@ With no controller, a new stream's first append rightly waited. Other clients' a
 
 ## Cause
 
-A relay has one lane for each container, and a call is answered only when all of its appends are.
+A relay put all that it had gathered for a container into one call, and a call is answered only when all of its appends are. The waiting appends also filled the lane, which then turned everyone away.
 
 ## Fix
 
-To try: let the owner answer a relayed call in parts, or turn an append that has to wait away as not applied.
+Appends are still gathered by container, and leave at the same moment, but as one call for each client and segment. Those wait for the same things, so none holds up another, whether it waits for an opening or for the throttle.
+A full lane turns away only a client and segment that has more than its even share (`host/src/relay/backlog.rs`). A lane's limit is at most 8 MB, so that one which is stuck does not make the owner stop reading the connection.
 
 ## Tests
 
-Expected to fail: `relayed_appends_go_on_without_a_controller_while_another_stream_waits_to_be_opened` in `cargo test -p anabranch-sim --test containers`.
+`cargo test -p anabranch-sim --test containers shared_relay` has the reproduction, and `relayed_appends_go_on_while_another_stream_has_filled_the_relays_lane`, which fails without the shares.
+
+## Cost
+
+A relay makes more and smaller calls, in as many packets as before. Full lanes may hold four times what they did, which is an eighth of `--memory`. Relayed appends keep their order within a segment, and no longer across a stream, which nothing relied on.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.

@@ -1,6 +1,4 @@
-# Bug 59: one client can fill a relay's lane to any container
-
-This bug is **open**. No fix has been tried yet.
+# Bug 59: one client could fill a relay's lane to any container
 
 ## How it showed
 
@@ -8,12 +6,24 @@ A client sent calls of 4,096 empty appends that named another's container. Over 
 
 ## Cause
 
-A relay's lane has no share for each client.
+A relay's lane had no share for each client.
 
 ## Fix
 
-To try: count what each client holds in a lane, and turn away only one that has its share.
+It is the fix of [bug 41](41-relay-couples-streams.md). A full lane is shared evenly among its clients, and a client's share among its segments. A client that names very many segments is bounded over all lanes together.
 
 ## Tests
 
-Expected to fail: `one_client_cannot_fill_a_relays_lane_to_a_container` in `cargo test -p anabranch-cli --test hostile -- --test-threads 1`. Its outcome depends on the machine, so it may pass, and CI accepts only that or the known failure.
+`one_client_cannot_fill_a_relays_lane_to_a_container`, in `cargo test -p anabranch-cli --test hostile`, and the unit tests of `host/src/relay/backlog.rs`, which count bytes.
+
+## Cost
+
+See bug 41.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+Not yet made.

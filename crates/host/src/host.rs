@@ -103,10 +103,10 @@ pub async fn run(
         logs,
         peers,
         datagrams: Datagrams::open(env, &listener.address(), cluster),
+        relay: Relay::new(env, peers, settings.queue_bytes()),
         settings,
         tenancies: Mutex::default(),
         routes: RouteTable::default(),
-        relay: Relay::new(env, peers),
         tickets,
         forwarder,
     });

@@ -1,24 +1,29 @@
 //! Passes requests on to the host that owns their container, so that a client needs only one socket.
 //!
-//! Appends from all clients are gathered into few large calls. Nothing is ever sent twice from here: only the
-//! client knows whether that is safe.
+//! Appends from all clients are gathered, and leave together. A call is answered only when all of its appends are, so
+//! each holds one client's appends to one segment: a stream that must wait then holds up no other. Nothing is ever
+//! sent twice from here: only the client knows whether that is safe.
 //!
 //! Once an owner has been silent, appends for it fail at once until it is heard again. It may be this host that is cut
 //! off, and clients find that out by asking another, when errors keep coming.
 
-use std::collections::BTreeSet;
+mod backlog;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write, Written};
 use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use self::backlog::{Backlog, Flow};
 use crate::departures::Departures;
 use crate::host::Host;
 use crate::tuning::STEP_BYTES;
@@ -29,10 +34,11 @@ pub(crate) struct Relay {
     prompt: Peers,
     bulk: Peers,
     lanes: Mutex<FxHashMap<Way, (Arc<Lane>, Task)>>,
+    backlog: Mutex<Backlog>,
     silent: Mutex<BTreeSet<Address>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Way {
     container: ContainerId,
     /// Outside any transaction.
@@ -43,14 +49,13 @@ struct Lane {
     gathered: Mutex<(Vec<Pending>, usize)>,
     begun: Notify,
     departures: Mutex<Departures>,
-    /// Gathered or in flight.
-    held_bytes: AtomicU64,
 }
 
 impl Relay {
-    pub fn new(env: &Env, settings: PeerSettings) -> Self {
+    pub fn new(env: &Env, settings: PeerSettings, limit_bytes: u64) -> Self {
         let (prompt, bulk) = (Peers::new(env, settings), Peers::new(env, settings));
-        Self { prompt, bulk, lanes: Mutex::default(), silent: Mutex::default() }
+        let backlog = Backlog::new(limit_bytes).into();
+        Self { prompt, bulk, lanes: Mutex::default(), backlog, silent: Mutex::default() }
     }
 
     pub fn bulk_peer(&self, address: &Address) -> Peer {
@@ -78,21 +83,18 @@ impl Host {
         if !lanes.contains_key(&way) && self.route(container).is_none() {
             return pending.slot.fail(Error::NotOwner(container));
         }
-        let share_bytes = self.settings.queue_bytes() / (lanes.len() as u64).max(1);
         let (lane, _) = lanes.entry(way).or_insert_with(|| {
             let lane = Arc::new(Lane {
                 gathered: Mutex::default(),
                 begun: Notify::new(),
                 departures: Departures::new(&self.settings).into(),
-                held_bytes: AtomicU64::new(0),
             });
             (lane.clone(), self.env.spawn(self.clone().send_in_time(lane, way)))
         });
-        if lane.held_bytes.load(Relaxed) > share_bytes {
+        if !self.relay.backlog.lock().try_add(way, flow_of(&pending), pending.held_bytes()) {
             self.env.count("relay_turned_away");
             return pending.slot.fail(Error::Unavailable(format!("container {container} is not keeping up")));
         }
-        lane.held_bytes.fetch_add(pending.held_bytes(), Relaxed);
         let (appends, bytes) = &mut *lane.gathered.lock();
         *bytes += pending.events.len();
         appends.push(pending);
@@ -122,6 +124,29 @@ impl Host {
         if appends.is_empty() {
             return;
         }
+        let mut flows = BTreeMap::<Flow, Vec<Pending>>::new();
+        appends.into_iter().for_each(|pending| flows.entry(flow_of(&pending)).or_default().push(pending));
+        let peer = self.peer_for(way);
+        let calls: FuturesUnordered<_> =
+            flows.into_iter().map(|(flow, appends)| self.call(peer.clone(), way, flow, appends)).collect();
+        let (env, lane, sent) = (self.env.clone(), lane.clone(), self.env.now());
+        let answers = async move {
+            calls.collect::<()>().await;
+            if is_on_beat {
+                lane.departures.lock().note_answer(&env, env.now() - sent);
+            }
+        };
+        self.env.spawn(answers).detach();
+    }
+
+    /// Sends the appends now. The future passes their outcomes back.
+    fn call(
+        self: &Arc<Self>,
+        peer: Result<Peer>,
+        way: Way,
+        flow: Flow,
+        appends: Vec<Pending>,
+    ) -> impl Future<Output = ()> + use<> {
         let held_bytes = appends.iter().map(Pending::held_bytes).sum();
         let write = Write {
             relayed: true,
@@ -131,24 +156,20 @@ impl Host {
         };
         let (body, slots): (Vec<_>, Vec<_>) =
             appends.into_iter().map(|pending| (pending.events, pending.slot)).unzip();
-        let call = self.peer_for(way).map(|peer| (peer.call_with(&write, &body), peer));
-        let (host, lane, sent) = (self.clone(), lane.clone(), self.env.now());
-        let answer = async move {
+        let call = peer.map(|peer| (peer.call_with(&write, &body), peer));
+        let (host, sent) = (self.clone(), self.env.now());
+        async move {
             let reply = async {
                 let (reply, peer) = call?;
                 reply.await.inspect_err(|error| host.note_relay_failure(peer, error, sent))
             };
             let reply = reply.await;
-            lane.held_bytes.fetch_sub(held_bytes, Relaxed);
-            if is_on_beat {
-                lane.departures.lock().note_answer(&host.env, host.env.now() - sent);
-            }
+            host.relay.backlog.lock().remove(way, flow, held_bytes);
             match reply {
                 Ok((written, _)) => pass_back(written, slots),
                 Err(error) => slots.into_iter().for_each(|slot| slot.fail(error.clone())),
             }
-        };
-        self.env.spawn(answer).detach();
+        }
     }
 
     fn peer_for(&self, Way { container, is_direct }: Way) -> Result<Peer> {
@@ -185,6 +206,10 @@ impl Host {
     fn was_silence(&self, peer: &Peer, error: &Error, sent: Instant) -> bool {
         peer.is_lost_by(error) && peer.is_slow(self.env.now() - sent)
     }
+}
+
+fn flow_of(Pending { append, .. }: &Pending) -> Flow {
+    Flow { client: append.caller.client, segment: append.segment }
 }
 
 fn pass_back(Written { outcomes, stamp, later_stamps }: Written, slots: Vec<Slot>) {

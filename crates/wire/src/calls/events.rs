@@ -35,7 +35,7 @@ pub const MAX_CALL_ITEMS: usize = 4096;
 
 /// A batch of appends, by any writers to any segments. The call's body is their events, in the same order.
 ///
-/// Appends to one stream that arrive on one connection are taken in order. The reply waits for all of them, and
+/// Appends to one segment that arrive on one connection are taken in order. The reply waits for all of them, and
 /// a throttled stream makes it wait longer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {

@@ -1,0 +1,121 @@
+//! What a relay has gathered or in flight, and whose appends it turns away when that is too much.
+//!
+//! A full lane is shared evenly among its clients, and a client's share among its segments. So neither a client that
+//! floods it nor a stream whose appends must wait keeps anyone else out.
+
+use std::collections::BTreeMap;
+
+use anabranch_model::{ClientId, SegmentId};
+
+use super::Way;
+use crate::state::Holdings;
+use crate::tuning::{MAX_RELAY_LANE_BYTES, RELAY_OVERDRAFT};
+
+/// Appends that wait for the same things, and count against the same client.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Flow {
+    pub client: ClientId,
+    pub segment: SegmentId,
+}
+
+pub(super) struct Backlog {
+    limit_bytes: u64,
+    /// A lane stays once it has been used, so that one which is stuck cannot take the room of those that are idle.
+    lanes: BTreeMap<Way, LaneBacklog>,
+    clients: Holdings,
+}
+
+#[derive(Default)]
+struct LaneBacklog {
+    clients: Holdings,
+    /// Only flows that hold something, by client.
+    flows: BTreeMap<ClientId, BTreeMap<SegmentId, u64>>,
+}
+
+impl Backlog {
+    pub fn new(limit_bytes: u64) -> Self {
+        Self { limit_bytes, lanes: BTreeMap::new(), clients: Holdings::default() }
+    }
+
+    /// Counts an append, or gives `false` if it must be turned away.
+    pub fn try_add(&mut self, way: Way, flow: Flow, bytes: u64) -> bool {
+        // A flow that holds nothing is always within its share, so only this bounds a client that has very many.
+        let is_overdrawn = self.clients.has_its_share(flow.client, RELAY_OVERDRAFT * self.limit_bytes);
+        let share_bytes = (self.limit_bytes / (self.lanes.len() as u64).max(1)).min(MAX_RELAY_LANE_BYTES);
+        let lane = self.lanes.entry(way).or_default();
+        if lane.clients.total() > share_bytes && (is_overdrawn || lane.is_over_its_share(flow, share_bytes)) {
+            return false;
+        }
+        *lane.flows.entry(flow.client).or_default().entry(flow.segment).or_default() += bytes;
+        lane.clients.change(flow.client, 0, bytes);
+        self.clients.change(flow.client, 0, bytes);
+        true
+    }
+
+    pub fn remove(&mut self, way: Way, Flow { client, segment }: Flow, bytes: u64) {
+        const ADDED: &str = "only what was added is removed";
+        let lane = self.lanes.get_mut(&way).expect(ADDED);
+        let segments = lane.flows.get_mut(&client).expect(ADDED);
+        let held_bytes = segments.get_mut(&segment).expect(ADDED);
+        *held_bytes -= bytes;
+        if *held_bytes == 0 {
+            segments.remove(&segment);
+        }
+        if segments.is_empty() {
+            lane.flows.remove(&client);
+        }
+        lane.clients.change(client, bytes, 0);
+        self.clients.change(client, bytes, 0);
+    }
+}
+
+impl LaneBacklog {
+    fn is_over_its_share(&self, Flow { client, segment }: Flow, lane_bytes: u64) -> bool {
+        let Some(segments) = self.flows.get(&client) else { return false };
+        let share_bytes = lane_bytes / self.flows.len() as u64 / segments.len() as u64;
+        segments.get(&segment).is_some_and(|held_bytes| *held_bytes > share_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::ContainerId;
+
+    use super::*;
+
+    const WAY: Way = Way { container: ContainerId(0), is_direct: true };
+    const LIMIT_BYTES: u64 = 1 << 20;
+
+    fn flow(client: &str, segment: u64) -> Flow {
+        Flow { client: ClientId::of(&client.parse().unwrap()), segment: SegmentId(segment) }
+    }
+
+    fn fill(backlog: &mut Backlog, flow: Flow) -> u64 {
+        1024 * (0..).take_while(|_| backlog.try_add(WAY, flow, 1024)).count() as u64
+    }
+
+    #[test]
+    fn a_flow_that_fills_its_lane_leaves_others_their_share() {
+        for other in [flow("ann", 1), flow("mallory", 2)] {
+            let mut backlog = Backlog::new(LIMIT_BYTES);
+            assert!(fill(&mut backlog, flow("mallory", 1)) <= LIMIT_BYTES + 1024);
+            assert!(fill(&mut backlog, other) >= LIMIT_BYTES / 2);
+        }
+    }
+
+    #[test]
+    fn a_client_with_any_number_of_segments_is_bounded_and_leaves_another_its_share() {
+        let mut backlog = Backlog::new(LIMIT_BYTES);
+        let held_bytes: u64 = (0..100_000).map(|segment| fill(&mut backlog, flow("mallory", segment))).sum();
+        assert!(held_bytes <= RELAY_OVERDRAFT * LIMIT_BYTES / 2 + 1024);
+        assert!(fill(&mut backlog, flow("ann", 0)) >= LIMIT_BYTES / 2);
+    }
+
+    #[test]
+    fn nothing_is_kept_of_a_flow_that_has_been_answered() {
+        let mut backlog = Backlog::new(LIMIT_BYTES);
+        let held_bytes = fill(&mut backlog, flow("ann", 1));
+        backlog.remove(WAY, flow("ann", 1), held_bytes);
+        assert!(backlog.lanes[&WAY].flows.is_empty() && backlog.clients.total() == 0);
+    }
+}
