@@ -19,7 +19,10 @@ One rule: work that may lack some output is marked as incomplete, and its commit
 
 - `next_batch` returns an error after ten such aborts without a commit, since the stage may never get on.
 
-A stage that moves a batch's events into a list of its own, or calls `finish_batch`, has said that it is done, and is believed.
+- A write that comes after a loop over its batch has ended, as from a copy of the events or in a second loop, is refused. Such a stage could be stopped just before that write, while its batch looks dealt with.
+  It must set `WorkerOptions::explicit_finish`, with which only `finish_batch` counts. So the mistake shows at its first batch, and not at the first cancellation.
+
+A stage that calls `finish_batch` has said that it is done, and is believed. Python needs no such option, since an exception or a cancellation leaves the stage's loop, which gives up all since the last commit.
 
 ## Tests
 
@@ -28,6 +31,7 @@ A stage that moves a batch's events into a list of its own, or calls `finish_bat
 ## Cost
 
 `next_batch` and `Step::Events` give a `Batch` in place of a `Vec`. A caller that leaves right after a batch must call `finish_batch` first, and so must one that uses a batch only as a slice, as by `batch.iter()`. Three tests now do.
+A stage that writes after its loop needs `explicit_finish`.
 A cancelled write costs its whole transaction. An event that is too large can no longer be skipped by ignoring the write's error.
 
 ## What failed on the way

@@ -147,6 +147,8 @@ impl Stream {
             max_batch_events: options.max_batch_events,
             transaction_timeout: seconds(options.transaction_timeout)?,
             member_timeout: seconds(options.member_timeout)?,
+            // Python's `Batch` judges whether a batch is finished, before it asks for the next.
+            explicit_finish: true,
             ..WorkerOptions::default()
         };
         let stream = self.get()?;

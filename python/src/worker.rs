@@ -29,15 +29,14 @@ impl Worker {
         let (worker, stopping) = (self.worker.get()?.clone(), self.stopping.get()?.clone());
         Call::new(async move {
             let (mut worker, mut stopping) = (worker.lock().await, stopping.subscribe());
+            present(worker.as_mut())?.finish_batch();
             let next_batch = present(worker.as_mut())?.next_batch();
             tokio::select! {
                 biased;
                 _ = stopping.wait_for(|&stopping| stopping) => {}
                 events = next_batch => return events.map(|batch| batch.into_iter().map(Event::new).collect()),
             }
-            let mut worker = present(worker.take())?;
-            worker.finish_batch();
-            worker.leave().await?;
+            present(worker.take())?.leave().await?;
             Ok(Vec::new())
         })
         .reading_from(&self.worker)

@@ -14,6 +14,10 @@ use crate::StoredEvent;
 ///
 /// It can also be used as a slice, as by `batch.iter()` or `batch.chunks(10)`. The worker cannot see how far that got,
 /// so a stage that has no such loop must call [`Worker::finish_batch`](crate::Worker::finish_batch) after each batch.
+///
+/// A stage that writes once a loop is over, as from a copy of the events or in a second loop, could be stopped while
+/// its batch looks dealt with. Such a write is refused, unless the worker has
+/// [`WorkerOptions::explicit_finish`](crate::WorkerOptions::explicit_finish).
 #[derive(Debug)]
 pub struct Batch {
     events: Vec<StoredEvent>,
@@ -27,6 +31,7 @@ pub(super) struct Progress {
     has_had_a_loop: AtomicBool,
     open_loops: AtomicUsize,
     has_ended_early: AtomicBool,
+    has_looked_finished: AtomicBool,
 }
 
 impl Progress {
@@ -37,6 +42,11 @@ impl Progress {
     /// Whether the stage is in a loop over the batch, or still holds it and has yet to begin one.
     pub fn is_in_hand(self: &Arc<Self>) -> bool {
         self.open_loops.load(Relaxed) > 0 || (!self.has_had_a_loop() && Arc::strong_count(self) > 1)
+    }
+
+    /// Whether there has been a moment at which the worker would have taken the batch as dealt with.
+    pub fn has_looked_finished(&self) -> bool {
+        self.has_looked_finished.load(Relaxed)
     }
 
     pub fn has_an_unfinished_loop(&self) -> bool {
@@ -98,6 +108,7 @@ impl<I: Iterator> Iterator for BatchIter<I> {
         let event = self.events.next();
         if let Some(progress) = self.progress.take_if(|_| event.is_none()) {
             progress.open_loops.fetch_sub(1, Relaxed);
+            progress.has_looked_finished.fetch_or(!progress.has_an_unfinished_loop(), Relaxed);
         }
         event
     }

@@ -274,21 +274,34 @@ impl Worker {
                     .into(),
             ));
         }
-        let has_had_a_loop = progress.has_had_a_loop();
+        let reason = match (self.options.explicit_finish, progress.has_had_a_loop()) {
+            (true, _) => Some("without a call of `finish_batch`"),
+            (false, false) => Some("with neither a loop over it nor a call of `finish_batch`"),
+            (false, true) => None,
+        };
         self.finish_batch();
-        if has_had_a_loop {
-            return Ok(());
-        }
+        let Some(reason) = reason else { return Ok(()) };
         self.work().is_incomplete = true;
-        Err(Error::Unavailable(
-            "a batch was dropped with neither a loop over it nor a call of `finish_batch`, so the input since the last \
-             commit will come again"
-                .into(),
-        ))
+        Err(Error::Unavailable(format!(
+            "a batch was dropped {reason}, so the input since the last commit will come again"
+        )))
     }
 
-    /// Says that the last batch has been dealt with. Call it after one that was used only as a slice, and before
-    /// [`Worker::leave`]. It does not make good a loop that ended early.
+    /// A stage that writes for a batch which has already looked finished would lose that output, were it stopped first.
+    fn require_batch_unfinished(&self) -> Result<()> {
+        let has_looked_finished = self.batch.as_ref().is_some_and(|it| it.progress.has_looked_finished());
+        if has_looked_finished && !self.options.explicit_finish {
+            return Err(Error::Invalid(
+                "a stage wrote after its loop over a batch had ended; write inside the first loop, or set \
+                 `WorkerOptions::explicit_finish` and call `finish_batch` after each batch"
+                    .into(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Says that the last batch has been dealt with. Call it after one that was used only as a slice, after each with
+    /// [`WorkerOptions::explicit_finish`], and before [`Worker::leave`]. It does not make good a loop that ended early.
     pub fn finish_batch(&mut self) {
         let Some(Given { progress, events, bytes, given_at }) = self.batch.take() else { return };
         if let Some(work) = &mut self.work {

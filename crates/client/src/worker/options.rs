@@ -43,6 +43,9 @@ pub struct WorkerOptions {
     pub idle_commit_every: Duration,
     /// See [`ReadOptions::buffer_bytes`].
     pub buffer_bytes: u32,
+    /// A batch has been dealt with only once [`Worker::finish_batch`](crate::Worker::finish_batch) says so, and not at
+    /// the end of a loop over it. A stage needs this to write after such a loop.
+    pub explicit_finish: bool,
 }
 
 impl Default for WorkerOptions {
@@ -58,6 +61,7 @@ impl Default for WorkerOptions {
             member_timeout: Duration::from_secs(10),
             idle_commit_every: Duration::from_secs(60),
             buffer_bytes: ReadOptions::default().buffer_bytes,
+            explicit_finish: false,
         }
     }
 }

@@ -35,6 +35,7 @@ impl Worker {
     pub async fn write_event(&mut self, stream: &Stream, event: &Event) -> Result<()> {
         // Only success takes the mark away again, so a cancellation leaves it too.
         let was_incomplete = std::mem::replace(&mut self.work().is_incomplete, true);
+        self.require_batch_unfinished()?;
         self.renew_if_late().await;
         let (transaction, renewal) = self.open().await?;
         unless_aborted(renewal.during(transaction.write_event(stream, event)).await)?;

@@ -1,6 +1,6 @@
 //! Stages that go through a batch in other ways than one plain loop, and are stopped on the way.
 
-use anabranch_client::{Error, ErrorKind, MAX_PAYLOAD_BYTES, Settings, Step, Stream, Worker};
+use anabranch_client::{Error, ErrorKind, MAX_PAYLOAD_BYTES, Settings, Step, Stream, Worker, WorkerOptions};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, run_with};
@@ -157,6 +157,62 @@ fn a_stage_that_can_never_finish_a_batch_is_told_so() {
             let error =
                 cluster.world.env().timeout(2 * SECOND, stage).await.expect("it goes round in silence");
             assert_eq!(error.kind(), ErrorKind::NotApplied);
+        });
+    }
+}
+
+/// It looks something up for the whole batch, between a first loop and its writes. Gives the first error.
+async fn copy_in_two_passes(
+    worker: &mut Worker,
+    out: &Stream,
+    loops_again: bool,
+    look_up: impl AsyncFn(),
+) -> Result<(), Error> {
+    let batch = worker.next_batch().await?;
+    let events: Vec<_> = (&batch).into_iter().collect();
+    look_up().await;
+    if loops_again {
+        for event in &batch {
+            worker.write_event(out, event).await?;
+        }
+    } else {
+        for event in events {
+            worker.write_event(out, event).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Otherwise it would work until the day on which it is stopped in its lookup, and then lose a batch's output.
+#[test]
+fn a_stage_that_writes_after_a_loop_over_its_batch_is_refused_the_first_time() {
+    for loops_again in [false, true] {
+        copy_all_after(async |_, worker, out| {
+            let error = copy_in_two_passes(worker, out, loops_again, async || ()).await.unwrap_err();
+            assert!(error.is_refusal() && error.to_string().contains("explicit_finish"), "{error}");
+        });
+    }
+}
+
+#[test]
+fn a_stage_that_finishes_explicitly_loses_no_output_when_it_is_stopped_after_a_loop() {
+    for loops_again in [false, true] {
+        run_with(false, 3, 1, async |cluster| {
+            let (input, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);
+            let options = WorkerOptions { explicit_finish: true, ..every_second() };
+            let (mut worker, out) = join(&cluster, Settings::default(), options).await;
+            write(&input, 0..EVENTS).await;
+            let stuck = copy_in_two_passes(&mut worker, &out, loops_again, std::future::pending);
+            assert!(cluster.world.env().timeout(SECOND, stuck).await.is_none());
+            let stage = async {
+                loop {
+                    if copy_in_two_passes(&mut worker, &out, loops_again, async || ()).await.is_ok() {
+                        worker.finish_batch();
+                    }
+                }
+            };
+            cluster.world.env().timeout(30 * SECOND, stage).await;
+            require_all_copied(&cluster, &input, &output).await;
         });
     }
 }
