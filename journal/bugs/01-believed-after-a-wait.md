@@ -55,6 +55,8 @@ An independent review found one hole, and closed it.
   one bad disk and one pause lost an acknowledged entry again. A takeover also kept a declaration after the server had come back and answered. Now a declaration lapses once the server has made a later mark
   with the lineage that the ledger is bound to, a takeover follows that, and the command refuses a server that makes a mark while it is being asked. The last three tests of `lost_disks::` failed before this.
   What remains is that a declaration holds until that mark, which takes about a second if the server reaches the registry. Declaring a live *majority* lost, while it is cut off with the old owner, can still lose what that owner acknowledges.
+  That is more than the minority whose failure is promised to be survived, and it cannot be prevented: the rest of the cluster sees exactly what it would if those servers were gone, and the owner must go on without the registry.
+  A mistake about a minority is safe, since the takeover fences every other member: `declaring_a_minority_lost_that_is_only_cut_off_with_the_old_owner_loses_nothing`.
 - The unit test `a_holder_that_was_given_up_before_the_others_answered_is_still_waited_for` failed, because the rule by which all members agree had been removed whole.
   It is back for members of unbroken lineage, and the test is unchanged. The takeover waited in either case.
 - A throwaway test ran 1,000 seeds of four rounds each, with three or five copies and up to two spares. A minority of disks was wiped, put back or flipped, after stuck disks and cuts,

@@ -16,7 +16,8 @@ The first host that greets a client fixes its cluster (`ClusterPin`). Every late
 earlier and has not been greeted is replaced. A probe's answer from another cluster is ignored. `Settings::cluster` fixes it from the start, and the HTTP gateway gives its host's own.
 Every position that the client gives out names its cluster, and so does the text of a cut. A reader or worker refuses one of another cluster, and a transaction or a cut refuses such a stream.
 
-A transaction's id is a bare number, so a new client that is given one of another cluster's cannot tell.
+A transaction's id, like a stream's name, is chosen by the caller and means something only in its own cluster. A new client has seen no cluster yet, so without security or `Settings::cluster` it must believe the addresses that it is given.
+Putting the cluster into the id would not change that, since the same client would still write to the other cluster's stream of the same name. So that is a stated limit, and no part of this bug.
 
 ## Tests
 

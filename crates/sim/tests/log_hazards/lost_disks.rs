@@ -1,9 +1,10 @@
 //! Only an operator gives up what a log server had.
 
-use anabranch_ledger::LogClient;
+use anabranch_ledger::{LogClient, Urgency};
 use anabranch_model::{Error, LogId, Result};
 use anabranch_registry::Location;
 use anabranch_world::World;
+use bytes::Bytes;
 
 use crate::rig::SECOND;
 use crate::scene::{LOG, Scene, append, contents, restart};
@@ -187,5 +188,29 @@ fn a_server_that_is_storing_entries_cannot_be_declared_lost_by_one_who_cannot_re
             () = write => {}
             said = declare_from_behind_a_firewall(&scene) => assert!(matches!(said, Err(Error::Invalid(_))), "{said:?}"),
         }
+    });
+}
+
+/// The declared server is alive, and only its old owner reaches it, so nothing can show the mistake.
+#[test]
+fn declaring_a_minority_lost_that_is_only_cut_off_with_the_old_owner_loses_nothing() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (owner, successor) = (scene.client("owner").await, scene.client("successor").await);
+        let old = scene.own(&owner, 1).await;
+        world.sleep(3 * SECOND).await;
+        let declared = &scene.server(1).node;
+        ["registry", "successor"].into_iter().for_each(|other| world.cut(&world.node(other), declared));
+        world.cut(&world.node("owner"), &world.node("registry"));
+        world.cut(&world.node("owner"), &scene.server(2).node);
+        assert_eq!(declare_from_behind_a_firewall(&scene).await.unwrap(), [LOG]);
+        append(&old, "one").await;
+        restart(scene.server(2));
+
+        let log = scene.own(&successor, 2).await;
+        assert_eq!(contents(&log).await, ["one"]);
+        let late = old.append(Bytes::new(), "two".into(), Urgency::Data);
+        let acknowledged = world.env().timeout(60 * SECOND, old.acknowledgement(late)).await;
+        assert!(!matches!(acknowledged, Some(Ok(_))), "the old owner has acknowledged an entry");
     });
 }
