@@ -3,6 +3,7 @@
 //! So heartbeats and reads go on during an fsync, and a slow disk is not taken for a dead registry.
 
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -36,7 +37,7 @@ impl DiskStore {
             ))),
             opened => opened.map_err(|error| unusable(error.into())),
         }?;
-        write(&database, &Rows::new()).and_then(|()| sync_names(folder)).map_err(unusable)?;
+        write(&database, &Rows::new()).and_then(|()| sync_names(folder, File::sync_all)).map_err(unusable)?;
         Ok(Self { folder: folder.into(), database: Arc::new(database) })
     }
 
@@ -78,8 +79,38 @@ fn write(database: &Database, changes: &Rows) -> Result<(), redb::Error> {
     Ok(transaction.commit()?)
 }
 
-/// A new file survives a power cut only if its name, and its folder's, are synced too.
-fn sync_names(folder: &Path) -> Result<(), redb::Error> {
+/// A new file survives a power cut only if its name is synced too, and that of each folder above it that may be new.
+fn sync_names(folder: &Path, mut sync: impl FnMut(&File) -> io::Result<()>) -> Result<(), redb::Error> {
     let folder = folder.canonicalize()?;
-    Ok(folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?)
+    sync(&File::open(&folder)?)?;
+    for parent in folder.ancestors().skip(1).filter_map(|parent| File::open(parent).ok()) {
+        // A read-only file system above the folder has nothing to sync, and may say so with an error.
+        sync(&parent).or_else(|error| match error.kind() {
+            io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
+            _ => Err(error),
+        })?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn every_folder_that_was_created_for_the_registry_is_synced() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, mut synced) = (root.path().join("x/y/registry"), Vec::new());
+        fs::create_dir_all(&folder).unwrap();
+        sync_names(&folder, |file| file.metadata().map(|it| synced.push(it.ino()))).unwrap();
+        for folder in folder.ancestors().take(4) {
+            assert!(
+                synced.contains(&folder.metadata().unwrap().ino()),
+                "{} was not synced",
+                folder.display()
+            );
+        }
+    }
 }
