@@ -30,6 +30,9 @@ because the home may still be relaying to the frozen owner.
 | One small probe at a time | the probe may stick at the relay |
 | **Small probes that do not wait for each other; the backlog goes when any is answered** | up to 32 needless appends |
 
+That was the first choice. Since clients hear of new routes at once, a writer has one probe at a time again: a probe that is stuck at a relay is not waited for once the routes change, and fails
+when the relay finds the owner silent. `appends_resume_within_three_seconds_though_a_probe_is_stuck_at_a_relay` tests that.
+
 These were compared by reasoning. Each call holds one container's appends, so a stuck one delays no others.
 
 A host that is cut off from the cluster, but not from clients, is never silent, and its own routes are stale. So a request

@@ -107,6 +107,34 @@ fn a_client_that_cannot_reach_an_owner_relays_through_another_host() {
     });
 }
 
+/// A reset fails the relayed appends, which leaves each writer with one probe. That is relayed to the frozen owner too.
+#[test]
+fn appends_resume_within_three_seconds_though_a_probe_is_stuck_at_a_relay() {
+    run_with(false, 3, 10, async |cluster| {
+        let (owner, mut loads) = (&cluster.hosts[0], Vec::new());
+        for name in (0..6).map(|index| format!("terminal-{index}")) {
+            let client = cluster.client(&name).await;
+            let stream = client.create_stream(&name, 6, StreamSettings::default()).await.unwrap();
+            cluster.world.cut(&cluster.world.node(&name), owner);
+            loads.push(longest_stall(&cluster, stream, MILLISECOND * 10));
+        }
+        let strike = async {
+            let failures = || cluster.world.count("client_append_failed");
+            cluster.world.sleep(SECOND * 4).await;
+            owner.pause();
+            cluster.world.sleep(MILLISECOND * 50).await;
+            let before = failures();
+            cluster.hosts[1..].iter().for_each(|relay| cluster.world.reset(relay, owner));
+            cluster.world.sleep(MILLISECOND * 50).await;
+            let after = failures();
+            cluster.world.sleep(MILLISECOND * 100).await;
+            assert!(before < after && after == failures(), "no probe is stuck");
+        };
+        let longest = futures::join!(join_all(loads), strike).0.into_iter().max().unwrap();
+        assert!(longest < STALL_LIMIT, "{longest:?}");
+    });
+}
+
 #[test]
 fn a_gateway_that_cannot_reach_an_owner_is_bypassed() {
     run(3, async |cluster| {

@@ -242,6 +242,20 @@ fn a_failing_container_gets_only_probes_and_the_backlog_goes_when_one_is_answere
 }
 
 #[test]
+fn the_backlog_does_not_wait_for_a_probe_that_is_stuck_once_the_routes_have_changed() {
+    let mut story = Story::new(&[]);
+    let [first] = story.send(&[(0, 1), (0, 2)]);
+    story.answer(&first, lost());
+    let [stuck] = story.send(&[(0, 3)]);
+    assert_eq!(stuck.body.len(), 1);
+    story.life.writers.on_routes_changed(story.now);
+    let [backlog] = story.send(&[(0, 4)]);
+    story.deliver(&backlog);
+    story.answer(&stuck, lost());
+    assert_eq!(story.end(), (vec![1, 2, 3, 4], vec![Ok(()); 4]));
+}
+
+#[test]
 fn unanswered_probes_are_bounded() {
     let mut story = Story::new(&[]);
     let [first] = story.send(&[(0, 1)]);
