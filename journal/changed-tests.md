@@ -38,3 +38,8 @@ and `security/cases.rs` has the two new calls. The planted bug `ticket-of-a-revo
 
 `Subscribe` has a new field. `preview: false` was added where `sim/tests/pipeline/moving_bytes.rs`, `cli/tests/security/{abuse,cases,neighbours}.rs` and the fuzzer of clients' calls make one.
 In `http/src/origin.rs`, a node with no name of its own used to let in any `Host`, and the test said so. That was the rest of bug 51, and the test now requires a refusal.
+
+## Bug 80
+
+The throttle's and the admission's unit tests (`container/tests.rs`, `container/admission.rs`) call the new signatures. Their workloads and limits are the same.
+In `workers_behind.rs`, the measuring was moved into a function that the new tests share. Three planted bugs in `mutants.toml` were rewritten for the new code.

@@ -1,7 +1,5 @@
 # Bug 80: on a throttled log, stages that are behind hold up other transactions, cuts and scales
 
-This bug is open.
-
 ## How it showed
 
 An independent check ran `anabranch-audit run --seed 910021 --faults 14` with Python's clients, on a busy machine. The log servers have a budget of 24 MB there, and the cluster was throttled almost throughout.
@@ -21,36 +19,52 @@ In both, transactions with short deadlines committed nothing in 120 s, and over 
 
 ## Cause
 
-It is known in part. The simulator shows that stages with a backlog are enough. On a throttled log, a transaction of 100 bytes takes at most 0.6 s beside a busy writer, and 2 to 5.5 s once three such stages are added,
-although it has a stream of its own, and although the workers are never replaced.
+The simulator showed that stages with a backlog are enough: beside three, a transaction of 100 bytes took 2 to 5.5 s. There were four causes.
 
-The rest comes from reading the code and the record, and has not been tested. A container's transactions and pulls share one credit (`container/throttle.rs`), and an append of any size may overdraw it.
-So after a stage's large append, every other transaction and pull waits until that is paid off. Workers that have a short deadline or a short life then fail before they commit, and write the same events again, which keeps the log throttled.
-The cuts and the scale probably waited for pulls.
+- An append of any size could overdraw the throttle's credit, and every other transaction and pull then waited until the debt was paid. At a low rate, one append of 256 KB stopped them all for seconds.
+- Turns went to the lane that had been given least, whatever the size of its next append.
+- All the transactions of a stream stood in one line, so a small one waited behind each worker's whole window.
+- One call of a pull brought up to a megabyte, and the other streams' pieces from that holder waited until all of it was stored. Cuts and scales wait for pulls.
+
+Workers with short deadlines or short lives then failed before they committed, and wrote the same events again.
 
 ## Fix
 
-None has been tried. A throttled container could take appends in parts that are small beside its rate, or keep a credit for each lane.
+An append now waits until its size has been saved up, so there is no debt (`container/throttle.rs`). Each participant of a transaction and each holder has a lane of its own.
+Turns go by weighted fair queueing (`container/fair_queue.rs`): evenly among streams, and evenly among a stream's lanes. A small append's turn comes before a large one's, and it is paid for out of what was being saved for that.
+An append that will not be stored, such as a repeat, needs no savings. When the queue's memory is short, a lane that holds little is still let in. On a throttled log, a pull asks for a quarter of a second's worth at a time.
 
-Until then, give the log servers a `--budget` that keeps `status` from saying `THROTTLED`, and let workers that are behind run without short deadlines or restarts.
+Writers keep three quarters of the rate, and their bytes still do not count against the window of transactions and pulls ([bug 40](40-writer-starves-transactions.md)).
 
 ## Tests
 
-`cargo test --workspace --test containers workers_behind` has a control, and this test, which is expected to fail:
+`cargo test --workspace --test containers workers_behind`. These are the longest of six waits each, in simulated time:
 
-- `a_small_transaction_commits_within_a_second_on_a_throttled_log_beside_workers_that_are_behind`
+| on a throttled log | before | after |
+| --- | --- | --- |
+| a small transaction, in a stream of its own | 5.5 s | 12 ms |
+| the same, in the stream that the stages write to | 8.6 s | 12 ms |
+| a cut that needs small pulls | 3.3 s | 7 ms |
+| a scale that needs small pulls | 1.8 s | 23 ms |
+| a cut or a scale of the stages' own output, which waits for their pulls | 5.4 s | 2.4 s |
 
-Its second is not a promised limit: it lies between the two times above. It shows the wait of small transactions, and not that of cuts and scales.
-It fails at 52adcb5 too, with waits of 1.4 to 4.3 s, so the fixes since then did not cause this bug.
+The first four fail without the fix. Another test has a small write beside a writer of large events in another stream. `cargo test -p anabranch-host --lib fair_queue` tests the shares, and that a large append is not starved in its turn.
+
+The audit's `run --seed 920011 --faults 12` and `scenarios slow-registry --security on --seed 9306` were run once each with the fix, on a busy machine and without Python's clients. Both passed, with the log throttled.
+The longest that any client took to make progress was 31 s and 44 s.
 
 ## Cost
 
-None.
+On a throttled log, a large append waits before it is stored, where it used to make others wait afterwards. A large transaction shares its stream's part with those that came later, so it may take longer than when it had the line to itself.
+Each waiting append costs a few more operations on ordered maps. That was not measured. No format or protocol changed.
 
 ## What failed on the way
 
-Nothing.
+`throttling_causes_no_detour` failed while limiting began with nothing saved: the first append waited before any answer had said that the log was throttled. It now begins with full savings.
+
+Each writer had a lane of its own at first. `a_writer_that_gives_up_on_a_full_log_does_not_say_try_again_of_events_that_are_stored_later` then failed, since a later writer overtook what an earlier one had left waiting.
+So the writers of one stream still go in the order in which they came, and there a small write can wait behind large ones.
 
 ## Attempt to break it
 
-There is no fix to break.
+None yet.

@@ -83,8 +83,9 @@ impl Host {
         while let holders = container.inspect(State::holders)
             && holders.contains(&holder)
         {
-            let share_bytes =
-                (self.settings.bulk_window_bytes / holders.len() as u64).max(LEAST_DIVIDED_BYTES);
+            let share_bytes = (self.settings.bulk_window_bytes.min(container.pull_bytes())
+                / holders.len() as u64)
+                .max(LEAST_DIVIDED_BYTES);
             let pieces = container.inspect(|state| rotation.next_pieces(state, holder));
             let pull_once = async {
                 let limit_bytes = share_bytes.min(room_bytes);

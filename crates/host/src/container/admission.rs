@@ -1,22 +1,32 @@
 //! Appends that wait for room, and whose turn it is.
 //!
-//! Each stream's transactions have a lane, and so do its pulled pieces and its writers. The lane that has been given the fewest
-//! bytes goes next. So streams share a throttled log evenly, and a stage's burst does not bury the terminals.
+//! A stream has a lane for its writers, one for each participant of a transaction, and one for each holder of pieces that
+//! are pulled. Streams share the log evenly, and a stream's lanes share its part, by [fair queueing](super::fair_queue).
+//! So a stage's burst buries neither the terminals nor a small transaction, even one to the stage's own stream.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use anabranch_model::{Error, StreamId};
+use anabranch_model::{ContainerId, Error, Participant, StreamId, TxnId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Source};
 use bytes::Bytes;
 
+use super::fair_queue::FairQueue;
 use crate::state::State;
 use crate::write::Pending;
 
+/// One sender's appends to one stream, which stay in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Lane {
+    pub group: Group,
+    sender: Sender,
+}
+
+/// The lanes that have one share between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Group {
     pub kind: Kind,
-    pub stream: StreamId,
+    stream: StreamId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,39 +38,79 @@ pub(super) enum Kind {
     Unopened,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Sender {
+    Holder(ContainerId),
+    Participant(TxnId, Participant),
+    /// A stream's writers wait in one lane, so what one has left waiting is not overtaken by its successor's events.
+    Anyone,
+}
+
+/// Each class has its own part of a throttled log's rate, its own window, and its own order of turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Class {
+    /// Transactions and pulls.
+    Bulk,
+    Writers,
+}
+
+impl Class {
+    pub const ALL: [Self; 2] = [Self::Bulk, Self::Writers];
+}
+
 impl Lane {
     pub fn of(stream: StreamId, append: &Append, state: &State) -> Self {
-        let kind = match append.source {
-            Source::Pulled { .. } => Kind::Pulled,
-            Source::Shadow { .. } | Source::Detour { .. } => Kind::Shadow,
-            Source::Writer(_) if state.is_closed(stream) => Kind::Unopened,
-            Source::Writer(_) => Kind::Writer,
+        let (kind, sender) = match append.source {
+            Source::Pulled { piece, .. } => (Kind::Pulled, Sender::Holder(piece.holder)),
+            Source::Shadow { txn, participant, .. } | Source::Detour { txn, participant, .. } => {
+                (Kind::Shadow, Sender::Participant(txn, participant))
+            }
+            Source::Writer(_) if state.is_closed(stream) => (Kind::Unopened, Sender::Anyone),
+            Source::Writer(_) => (Kind::Writer, Sender::Anyone),
         };
-        Self { kind, stream }
+        Self { group: Group { kind, stream }, sender }
+    }
+
+    /// `None` if it gets no turn.
+    pub fn class(self) -> Option<Class> {
+        match self.group.kind {
+            Kind::Pulled | Kind::Shadow => Some(Class::Bulk),
+            Kind::Writer => Some(Class::Writers),
+            Kind::Unopened => None,
+        }
     }
 }
 
 #[derive(Default)]
 pub(super) struct Admission {
     /// Only those with appends waiting.
-    lanes: BTreeMap<Lane, Queue>,
-    /// The same lanes in the order of their turns, by kind.
-    turns: [BTreeSet<(u64, Lane)>; Kind::Unopened as usize + 1],
-    /// What the last lane to go had been given. A new lane starts level with it.
-    given_bytes: u64,
-    /// Lanes that may have been given more than that. A large append is paid for even if it came alone.
-    ahead: BTreeMap<Lane, u64>,
-    /// How many of those were left when the rest were last dropped.
-    ahead_kept: usize,
+    groups: BTreeMap<Group, Lanes>,
+    unopened: BTreeSet<StreamId>,
+    /// By class.
+    turns: [FairQueue<Group, Sender>; 2],
+    /// How much more writers have been given than the others, at times when either could have gone.
+    writers_lead_bytes: i64,
     held_bytes: u64,
     limit_bytes: u64,
 }
 
+#[derive(Default)]
+struct Lanes {
+    queues: BTreeMap<Sender, Queue>,
+    held_bytes: u64,
+}
+
+#[derive(Default)]
 struct Queue {
-    /// Its key in `turns`.
-    given_bytes: u64,
     appends: VecDeque<Pending>,
     held_bytes: u64,
+}
+
+/// An append's turn, which lasts until it is given to [`Admission::charge`].
+pub(super) struct Turn {
+    lane: Lane,
+    pub class: Class,
+    is_contested: bool,
 }
 
 impl Admission {
@@ -69,35 +119,34 @@ impl Admission {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.lanes.is_empty()
+        self.groups.is_empty()
     }
 
     pub fn unopened(&self) -> impl Iterator<Item = StreamId> {
-        self.turns[Kind::Unopened as usize].iter().map(|(_, lane)| lane.stream)
+        self.unopened.iter().copied()
     }
 
     /// Gives back what was waiting for a stream to be opened.
-    pub fn take_unopened(&mut self, stream: StreamId) -> VecDeque<Pending> {
-        let lane = Lane { kind: Kind::Unopened, stream };
-        let Some(queue) = self.lanes.remove(&lane) else { return VecDeque::new() };
-        self.turns[lane.kind as usize].remove(&(queue.given_bytes, lane));
-        self.held_bytes -= queue.held_bytes;
-        queue.appends
+    pub fn take_unopened(&mut self, stream: StreamId) -> Vec<Pending> {
+        self.unopened.remove(&stream);
+        let lanes = self.groups.remove(&Group { kind: Kind::Unopened, stream }).unwrap_or_default();
+        self.held_bytes -= lanes.held_bytes;
+        lanes.queues.into_values().flat_map(|queue| queue.appends).collect()
     }
 
-    pub fn is_waiting(&self, lane: Lane) -> bool {
-        self.lanes.contains_key(&lane)
+    /// The append whose turn it is in a class, if any is waiting.
+    pub fn next(&self, class: Class) -> Option<&Pending> {
+        let (group, sender) = self.turns[class as usize].next()?;
+        self.first(Lane { group, sender })
+    }
+
+    fn first(&self, lane: Lane) -> Option<&Pending> {
+        self.groups.get(&lane.group)?.queues.get(&lane.sender)?.appends.front()
     }
 
     /// Queues an append, or fails it if memory is short and its lane has its share. Gives whether the lane is new.
     pub fn push(&mut self, lane: Lane, mut pending: Pending, env: &Env) -> bool {
-        let share_bytes = self.limit_bytes / (self.lanes.len() as u64).max(1);
-        let given_bytes = self.given_to(lane);
-        let queue = self.lanes.entry(lane).or_insert_with(|| {
-            self.turns[lane.kind as usize].insert((given_bytes, lane));
-            Queue { given_bytes, appends: VecDeque::new(), held_bytes: 0 }
-        });
-        if self.held_bytes > self.limit_bytes && queue.held_bytes > share_bytes {
+        if self.held_bytes > self.limit_bytes && self.is_beyond_its_share(lane, pending.held_bytes()) {
             env.count("append_turned_away");
             pending.slot.fail(Error::Throttled);
             return false;
@@ -106,50 +155,68 @@ impl Admission {
         if self.held_bytes > self.limit_bytes / 2 {
             pending.events = Bytes::copy_from_slice(&pending.events);
         }
-        queue.held_bytes += pending.held_bytes();
-        self.held_bytes += pending.held_bytes();
+        let lanes = self.groups.entry(lane.group).or_default();
+        let queue = lanes.queues.entry(lane.sender).or_default();
+        for held_bytes in [&mut queue.held_bytes, &mut lanes.held_bytes, &mut self.held_bytes] {
+            *held_bytes += pending.held_bytes();
+        }
+        let (is_new, bytes) = (queue.appends.is_empty(), pending.events.len() as u64);
         queue.appends.push_back(pending);
-        queue.appends.len() == 1
+        match lane.class() {
+            Some(class) if is_new => self.turns[class as usize].enter(lane.group, lane.sender, bytes),
+            Some(_) => {}
+            None => drop(self.unopened.insert(lane.group.stream)),
+        }
+        is_new
     }
 
-    /// Gives the next append, among the lanes that are open. That must be the same for all of one kind.
-    pub fn pop(&mut self, is_open: impl Fn(Lane) -> bool) -> Option<(Lane, Pending)> {
-        let open = self.turns.iter().filter_map(|turns| Some(turns.first()?.1)).filter(|lane| is_open(*lane));
-        let lane = open.min_by_key(|lane| self.given_to(*lane))?;
-        let queue = self.lanes.get_mut(&lane)?;
+    /// A lane that holds little is let in though its neighbours hold all of its group's share, or it would get no turn.
+    fn is_beyond_its_share(&self, lane: Lane, more_bytes: u64) -> bool {
+        let Some(lanes) = self.groups.get(&lane.group) else { return false };
+        let share_bytes = self.limit_bytes / self.groups.len() as u64;
+        let own_bytes = lanes.queues.get(&lane.sender).map_or(0, |queue| queue.held_bytes) + more_bytes;
+        // Its part is small enough that however many such lanes come, the group stays within twice its share.
+        let part_bytes = (2 * share_bytes).saturating_sub(lanes.held_bytes) / (lanes.queues.len() as u64 + 1);
+        lanes.held_bytes > share_bytes && own_bytes > part_bytes
+    }
+
+    /// Gives the next append of a class for which there is room.
+    pub fn pop(&mut self, fits: impl Fn(Class, &Pending) -> bool) -> Option<(Turn, Pending)> {
+        let is_open = |class| self.next(class).is_some_and(|next| fits(class, next));
+        let (class, is_contested) = match (is_open(Class::Writers), is_open(Class::Bulk)) {
+            (false, false) => return None,
+            (true, true) if self.writers_lead_bytes > 0 => (Class::Bulk, true),
+            (true, is_contested) => (Class::Writers, is_contested),
+            (false, true) => (Class::Bulk, false),
+        };
+        let (group, sender) = self.turns[class as usize].next()?;
+        let lanes = self.groups.get_mut(&group)?;
+        let queue = lanes.queues.get_mut(&sender)?;
         let pending = queue.appends.pop_front().expect("an empty lane is removed");
-        queue.held_bytes -= pending.held_bytes();
-        self.held_bytes -= pending.held_bytes();
+        for held_bytes in [&mut queue.held_bytes, &mut lanes.held_bytes, &mut self.held_bytes] {
+            *held_bytes -= pending.held_bytes();
+        }
         if queue.appends.is_empty() {
-            self.turns[lane.kind as usize].remove(&(queue.given_bytes, lane));
-            self.lanes.remove(&lane);
+            lanes.queues.remove(&sender);
         }
-        Some((lane, pending))
+        if lanes.queues.is_empty() {
+            self.groups.remove(&group);
+        }
+        Some((Turn { lane: Lane { group, sender }, class, is_contested }, pending))
     }
 
-    /// Notes what came of a lane's turn. A repeat stores nothing, so it costs its lane nothing.
-    pub fn charge(&mut self, lane: Lane, stored_bytes: u64) {
-        self.given_bytes = self.given_to(lane);
-        let given_bytes = self.given_bytes + stored_bytes;
-        self.ahead.insert(lane, given_bytes);
-        if let Some(queue) = self.lanes.get_mut(&lane) {
-            let turns = &mut self.turns[lane.kind as usize];
-            turns.remove(&(std::mem::replace(&mut queue.given_bytes, given_bytes), lane));
-            turns.insert((given_bytes, lane));
+    /// Notes what came of a turn. A repeat stores nothing, so it costs its lane nothing.
+    pub fn charge(&mut self, Turn { lane, class, is_contested }: Turn, stored_bytes: u64) {
+        let next_bytes = self.first(lane).map(|next| next.events.len() as u64);
+        self.turns[class as usize].serve(lane.group, lane.sender, stored_bytes, next_bytes);
+        if is_contested {
+            self.writers_lead_bytes += stored_bytes as i64 * if class == Class::Writers { 1 } else { -1 };
         }
-        if self.ahead.len() > 2 * self.ahead_kept {
-            self.ahead.retain(|_, given_bytes| *given_bytes > self.given_bytes);
-            self.ahead_kept = self.ahead.len();
-        }
-    }
-
-    fn given_to(&self, lane: Lane) -> u64 {
-        self.ahead.get(&lane).map_or(self.given_bytes, |&bytes| bytes.max(self.given_bytes))
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Pending> + use<> {
-        (self.held_bytes, self.turns) = Default::default();
-        std::mem::take(&mut self.lanes).into_values().flat_map(|queue| queue.appends)
+        let Self { groups, .. } = std::mem::replace(self, Self::new(self.limit_bytes));
+        groups.into_values().flat_map(|lanes| lanes.queues.into_values()).flat_map(|queue| queue.appends)
     }
 }
 
@@ -161,8 +228,12 @@ mod tests {
     use super::*;
     use crate::write::Slot;
 
-    const LARGE: Lane = Lane { kind: Kind::Writer, stream: StreamId(1) };
-    const SMALL: Lane = Lane { kind: Kind::Writer, stream: StreamId(2) };
+    const LARGE: Lane = lane(Kind::Writer, 1);
+    const SMALL: Lane = lane(Kind::Writer, 2);
+
+    const fn lane(kind: Kind, stream: u64) -> Lane {
+        Lane { group: Group { kind, stream: StreamId(stream) }, sender: Sender::Anyone }
+    }
 
     fn pending(bytes: u32) -> Pending {
         let source =
@@ -186,8 +257,8 @@ mod tests {
             };
             assert!(send(&mut admission, LARGE) && send(&mut admission, SMALL));
             let turns = (0..110).map(|_| {
-                let (lane, pending) = admission.pop(|_| true).unwrap();
-                admission.charge(lane, pending.events.len() as u64);
+                let (turn @ Turn { lane, .. }, pending) = admission.pop(|_, _| true).unwrap();
+                admission.charge(turn, pending.events.len() as u64);
                 send(&mut admission, lane);
                 lane
             });
@@ -199,13 +270,12 @@ mod tests {
     fn choosing_whose_turn_it_is_does_not_look_at_every_lane() {
         World::run(0, async |world| {
             let (mut admission, looks) = (Admission::new(u64::MAX), std::cell::Cell::new(0));
-            let lanes = (0..1000)
-                .map(|id| Lane { kind: [Kind::Writer, Kind::Shadow][id as usize % 2], stream: StreamId(id) });
+            let lanes = (0..1000).map(|id| lane([Kind::Writer, Kind::Shadow][id as usize % 2], id));
             lanes.clone().chain(lanes).for_each(|lane| _ = admission.push(lane, pending(1), &world.env()));
             let mut turns = Vec::new();
-            while let Some((lane, _)) = admission.pop(|_| looks.replace(looks.get() + 1) < 4000) {
-                admission.charge(lane, 1);
-                turns.push(lane);
+            while let Some((turn, _)) = admission.pop(|_, _| looks.replace(looks.get() + 1) < 4000) {
+                turns.push(turn.lane);
+                admission.charge(turn, 1);
             }
             assert!(turns.len() == 2000 && turns[..1000] == turns[1000..]);
         });

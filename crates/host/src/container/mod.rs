@@ -9,6 +9,7 @@ mod cache;
 mod collect;
 mod core;
 mod expiry;
+mod fair_queue;
 mod fetch;
 mod gathering;
 mod inventory;
@@ -62,7 +63,7 @@ pub(crate) use self::turns::Turns;
 use crate::Settings;
 use crate::rounds::Rounds;
 use crate::state::State;
-use crate::tuning::BLOCK_FETCHES;
+use crate::tuning::{BLOCK_FETCHES, THROTTLED_PULL_TIME};
 use crate::write::Pending;
 
 /// What a host gives each of its containers.
@@ -228,6 +229,11 @@ impl Container {
 
     pub fn inspect<T>(&self, look: impl FnOnce(&State) -> T) -> T {
         look(self.core.lock().state())
+    }
+
+    /// How much may be pulled in one call. A call ends only when all of it is stored, and other streams' pieces wait for that.
+    pub fn pull_bytes(&self) -> u64 {
+        self.core.lock().bytes_allowed_in(THROTTLED_PULL_TIME)
     }
 
     pub fn submit(&self, pending: Pending, leisure: Duration) {

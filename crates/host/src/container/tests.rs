@@ -6,7 +6,7 @@ use anabranch_ledger::Room;
 use anabranch_model::{ContainerId, Error, KeyHash, Offset, OwnerEpoch, SegmentId, StreamId};
 use bytes::{Bytes, BytesMut};
 
-use super::admission::Kind;
+use super::admission::Class;
 use super::load::Load;
 use super::object::{BLOCK_BYTES, Draft, ObjectName, blocks_of};
 use super::throttle::Throttle;
@@ -59,10 +59,10 @@ fn throttled(drain_bytes_per_ms: u64) -> (u64, u64) {
     let mut room = Room { free_bytes: 1_000_000_000, total_bytes: 1_000_000_000, ..Room::default() };
     let (mut throttle, mut last_second_bytes, mut least_bytes) = (Throttle::new(start), 0, u64::MAX);
     for ms in 0..60_000 {
-        throttle.update(start + Duration::from_millis(ms), room, 0.0);
+        throttle.update(start + Duration::from_millis(ms), room, 0.0, [Some(10_000), None]);
         for _ in 0..50 {
-            if throttle.allows(Kind::Shadow) {
-                throttle.spend(Kind::Shadow, 10_000);
+            if throttle.allows(Class::Bulk, 10_000) {
+                throttle.spend(Class::Bulk, 10_000);
                 room.free_bytes -= 10_000;
                 last_second_bytes += if ms >= 59_000 { 10_000 } else { 0 };
             }

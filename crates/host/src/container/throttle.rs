@@ -5,70 +5,96 @@
 //! zero gently, with room to spare, if tiering stops.
 //!
 //! Stages that are catching up want all the room that tiering frees, for as long as that takes. So most of the rate is
-//! reserved for writers. What they do not use of it is anyone's, and so is the rest.
+//! reserved for writers, and the rest for transactions and pulls. What either class does not use is the other's.
+//!
+//! An append waits until its class has saved up its size. If it could overdraw, everyone else would wait for its debt.
+//! Meanwhile smaller appends, whose turns come sooner, are paid for out of the same savings.
 
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::Room;
 
-use super::admission::Kind;
+use super::admission::Class;
 use crate::tuning::{HORIZON_S, LIMITED_BELOW, POLL_INTERVAL, STOPPED_BELOW, TIMER_GRAIN, WRITERS_SHARE};
+
+/// By class.
+const SHARES: [f64; 2] = [1.0 - WRITERS_SHARE, WRITERS_SHARE];
+
+/// For each class, the size of the append whose turn it is, if any is waiting.
+pub(super) type Wanted = [Option<u64>; 2];
 
 pub(super) struct Throttle {
     bytes_per_s: Option<f64>,
-    /// Negative after an append that was larger than what had been saved.
-    credit_bytes: f64,
-    /// The same for the writers' share. They may spend it whatever the others owe.
-    reserved_bytes: f64,
+    /// By class.
+    saved_bytes: [f64; 2],
     updated: Instant,
 }
 
 impl Throttle {
     pub fn new(now: Instant) -> Self {
-        Self { bytes_per_s: None, credit_bytes: 0.0, reserved_bytes: 0.0, updated: now }
+        Self { bytes_per_s: None, saved_bytes: [0.0; 2], updated: now }
     }
 
     /// `index_use` is the share of the index's room that is taken. Gives whether limiting has just begun.
-    pub fn update(&mut self, now: Instant, room: Room, index_use: f64) -> bool {
+    pub fn update(&mut self, now: Instant, room: Room, index_use: f64, wanted: Wanted) -> bool {
         let total_bytes = room.total_bytes as f64;
         let free = (room.free_bytes as f64 / total_bytes.max(1.0)).min(1.0 - index_use);
         let free = if free < STOPPED_BELOW { 0.0 } else { free };
         let rate = (free < LIMITED_BELOW).then(|| total_bytes * free / HORIZON_S * free / LIMITED_BELOW);
-        let elapsed_s = now.duration_since(self.updated).as_secs_f64();
-        for (bytes, share) in [(&mut self.credit_bytes, 1.0), (&mut self.reserved_bytes, WRITERS_SHARE)] {
-            *bytes = rate.map_or(0.0, |rate| {
-                (*bytes + rate * share * elapsed_s).min(rate * share * POLL_INTERVAL.as_secs_f64())
-            });
+        match rate {
+            // Limiting begins with full savings. A sender that waited before an answer had told it why would make a detour.
+            Some(rate) if !self.is_limiting() => self.earn(rate, Duration::MAX, wanted),
+            Some(rate) => self.earn(rate, now - self.updated, wanted),
+            None => self.saved_bytes = [0.0; 2],
         }
         self.updated = now;
         std::mem::replace(&mut self.bytes_per_s, rate).is_none() && rate.is_some()
+    }
+
+    /// A class saves for its next append, and beyond that only what the log could take between two looks.
+    fn earn(&mut self, rate: f64, elapsed: Duration, wanted: Wanted) {
+        let (earned_bytes, spare_bytes) = (rate * elapsed.as_secs_f64(), rate * POLL_INTERVAL.as_secs_f64());
+        let room_bytes = [0, 1].map(|class| {
+            let saved_bytes = &mut self.saved_bytes[class];
+            if wanted[class].is_none() {
+                *saved_bytes = saved_bytes.min(spare_bytes);
+            }
+            (spare_bytes + wanted[class].unwrap_or(0) as f64 - *saved_bytes).max(0.0)
+        });
+        for (class, other) in [(0, 1), (1, 0)] {
+            let others_bytes = room_bytes[other].min(earned_bytes * SHARES[other]);
+            self.saved_bytes[class] += room_bytes[class].min(earned_bytes - others_bytes);
+        }
+    }
+
+    /// `None` while there is no limit.
+    pub fn bytes_per_s(&self) -> Option<f64> {
+        self.bytes_per_s
     }
 
     pub fn is_limiting(&self) -> bool {
         self.bytes_per_s.is_some()
     }
 
-    pub fn allows(&self, kind: Kind) -> bool {
-        !self.is_limiting() || self.credit_bytes > 0.0 || self.has_reserve_for(kind)
+    pub fn is_stopped(&self) -> bool {
+        self.bytes_per_s == Some(0.0)
     }
 
-    fn has_reserve_for(&self, kind: Kind) -> bool {
-        kind == Kind::Writer && self.reserved_bytes > 0.0
+    pub fn allows(&self, class: Class, bytes: u64) -> bool {
+        !self.is_limiting() || (!self.is_stopped() && self.saved_bytes[class as usize] >= bytes as f64)
     }
 
-    /// When to look again, unless everything is allowed now.
-    pub fn allows_at(&self) -> Option<Instant> {
-        let rate = self.bytes_per_s.filter(|rate| *rate > 0.0 && self.credit_bytes <= 0.0)?;
-        let writers_owe_bytes = if self.reserved_bytes > 0.0 { f64::MAX } else { -self.reserved_bytes };
-        let owed_bytes = (writers_owe_bytes / WRITERS_SHARE).min(-self.credit_bytes);
-        let wait = Duration::from_secs_f64((owed_bytes / rate).min(POLL_INTERVAL.as_secs_f64()));
+    /// When to look again, unless no append is waiting for time to pass.
+    pub fn allows_at(&self, wanted: Wanted) -> Option<Instant> {
+        let rate = self.bytes_per_s.filter(|rate| *rate > 0.0)?;
+        let lacking = [0, 1].into_iter().filter_map(|it| Some(wanted[it]? as f64 - self.saved_bytes[it]));
+        let lacking_bytes = lacking.filter(|bytes| *bytes > 0.0).reduce(f64::min)?;
+        let wait = Duration::from_secs_f64((lacking_bytes / rate).min(POLL_INTERVAL.as_secs_f64()));
         Some(self.updated + wait.max(TIMER_GRAIN))
     }
 
-    pub fn spend(&mut self, kind: Kind, bytes: usize) {
-        self.credit_bytes -= bytes as f64;
-        if self.has_reserve_for(kind) {
-            self.reserved_bytes -= bytes as f64;
-        }
+    pub fn spend(&mut self, class: Class, bytes: usize) {
+        let saved_bytes = &mut self.saved_bytes[class as usize];
+        *saved_bytes = (*saved_bytes - bytes as f64).max(0.0);
     }
 }

@@ -1,8 +1,8 @@
-//! Workers that are far behind leave some of a throttled log's room for the small transactions of other streams.
+//! Workers that are far behind leave some of a throttled log's room for small transactions, pulls, cuts and scales.
 
 use std::time::Duration;
 
-use anabranch_client::{Stream, WorkerOptions};
+use anabranch_client::{ScalePlan, Stream, Transaction, WorkerOptions};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::Conditions;
 use anabranch_world::World;
@@ -30,18 +30,47 @@ async fn write_flat_out(stream: Stream) {
     }
 }
 
-async fn time_a_small_transaction(rig: &Rig, stream: &Stream) -> Duration {
+async fn time<T>(rig: &Rig, work: impl Future<Output = anabranch_model::Result<T>>) -> Duration {
     let began = rig.world.elapsed();
+    work.await.unwrap();
+    rig.world.elapsed() - began
+}
+
+/// Leaves a small commit whose pieces must all be pulled.
+async fn commit_across_a_scale(rig: &Rig, stream: &Stream) {
     let mut transaction = rig.client.begin(AGES).await.unwrap();
+    write_little(&mut transaction, stream).await;
+    transaction.flush().await.unwrap();
+    rescale(stream).await.unwrap();
+    transaction.commit().await.unwrap();
+}
+
+async fn rescale(stream: &Stream) -> anabranch_model::Result<()> {
+    let segments = if stream.map().await?.segments.len() == 6 { 5 } else { 6 };
+    stream.scale(ScalePlan::To(segments)).await.map(drop)
+}
+
+async fn write_little(transaction: &mut Transaction, stream: &Stream) {
     for key in 0..20 {
         transaction.write(stream, key.to_string(), "small").await.unwrap();
     }
+}
+
+async fn time_a_small_transaction(rig: &Rig, stream: &Stream) -> Duration {
+    let began = rig.world.elapsed();
+    let mut transaction = rig.client.begin(AGES).await.unwrap();
+    write_little(&mut transaction, stream).await;
     transaction.commit().await.unwrap();
     rig.world.elapsed() - began
 }
 
-/// A writer keeps the log throttled, and each stage copies the backlog of `payments` to `scored`.
-fn require_prompt_commits_beside(stages: usize) {
+/// A writer keeps the log throttled, and each stage copies the backlog of `payments` to `scored`. Gives what
+/// `measure` says of the stream called `name`, six times over.
+fn times_beside(
+    stages: usize,
+    name: &str,
+    measure: impl AsyncFn(&Rig, &Stream) -> Duration,
+) -> Vec<Duration> {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts: 3, ..Tuning::default() };
         (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (24 << 20, 256 << 10);
@@ -58,11 +87,12 @@ fn require_prompt_commits_beside(stages: usize) {
             join_all((0..stages).map(|it| copy(&rig, format!("stage-{it}"), &scored))).await;
             world.sleep(AGES).await;
         };
+        let stream = [&scored, &transfers].into_iter().find(|it| it.name().to_string() == name).unwrap();
         let measure = async {
             world.sleep(30 * SECOND).await;
             let mut took = Vec::new();
             for _ in 0..6 {
-                took.push(time_a_small_transaction(&rig, &transfers).await);
+                took.push(measure(&rig, stream).await);
             }
             took
         };
@@ -72,8 +102,14 @@ fn require_prompt_commits_beside(stages: usize) {
             () = work => panic!("the transactions never ended"),
         };
         assert!(world.count("throttle_engaged") > 0);
-        assert!(took.iter().all(|it| *it < SECOND), "transactions of 100 bytes took {took:.1?}");
-    });
+        println!("{took:.1?}");
+        took
+    })
+}
+
+fn require_prompt_commits_beside(stages: usize) {
+    let took = times_beside(stages, "transfers", time_a_small_transaction);
+    assert!(took.iter().all(|it| *it < SECOND), "transactions of 100 bytes took {took:.1?}");
 }
 
 #[test]
@@ -82,7 +118,58 @@ fn control_a_small_transaction_commits_within_a_second_on_a_throttled_log() {
 }
 
 #[test]
-#[should_panic(expected = "transactions of 100 bytes took")] // Known bug 80
 fn a_small_transaction_commits_within_a_second_on_a_throttled_log_beside_workers_that_are_behind() {
     require_prompt_commits_beside(3);
+}
+
+#[test]
+fn a_small_transaction_commits_within_a_second_in_the_stream_that_those_workers_write_to() {
+    let took = times_beside(3, "scored", time_a_small_transaction);
+    assert!(took.iter().all(|it| *it < SECOND), "transactions of 100 bytes took {took:.1?}");
+}
+
+#[test]
+fn a_cut_waits_under_a_second_for_small_pulls_beside_workers_that_are_behind() {
+    let took = times_beside(3, "transfers", async |rig, stream| {
+        commit_across_a_scale(rig, stream).await;
+        time(rig, rig.client.cut(&[stream])).await
+    });
+    assert!(took.iter().all(|it| *it < SECOND), "cuts took {took:.1?}");
+}
+
+#[test]
+fn a_scale_waits_under_a_second_for_small_pulls_beside_workers_that_are_behind() {
+    let took = times_beside(3, "transfers", async |rig, stream| {
+        commit_across_a_scale(rig, stream).await;
+        time(rig, rescale(stream)).await
+    });
+    assert!(took.iter().all(|it| *it < SECOND), "scales took {took:.1?}");
+}
+
+/// These must wait for the workers' own commits to be pulled.
+#[test]
+fn cuts_and_scales_of_the_stream_that_those_workers_write_to_do_not_fall_further_and_further_behind() {
+    let took = times_beside(3, "scored", async |rig, stream| {
+        let mut longest = time(rig, rescale(stream)).await;
+        for _ in 0..4 {
+            rig.world.sleep(SECOND).await;
+            longest = longest.max(time(rig, rig.client.cut(&[stream])).await);
+        }
+        longest
+    });
+    assert!(took.iter().all(|it| *it < 20 * SECOND), "scales and cuts took up to {took:.1?}");
+}
+
+#[test]
+fn a_small_write_takes_under_a_tenth_of_a_second_beside_a_writer_of_large_events_in_another_stream() {
+    let took = times_beside(0, "transfers", async |rig, stream| {
+        let mut writers = [rig.stream.writer(), stream.writer()];
+        writers[1].write("key", "opens the stream").await.unwrap().await.unwrap();
+        for key in 0..30 {
+            drop(writers[0].write(key.to_string(), vec![0; 200_000]).await.unwrap());
+        }
+        rig.world.sleep(2 * SECOND).await;
+        time(rig, writers[1].write("key", "small").await.unwrap()).await
+    });
+    assert!(took.iter().all(|it| *it < SECOND / 10), "writes of 5 bytes took {took:.1?}");
 }

@@ -4,6 +4,7 @@
 //! has been replaced, and does not know it, can say nothing at all.
 
 mod bypassing;
+mod capacity;
 #[cfg(test)]
 mod tests;
 
@@ -23,13 +24,14 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 
-use super::admission::{Admission, Kind, Lane};
+use self::capacity::{Capacity, flying_bytes};
+use super::admission::{Admission, Class, Kind, Lane};
 use super::bypass::Bypass;
 use super::cache::Cache;
 use super::gathering::Gathering;
 use super::load::Load;
 use super::tails::Tails;
-use super::throttle::Throttle;
+use super::throttle::{Throttle, Wanted};
 use super::window::Window;
 use crate::Settings;
 use crate::state::{Limits, Record, State, Verdict};
@@ -156,7 +158,11 @@ impl Core {
     }
 
     pub fn is_throttled(&self) -> bool {
-        self.throttle.is_limiting() && (!self.admission.is_empty() || !self.throttle.allows(Kind::Shadow))
+        self.throttle.is_stopped() || (self.throttle.is_limiting() && !self.admission.is_empty())
+    }
+
+    pub fn bytes_allowed_in(&self, time: Duration) -> u64 {
+        self.throttle.bytes_per_s().map_or(u64::MAX, |rate| (rate * time.as_secs_f64()) as u64)
     }
 
     pub fn segment_reports(&self) -> Vec<SegmentReport> {
@@ -249,15 +255,16 @@ impl Core {
         };
         match lane {
             Ok(lane)
-                if !self.admission.is_waiting(lane)
-                    && has_room_for(&self.machine, &self.throttle, &self.window, lane) =>
+                if let Some(class) = lane.class()
+                    && self.admission.next(class).is_none()
+                    && self.capacity().has_room_for(class, &pending) =>
             {
                 let was_due = self.write_at();
-                self.admit(lane.kind, pending);
+                self.admit(class, pending);
                 (self.write_at() != was_due).then_some(News::Work)
             }
             Ok(lane) => {
-                let news = if lane.kind == Kind::Unopened { News::Closed } else { News::Work };
+                let news = if lane.group.kind == Kind::Unopened { News::Closed } else { News::Work };
                 let is_first = self.admission.push(lane, pending, &self.env);
                 // An owner that is cut off will hear of no opening, and finds that out only by writing to its log.
                 if is_first && matches!(news, News::Closed) {
@@ -274,7 +281,7 @@ impl Core {
 
     /// Gives the bytes stored. An append that is too large for the room goes back to be cut down, since it might
     /// otherwise wait for ever.
-    fn admit(&mut self, kind: Kind, Pending { append, events, slot }: Pending) -> u64 {
+    fn admit(&mut self, class: Class, Pending { append, events, slot }: Pending) -> u64 {
         let limit_bytes = self.machine.allowance().unwrap_or(0);
         if events.len() as u64 > limit_bytes {
             self.env.count("append_too_large_for_the_room");
@@ -301,10 +308,10 @@ impl Core {
         let stored_bytes = if record.is_some() { events.len() as u64 } else { 0 };
         let lsn = if let Some(record) = record {
             load.into_iter().for_each(|load| load.note_bytes(append.bytes));
-            self.throttle.spend(kind, events.len());
+            self.throttle.spend(class, events.len());
             let before_bytes = flying_bytes(&self.machine);
             let lsn = self.machine.propose_or_halt(record, &events, Urgency::Data);
-            if kind == Kind::Writer {
+            if class == Class::Writers {
                 self.window.note_writers(lsn, flying_bytes(&self.machine).saturating_sub(before_bytes));
             }
             lsn
@@ -363,22 +370,37 @@ impl Core {
         for stream in Vec::from_iter(self.admission.unopened().filter(|&it| !self.state().is_closed(it))) {
             self.admission.take_unopened(stream).into_iter().for_each(|pending| _ = self.take_in(pending));
         }
-        while let Some((lane, pending)) =
-            self.admission.pop(|lane| has_room_for(&self.machine, &self.throttle, &self.window, lane))
-        {
-            let stored_bytes = self.admit(lane.kind, pending);
-            self.admission.charge(lane, stored_bytes);
+        while let Some((turn, pending)) = self.admission.pop(|class, next| {
+            let (machine, throttle, window, limits) =
+                (&self.machine, &self.throttle, &self.window, &self.limits);
+            Capacity { machine, throttle, window, limits }.has_room_for(class, next)
+        }) {
+            let stored_bytes = self.admit(turn.class, pending);
+            self.admission.charge(turn, stored_bytes);
         }
         self.compact(progress.acknowledged);
         cache.lock().drop_entries_before(self.oldest_body);
 
-        (!self.admission.is_empty()).then(|| self.throttle.allows_at()).flatten()
+        self.throttle.allows_at(self.wanted())
+    }
+
+    fn wanted(&self) -> Wanted {
+        Class::ALL.map(|class| self.admission.next(class).map(|next| next.events.len() as u64))
+    }
+
+    fn capacity(&self) -> Capacity<'_> {
+        Capacity {
+            machine: &self.machine,
+            throttle: &self.throttle,
+            window: &self.window,
+            limits: &self.limits,
+        }
     }
 
     fn update_throttle(&mut self, now: Instant, room: Room) {
         let index_use =
             self.state().runs().logged_extents() as f64 / self.settings.max_logged_extents() as f64;
-        if self.throttle.update(now, room, index_use) {
+        if self.throttle.update(now, room, index_use, self.wanted()) {
             self.env.count("throttle_engaged");
         }
     }
@@ -467,17 +489,4 @@ fn load_of<'a>(
     let counts = matches!(append.source, Source::Writer(_) | Source::Shadow { .. })
         && state.segment(append.segment).is_ok_and(|segment| !segment.is_sealed());
     counts.then(|| loads.entry(append.segment).or_default())
-}
-
-fn has_room_for(machine: &Replicated<State>, throttle: &Throttle, window: &Window, lane: Lane) -> bool {
-    let fits = match lane.kind {
-        Kind::Writer => flying_bytes(machine) < window.direct_bytes(),
-        Kind::Pulled | Kind::Shadow => window.has_room(flying_bytes(machine)),
-        Kind::Unopened => false,
-    };
-    fits && throttle.allows(lane.kind) && machine.allowance().is_some()
-}
-
-fn flying_bytes(machine: &Replicated<State>) -> u64 {
-    machine.log().unacknowledged_bytes() + machine.open_bytes() as u64
 }

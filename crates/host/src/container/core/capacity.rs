@@ -1,0 +1,43 @@
+//! Whether an append whose turn it is may go into the log now.
+
+use anabranch_ledger::Replicated;
+
+use crate::container::admission::Class;
+use crate::container::throttle::Throttle;
+use crate::container::window::Window;
+use crate::state::{Limits, State};
+use crate::write::Pending;
+
+pub(super) struct Capacity<'a> {
+    pub machine: &'a Replicated<State>,
+    pub throttle: &'a Throttle,
+    pub window: &'a Window,
+    pub limits: &'a Limits,
+}
+
+impl Capacity<'_> {
+    pub fn has_room_for(&self, class: Class, pending: &Pending) -> bool {
+        let fits = match class {
+            Class::Writers => flying_bytes(self.machine) < self.window.direct_bytes(),
+            Class::Bulk => self.window.has_room(flying_bytes(self.machine)),
+        };
+        fits && self
+            .machine
+            .allowance()
+            .is_some_and(|limit_bytes| self.is_paid_for(class, pending, limit_bytes))
+    }
+
+    /// Nothing is saved up for an append that will not be stored, since its sender needs the answer to go on.
+    fn is_paid_for(&self, class: Class, Pending { append, events, .. }: &Pending, limit_bytes: u64) -> bool {
+        let bytes = events.len() as u64;
+        let would_be_stored = || {
+            let verdict = self.machine.state().judge(append, &[], self.limits, drop);
+            bytes <= limit_bytes && verdict.is_ok_and(|verdict| verdict.record.is_some())
+        };
+        self.throttle.allows(class, bytes) || (!self.throttle.is_stopped() && !would_be_stored())
+    }
+}
+
+pub(super) fn flying_bytes(machine: &Replicated<State>) -> u64 {
+    machine.log().unacknowledged_bytes() + machine.open_bytes() as u64
+}
