@@ -4,7 +4,7 @@
 //! are as safe as acknowledged ones; then close it and open a new ledger in one write to the registry. No step
 //! waits for more servers than it needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ const DECLARATIONS_EVERY: Duration = Duration::from_millis(500);
 /// Servers are surveyed while the old ledger is being ended, and again if that takes this long. An older answer
 /// would be safe too, but a member that has gone or restarted since costs a roll.
 const ANSWERS_KEPT: Duration = Duration::from_millis(250);
-/// A server that takes this long over its copies is tried again, with whatever others have come up since.
+/// A server that takes this long over its copies has failed, and is tried again only after the others.
 const WRITE_BACK_PATIENCES: u32 = 10;
 
 const PROOF: &str = "proof of where the log ends";
@@ -108,6 +108,7 @@ impl Takeover<'_> {
             ledger.members.iter().map(|member| fence(member.server.clone(), None)).collect();
         let mut vigil = Vigil::new(settings, env.now());
         let mut declarations = Box::pin(self.declared_lost(ledger));
+        let mut failed_copies = BTreeMap::new();
         loop {
             let (answer, server) = tokio::select! {
                 biased;
@@ -141,7 +142,7 @@ impl Takeover<'_> {
                 (self.waiting)(want_of_proof(&evidence.describe()));
                 continue;
             };
-            match self.write_back(ledger, &evidence, unsettled.clone()).await {
+            match self.write_back(ledger, &evidence, unsettled.clone(), &mut failed_copies).await {
                 Ok(stand_ins) => {
                     env.count(if believe { "takeover_believed" } else { "takeover_certain" });
                     return Ok((unsettled.end, stand_ins));
@@ -179,11 +180,14 @@ impl Takeover<'_> {
     }
 
     /// Sees that a quorum has `entries`. Gives the servers that were sent them and are not members, or what is wanting.
+    ///
+    /// `failures` counts how often each server has not stored its copies, so that in time every server is tried.
     async fn write_back(
         &self,
         ledger: &Ledger,
         evidence: &Evidence<'_>,
         entries: Range<Lsn>,
+        failures: &mut BTreeMap<NodeName, u32>,
     ) -> Result<Vec<NodeName>, String> {
         let LogClient { env, settings, .. } = self.client;
         let has_all = |server: &NodeName| {
@@ -200,7 +204,10 @@ impl Takeover<'_> {
 
         let is_member = |server: &NodeName| ledger.servers().any(|member| member == server);
         let mut targets = self.client.candidates(&answers);
-        targets.sort_by_key(|target| !is_member(&target.member.server));
+        targets.sort_by_key(|target| {
+            let server = &target.member.server;
+            (!has_all(server), failures.get(server).copied(), !is_member(server))
+        });
         let mut targets = on_distinct_machines(targets, |target| target.machine.clone());
         targets.truncate(ledger.copies);
 
@@ -214,11 +221,19 @@ impl Takeover<'_> {
         };
         let give = |member: Member| {
             let (copier, copies, has_all) = (&copier, &copies, &has_all);
-            async move { has_all(&member.server) || copier.send(&member, copies).await.is_ok() }
+            async move {
+                let is_stored = has_all(&member.server) || copier.send(&member, copies).await.is_ok();
+                is_stored.then_some(member.server)
+            }
         };
         let sends: FuturesUnordered<_> = targets.iter().map(|target| give(target.member.clone())).collect();
-        let successes = sends.filter(|stored| std::future::ready(*stored)).take(needed).count();
-        if env.timeout(settings.patience * WRITE_BACK_PATIENCES, successes).await != Some(needed) {
+        let deadline = env.sleep(settings.patience * WRITE_BACK_PATIENCES);
+        let stored: Vec<_> =
+            sends.filter_map(std::future::ready).take(needed).take_until(deadline).collect().await;
+        if stored.len() < needed {
+            for target in targets.into_iter().filter(|target| !stored.contains(&target.member.server)) {
+                *failures.entry(target.member.server).or_default() += 1;
+            }
             return Err("a quorum for the log's last entries: too few log servers took copies".into());
         }
         Ok(targets
