@@ -67,6 +67,8 @@ A build reads only its own versions, so a build with the fixes can neither join 
 ## Other changes that users will notice
 
 - In Rust, `next_batch` and `Step::Events` give a `Batch` in place of a `Vec`, and some callers must call `finish_batch` ([4](bugs/04-position-past-unwritten-output.md)).
+- A stage that writes after its loop over a batch needs `WorkerOptions::explicit_finish` ([4](bugs/04-position-past-unwritten-output.md)).
+- A relay makes more and smaller calls, and its full lanes may hold four times what they did ([41](bugs/41-relay-couples-streams.md)).
 - A stage can no longer skip a result by ignoring the error of its write ([4](bugs/04-position-past-unwritten-output.md), [5](bugs/05-python-write-swallowed.md)).
 - `write --txn` never exits with 3 ([12](bugs/12-commit-without-a-failed-write.md)), and one other case exits with 1 where it exited with 3 ([20](bugs/20-try-again-for-ever.md)).
 - A container accepts one writer's name for every 8 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md)).
