@@ -43,3 +43,11 @@ In `http/src/origin.rs`, a node with no name of its own used to let in any `Host
 
 The throttle's and the admission's unit tests (`container/tests.rs`, `container/admission.rs`) call the new signatures. Their workloads and limits are the same.
 In `workers_behind.rs`, the measuring was moved into a function that the new tests share. Three planted bugs in `mutants.toml` were rewritten for the new code.
+## Bug 74
+
+These have not been checked by anyone else yet.
+
+- Two tests in `host/src/badge/tests.rs` set the registry's badge back, and required that a host then starts. It now does so only in a read-only cluster, so both declare that.
+  `the_storage_is_still_taken_when_the_registry_has_gone_back` first requires the refusal. Their other steps, seeds and assertions are the same.
+- `a_container_that_waits_for_a_log_server_stays_until_another_host_reaches_that_server` took container 0 to be on the first host, which depends on which host registers first. It now asks which host has it.
+- `restored_copy.rs` has two helpers in place of the same lines, and the simulator's tap knows the longer hello.

@@ -1,46 +1,62 @@
 # Bug 74: a copy that is made from snapshots of a running cluster takes over the original
 
-This bug is open.
+This is fixed, but for two remainders, in which a node cannot tell a copy from its own cluster.
 
 ## How it showed
 
 An independent review of [bug 10](10-restored-copy.md) ran a copy of the registry beside log servers that had not restarted since it was made. A takeover in the copy
-fenced the original's log, and stopped its owner. By reading, a copy's controller can also give orders to the original's hosts, as in bug 10.
+fenced the original's log, and stopped its owner. A copy's controller could also give orders to the original's hosts, and a copy's host passed its clients' calls to the original's leader.
+A copy that was given the original's storage took the original's later objects for garbage.
 
 ## Cause
 
-A node tells a copy's calls from its own cluster's only by the boot that they name. The copy's registry names the right boots until the original's nodes restart.
+A node told a copy's calls from its own cluster's only by the boot that they named. The copy's registry names the right boots until the original's nodes restart.
 
 ## Fix
 
-None has been built. The runbook says to keep such a copy from reaching the original. Two small fixes were weighed, on paper only, and rejected:
+**Calls.** A copy's *callers* are boots that the original's registry has never held. So a process lists its boot in the registry before it calls a node, and names it in its hello, with the revision of that write.
+Log servers, hosts and controllers follow the list (`registry/boots.rs`), and read no call of a boot that is not on it. That is decided for each connection, so it covers fences, appends, surveys,
+assignments, orders, forwarded calls, relays, pulls, standbys and the exchange of revoked tokens alike. The copy then finds the original's nodes down, and runs on its own.
 
-- Callers name their registry's address. But one cluster's nodes may reach it by different addresses, and a copy's nodes may use the same name for another registry.
-- A log server checks a fence's epoch against its own registry. That would pass the test, but it puts a read of the registry into every fence, and leaves the copy's appends,
-  truncations and orders as they are.
+A caller that a node has once seen on the list never needs the registry again. A node that cannot read the registry, and meets an unknown boot, refuses it in two cases:
 
-This is the design for the next attempt. What sets a copy apart is that its *callers* are boots which the original's registry has never held.
+- The caller's revision is no later than the node's last read, which would therefore have shown it. A node reads every 5 s for this.
+- The node has refused a caller before, so a copy is known to be about.
 
-1. A node's hello names its own name and boot. Controllers register theirs, as hosts and log servers do, before they call anyone.
-2. A host or log server follows those records, and takes calls that change something only from boots that it has seen there. For an unknown boot, it reads the registry once more.
-   A copy's nodes register in the copy's registry, so they are refused. A process that was cloned with its memory would not be.
-3. A node that cannot read the registry goes on with the boots that it knows. For an unknown one it must choose. Refusing closes the hole, but a restarted host then cannot use
-   a log server that lacks the registry. Admitting leaves the hole open only while the registry is out of reach, and costs no availability, so it is the one to build first.
+Otherwise it admits the caller, and closes the connection if the registry, once it is back, does not list it.
 
-It changes the hello and the registry's records, and every tool that calls a log server needs an identity. It needs tests of a copy's controller as well as of its takeover.
+**Storage.** A badge is made only after the registry has named one of the generation before. A host that starts on storage which is two generations ahead of its registry stops, unless the cluster is read-only (`host/badge/ahead.rs`).
+
+## What remains
+
+1. A node that has lost the registry admits a copy that is about as new as its last read. It sees exactly what it sees when one of its own cluster's nodes has just restarted,
+   and that takeover must go on. Asking other nodes would narrow this to the case in which they all lack the registry. It has not been built.
+2. A copy that is given the original's own storage, against the documents, is not stopped if the original has renewed the badge less than twice since. If it cannot reach the original,
+   it sees exactly what a cluster sees that has been restored in place, and that one must be able to delete objects.
+
+A process that is cloned with its memory has the original's boot, and is not told apart. A copy's status page asks the leader that its registry names, so it shows the original until the copy has a leader. It changes nothing.
 
 ## Tests
 
-`cargo test -p anabranch-sim --test log_hazards a_takeover_in_a_copy_of_a_running_cluster` is expected to fail.
+- `cargo test -p anabranch-sim --test log_hazards restored_copy::` has the first case, each rule for a node without the registry, a control in which a new process takes over on such nodes, and remainder 1.
+- `cargo test -p anabranch-sim --test log_hazards running_copy::` copies a whole cluster. It has the copy's controller, its host, the shared storage, and remainder 2.
+
+No test has a copy's revocations, relays or pulls. A copy's hosts learn the addresses for the last two from their leader, which does not hear from the original's hosts.
 
 ## Cost
 
-None.
+A node's hello has 16 more bytes. The registry has a new record for each name and address that a node has had, which is never deleted. A node makes one more write as it starts, keeps one more watch, and lists
+those records every 5 s. A host also lists the badges as it starts, and reads the marks before it renews one. A newly started node's first connection waits for up to 2 s at a node that has only just lost the registry.
+A node that has met a copy, and then loses the registry, refuses nodes that start later until it has the registry again.
 
 ## What failed on the way
 
-Nothing.
+At first, hosts that ran for a few seconds on a stale registry went on renewing the badge, and then refused the storage once the newest registry had been put back.
+`operators stale_registry::` showed it. A host now checks the registry against what log servers have told it before each renewal.
+
+Two smaller fixes were rejected on paper. Callers could name their registry's address, but one cluster's nodes may reach it by different addresses. A log server could check a fence's epoch
+against its own registry, but that puts a read into every fence, and leaves appends, truncations and orders as they were.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

@@ -12,7 +12,7 @@ use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped, is_wait_for_pr
 use anabranch_model::{Address, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_registry::records::{LogRecord, Owner};
-use anabranch_registry::{Registry, Tokens};
+use anabranch_registry::{KnownBoots, Registry, Tokens};
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::health::{HealthCall, Verdict};
 use anabranch_wire::calls::standby::{Follow, StandbyCall, Standing};
@@ -90,15 +90,19 @@ pub async fn run(
         Ok(cluster) => cluster,
         Err(error) => return error,
     };
+    let logs = match LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone()).await
+    {
+        Ok(logs) => logs,
+        Err(error) => return error,
+    };
+    let peer_settings = PeerSettings { cluster: Some(cluster), patience: settings.patience };
+    let peers = Arc::new(Peers::of_node(env, peer_settings, logs.registration()));
     let tokens = env.is_shielded().then(|| Tokens::follow(env, registry.clone()));
     if let Some(tokens) = &tokens
         && let Err(error) = tokens.catch_up().await
     {
         return error;
     }
-    let logs = LogClient::new(env, &registry, cluster, node.clone(), settings.log.clone());
-    let peers =
-        Arc::new(Peers::new(env, PeerSettings { cluster: Some(cluster), patience: settings.patience }));
     let (name, standbys) = (node.name.clone(), Standbys::default());
     let around = Surroundings {
         env: env.clone(),
@@ -119,6 +123,7 @@ pub async fn run(
     let (for_probes, logs) = (env.clone(), around.logs.clone());
     let server = Server::new(env, Some(cluster))
         .with_boot(around.logs.boot())
+        .with_membership(KnownBoots::follow(env, &around.registry))
         .serve(move |call| match call {
             HealthCall::Probe(probe) => answer_probe(&for_probes, probe),
             HealthCall::Observe(_) => call.fail(&Error::Invalid("only hosts report their links".into())),

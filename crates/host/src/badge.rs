@@ -8,8 +8,10 @@
 //! registry. Every object is put beside the badge or not at all. A host that does not find the badge as it starts stops.
 //! One that loses it later takes the storage to be unavailable, and the events stay in the log.
 //!
-//! A copy of the storage has the badge too, so the badge is replaced as objects are added (`renewal`).
+//! A copy of the storage has the badge too, so the badge is replaced as objects are added (`renewal`). That also
+//! shows a copy of the registry to be one (`ahead`).
 
+mod ahead;
 mod renewal;
 
 use std::ops::Range;
@@ -67,6 +69,7 @@ impl Badged {
         self.learn_of(persist(&self.env, || self.agree_on_badge(registry, own)).await?);
         let find = async |place: usize| {
             persist(&self.env, || self.badge_in(place)).await?;
+            self.require_not_ahead(registry, place).await?;
             self.is_found[place].set(()).expect("it is looked for once");
             Ok::<_, Error>(())
         };
@@ -110,7 +113,7 @@ impl Badged {
         let names = self.storage.list_place(place, &self.full_name(BADGES)).await?.into_keys();
         let own = names.filter_map(|name| self.parse(&name).filter(|it| self.object_of(*it, place) == name));
         let current = own.filter(|it| *it == latest || it.generation > latest.generation);
-        current.max_by_key(|it| it.generation).ok_or(missing)
+        current.max_by_key(|it| (*it == latest, it.generation)).ok_or(missing)
     }
 
     /// For a host that has found the badge before. The storage may well come back.

@@ -9,7 +9,9 @@ use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{LogRecord, Owner};
 use anabranch_wire::calls::control::GetMap;
-use anabranch_wire::rpc::{Call, Encoded, Inbound, Peer, PeerSettings, Unparsed};
+use anabranch_wire::rpc::{
+    Call, Encoded, Inbound, OwnRegistration, Peer, PeerSettings, Registration, Unparsed,
+};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -18,8 +20,8 @@ use crate::tuning::MAX_CONTROL_CALL_BYTES;
 /// It is encoded once, however many calls it answers.
 type Map = (Epoch, Encoded<GetMap>);
 
-#[derive(Default)]
 pub(crate) struct Forwarder {
+    own: Registration,
     leader: Mutex<Option<(Peer, BootId)>>,
     leader_epoch: Mutex<OwnerEpoch>,
     /// The latest map of each stream that has just been asked about. After a scale every client asks for it at once,
@@ -28,6 +30,11 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
+    pub fn new(own: &OwnRegistration) -> Self {
+        let own = *own.get().expect("a host registers before it serves");
+        Self { own, leader: Mutex::default(), leader_epoch: Mutex::default(), maps: Mutex::default() }
+    }
+
     /// The leader is whoever owns the controller's log. If this host has since been given that owner's address, there is
     /// none, and calls would otherwise be forwarded in a circle.
     pub async fn follow_leader(
@@ -76,8 +83,9 @@ impl Forwarder {
         *self.leader_epoch.lock() = epoch;
         let leader = &mut *self.leader.lock();
         if leader.as_ref().map(|(peer, boot)| (peer.address().clone(), *boot)) != new {
-            let connect =
-                |(address, boot)| (Peer::new(env, address, settings).expect_boot(boot).clone(), boot);
+            let connect = |(address, boot)| {
+                (Peer::new(env, address, settings).expect_boot(boot).call_as(self.own).clone(), boot)
+            };
             std::mem::replace(leader, new.map(connect)).iter().for_each(|(former, _)| former.disconnect());
         }
     }

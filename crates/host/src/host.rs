@@ -8,7 +8,7 @@ use anabranch_ledger::{LogClient, Node};
 use anabranch_model::{BootId, ClientId, Error, NodeName, Resource, Result};
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::records::HostRecord;
-use anabranch_registry::{QuotaStore, Registry};
+use anabranch_registry::{KnownBoots, QuotaStore, Registry};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::{ChangeWriter, EventsCall, GetMarks};
@@ -64,6 +64,7 @@ pub async fn run(
     settings: Settings,
 ) -> Result<Infallible> {
     let cluster = registry.cluster().await?;
+    let logs = LogClient::registered(env, &registry, cluster, node.clone(), settings.log.clone()).await?;
     let storage = Arc::new(Badged::new(env, storage, cluster));
     let mut badge_found = pin!(storage.find_badge(&registry).fuse());
     // A host should not join only to stop, but it is needed most when storage is down.
@@ -76,14 +77,14 @@ pub async fn run(
     let peers = PeerSettings { cluster: Some(cluster), patience: settings.patience };
     let settings = Arc::new(settings);
     let quotas = env.is_shielded().then(|| QuotaStore::follow(env, registry.clone()));
-    let (quota_table, forwarder) = (quotas.as_ref().map(QuotaStore::watch), Arc::<Forwarder>::default());
+    let quota_table = quotas.as_ref().map(QuotaStore::watch);
+    let forwarder = Arc::new(Forwarder::new(logs.registration()));
     let access = quotas.map(|quotas| Access::new(env, &registry, forwarder.clone(), quotas));
     if let Some(access) = &access {
         access.catch_up().await?;
     }
     let recipient = Recipient::new(&record.address, boot);
     let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
-    let logs = LogClient::new(env, &registry, cluster, node, settings.log.clone());
     let host = Arc::new(Host {
         env: env.clone(),
         name: record.name,
@@ -100,10 +101,10 @@ pub async fn run(
             quotas: quota_table,
         },
         probes: Probes::new(env, logs.links().clone(), peers),
+        relay: Relay::new(env, peers, logs.registration(), settings.queue_bytes()),
         logs,
         peers,
         datagrams: Datagrams::open(env, &listener.address(), cluster),
-        relay: Relay::new(env, peers, settings.queue_bytes()),
         settings,
         tenancies: Mutex::default(),
         routes: RouteTable::default(),
@@ -117,6 +118,7 @@ pub async fn run(
     let for_health = host.clone();
     let server = Server::new(env, Some(cluster))
         .with_boot(boot)
+        .with_membership(KnownBoots::follow(env, &registry))
         .with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
     let connections = server.connection_counter();
     let server = server
@@ -135,12 +137,13 @@ pub async fn run(
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     let _postman = env.spawn(host.clone().serve_datagrams());
     let renewal_interval = host.settings.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL);
+    let is_current = || host.logs.require_current_registry();
     tokio::select! {
         biased;
         Err(error) = badge_found => Err(error),
         never = server.run(listener) => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),
-        never = storage.keep_current(&registry, renewal_interval, || host.hosts_up()) => Ok(never),
+        never = storage.keep_current(&registry, renewal_interval, || host.hosts_up(), is_current) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
     }
 }

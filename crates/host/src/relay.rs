@@ -16,7 +16,7 @@ use std::time::Instant;
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write, Written};
-use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
+use anabranch_wire::rpc::{OwnRegistration, Peer, PeerSettings, Peers};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -52,8 +52,8 @@ struct Lane {
 }
 
 impl Relay {
-    pub fn new(env: &Env, settings: PeerSettings, limit_bytes: u64) -> Self {
-        let (prompt, bulk) = (Peers::new(env, settings), Peers::new(env, settings));
+    pub fn new(env: &Env, settings: PeerSettings, own: &OwnRegistration, limit_bytes: u64) -> Self {
+        let (prompt, bulk) = (Peers::of_node(env, settings, own), Peers::of_node(env, settings, own));
         let backlog = Backlog::new(limit_bytes).into();
         Self { prompt, bulk, lanes: Mutex::default(), backlog, silent: Mutex::default() }
     }

@@ -12,7 +12,7 @@ use anabranch_registry::Registry;
 use anabranch_registry::records::LogServerRecord;
 use anabranch_wire::calls::log_server::Identity;
 use anabranch_wire::links::Links;
-use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
+use anabranch_wire::rpc::{OwnRegistration, Peer, PeerSettings, Peers};
 use futures::FutureExt;
 use tokio::sync::watch;
 
@@ -35,6 +35,7 @@ pub struct LogClient {
     pub(crate) registry: Registry,
     pub(crate) node: Node,
     boot: BootId,
+    registration: OwnRegistration,
     pub(crate) settings: LogSettings,
     pub(crate) roster: watch::Receiver<Roster>,
     pub(crate) avoided: watch::Sender<BTreeSet<NodeName>>,
@@ -55,25 +56,52 @@ impl LogClient {
         node: Node,
         settings: LogSettings,
     ) -> Self {
+        Self::with_boot(env, registry, cluster, node, settings, BootId(env.secret()), Default::default())
+    }
+
+    /// As [`LogClient::new`], but returns only once the process is registered, and so may call any node.
+    pub async fn registered(
+        env: &Env,
+        registry: &Registry,
+        cluster: ClusterId,
+        node: Node,
+        settings: LogSettings,
+    ) -> Result<Self> {
+        let own = registry.register_boot(&node.name, &node.address, BootId(env.secret())).await?;
+        Ok(Self::with_boot(env, registry, cluster, node, settings, own.boot, Arc::new(own.into())))
+    }
+
+    fn with_boot(
+        env: &Env,
+        registry: &Registry,
+        cluster: ClusterId,
+        node: Node,
+        settings: LogSettings,
+        boot: BootId,
+        registration: OwnRegistration,
+    ) -> Self {
         assert!([3, 5].contains(&settings.copies), "a ledger has 3 or 5 copies");
-        let peers = || {
-            Arc::new(Peers::new(env, PeerSettings { cluster: Some(cluster), patience: settings.patience }))
-        };
+        let peer_settings = PeerSettings { cluster: Some(cluster), patience: settings.patience };
+        let peers = || Arc::new(Peers::of_node(env, peer_settings, &registration));
         let (sender, roster) = watch::channel(Roster::default());
         let lacks_registry = Arc::<AtomicBool>::default();
-        let task = env.spawn(follow_roster(
-            env.clone(),
-            registry.clone(),
-            sender,
-            settings.patience,
-            lacks_registry.clone(),
-        ));
+        let follow =
+            follow_roster(env.clone(), registry.clone(), sender, settings.patience, lacks_registry.clone());
+        let register = register(registry.clone(), node.clone(), boot, registration.clone());
+        // While the roster is empty, no server can be called.
+        let task = env.spawn(async move {
+            match register.await {
+                Ok(()) => follow.await,
+                Err(error) => tracing::error!(%error, "cannot register, and so cannot call log servers"),
+            }
+        });
         let (bulk, prompt) = (peers(), peers());
         Self {
             env: env.clone(),
             registry: registry.clone(),
             node,
-            boot: BootId(env.secret()),
+            boot,
+            registration,
             settings,
             roster,
             avoided: watch::Sender::default(),
@@ -96,9 +124,19 @@ impl LogClient {
         self.boot
     }
 
+    /// What this process names itself by when it calls a node.
+    pub fn registration(&self) -> &OwnRegistration {
+        &self.registration
+    }
+
     /// Whether the registry has stopped answering this process. Its logs go on, but cannot be truncated or rolled.
     pub fn lacks_registry(&self) -> bool {
         self.lacks_registry.load(Relaxed)
+    }
+
+    /// Fails if the registry lacks something that it has confirmed to a log server that this process has heard from.
+    pub async fn require_current_registry(&self) -> Result<()> {
+        self.witnesses.require_current(&self.registry).await
     }
 
     /// Where calls to log servers are timed.
@@ -160,6 +198,14 @@ impl LogClient {
         let record = roster.get(server).ok_or_else(unknown)?;
         Ok(peers.node(server, &record.address).expect_boot(record.identity.boot).clone())
     }
+}
+
+async fn register(registry: Registry, node: Node, boot: BootId, own: OwnRegistration) -> Result<()> {
+    if own.get().is_none() {
+        let registration = registry.register_boot(&node.name, &node.address, boot).await?;
+        own.get_or_init(|| registration);
+    }
+    Ok(())
 }
 
 async fn follow_roster(

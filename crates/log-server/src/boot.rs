@@ -48,6 +48,10 @@ pub async fn boot(
 ) -> Result<Booted> {
     let mut found = FoundManifests::read(&*disk).await?;
     let cluster = registry.cluster().await?;
+    if env.is_shielded() {
+        // In a secure cluster it calls hosts, to hear of revoked tokens.
+        registry.register_boot(&settings.name, &settings.address, BootId(env.secret())).await?;
+    }
     let manifest = match found.newest.take() {
         Some(manifest) => manifest,
         None => Manifest::empty(
@@ -65,7 +69,7 @@ pub async fn boot(
     let marks = Marks::read(registry).await?;
     accept_if_told(marks.require(&settings.name, confirmed), registry, settings).await?;
     if found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot)) {
-        await_clearance(env, registry, cluster, &settings.name, waiting).await?;
+        await_clearance(env, registry, cluster, settings, waiting).await?;
     }
     let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;

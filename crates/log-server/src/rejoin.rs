@@ -3,12 +3,13 @@
 //! The disk may be gone, or only not mounted, and nothing here can tell which. A server that joins disowns the other disk,
 //! and takes entries that would vanish if that one came back. For a minority that is one failed disk, which logs survive.
 //! So the others must vouch for every log, and a server that waits here vouches for nothing, since it answers no one.
-//! It writes nothing either, so its own disk can return as if it had only been stopped.
+//! It changes neither its disk nor its mark, so its own disk can return as if it had only been stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{ClusterId, LogId, NodeName, Result};
+use anabranch_model::{BootId, ClusterId, LogId, NodeName, Result};
 use anabranch_platform::{Checkup, Env};
 use anabranch_registry::Registry;
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, LostDisk, Member};
@@ -16,6 +17,8 @@ use anabranch_wire::calls::log_server::{Holdings, Survey};
 use anabranch_wire::rpc::{PeerSettings, Peers};
 use futures::future::join_all;
 use rangemap::RangeSet;
+
+use crate::Settings;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -25,10 +28,12 @@ pub async fn await_clearance(
     env: &Env,
     registry: &Registry,
     cluster: ClusterId,
-    name: &NodeName,
+    Settings { name, address, .. }: &Settings,
     waiting: &(dyn Fn() + Sync),
 ) -> Result<()> {
-    let peers = Peers::new(env, PeerSettings { cluster: Some(cluster), patience: PATIENCE });
+    // Or the servers of the cluster that this one was copied from could vouch for the logs.
+    let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
+    let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), patience: PATIENCE }, &own);
     let mut last_needed_by = None;
     while !is_declared_lost(registry, name).await? {
         let Some(log) = first_log_in_need(registry, &peers, name).await? else { break };

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
-use anabranch_registry::Registry;
 use anabranch_registry::records::LogRecord;
+use anabranch_registry::{KnownBoots, Registry};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Holdings, LogServerCall, Read, Survey};
 use anabranch_wire::rpc::{Inbound, Server};
 use parking_lot::Mutex;
@@ -100,6 +100,7 @@ impl LogServer {
         let (serving, writing) = (shared.clone(), shared.clone());
         let server = Server::new(&env, Some(cluster))
             .with_boot(noted.mark.identity.boot)
+            .with_membership(KnownBoots::follow(&env, &registry))
             .serve(move |call| serving.handle(call));
         // In a task of its own, so that each batch does not also poll all that follows.
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });

@@ -21,6 +21,7 @@ fn formats_have_not_changed_without_their_versions() {
     add::<JournalMark>(&mut records);
     add::<LostDisk>(&mut records);
     add::<Salvage>(&mut records);
+    add::<Boots>(&mut records);
     add::<HostRecord>(&mut records);
     add::<LogRecord>(&mut records);
     add::<TokenRecord>(&mut records);

@@ -3,6 +3,7 @@
 //! It is on no append's or commit's path. A [`Backend`] holds bytes, and [`Registry`] gives them types.
 
 mod backend;
+mod boots;
 pub mod embedded;
 mod etcd;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod tokens;
 
 pub use anabranch_wire::calls::registry::{Listing, Revision, Swap, Versioned};
 pub use backend::{Backend, MAX_VALUE_BYTES};
+pub use boots::KnownBoots;
 pub use location::Location;
 pub use marks::Marks;
 pub use quotas::QuotaStore;

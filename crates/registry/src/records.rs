@@ -164,6 +164,15 @@ impl Record for HostRecord {
     type Key = NodeName;
 }
 
+/// The last few processes that have had one name and address, newest first. See [`KnownBoots`](crate::KnownBoots).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Boots(pub Vec<BootId>);
+
+impl Record for Boots {
+    const FOLDER: &str = "boots/";
+    type Key = str;
+}
+
 /// The record of a node that an operator can drain.
 pub trait Drainable: Record<Key = NodeName> {
     fn draining(&mut self) -> &mut bool;

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use anabranch_model::formats::{REGISTRY, STORED};
 use anabranch_model::{ClusterId, NodeName, Result, codec};
 use anabranch_platform::{Backoff, Env};
+use anabranch_wire::rpc::OwnRegistration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
@@ -29,11 +30,13 @@ pub struct Registry {
     backend: Arc<dyn Backend>,
     /// See [`Tokens`](crate::Tokens).
     pub(crate) tokens: Arc<Mutex<Weak<Following>>>,
+    /// The first boot that this process has registered.
+    pub(crate) own: OwnRegistration,
 }
 
 impl Registry {
     pub fn new(env: &Env, backend: Arc<dyn Backend>) -> Self {
-        Self { env: env.clone(), backend, tokens: Arc::default() }
+        Self { env: env.clone(), backend, tokens: Arc::default(), own: Arc::default() }
     }
 
     /// The cluster's id, which the first caller draws. Waits for the registry for as long as it takes.

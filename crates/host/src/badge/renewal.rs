@@ -14,21 +14,24 @@ use anabranch_model::{Error, Result};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::Badge;
 use anabranch_registry::{Registry, Swap, Versioned};
-use futures::FutureExt;
 use futures::future::{join, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 
 use super::{Badged, CONTENTS};
 
 impl Badged {
     /// Among them, the hosts that put objects renew the badge about once in each `interval`, however many they are.
-    pub async fn keep_current(
+    ///
+    /// They do so only if `is_current` finds the registry so, or the right one would then be behind the storage (`ahead`).
+    pub async fn keep_current<F: Future<Output = Result<()>>>(
         &self,
         registry: &Registry,
         interval: Duration,
         hosts: impl Fn() -> usize,
+        is_current: impl Fn() -> F,
     ) -> Infallible {
         let pause = || interval.mul_f64((1.0 + self.env.random_fraction() * hosts() as f64) / 2.0);
-        join(self.follow(registry), self.renew_after_puts(registry, pause)).await.0
+        join(self.follow(registry), self.renew_after_puts(registry, pause, is_current)).await.0
     }
 
     async fn follow(&self, registry: &Registry) -> Infallible {
@@ -44,12 +47,17 @@ impl Badged {
         }
     }
 
-    async fn renew_after_puts(&self, registry: &Registry, pause: impl Fn() -> Duration) -> Infallible {
+    async fn renew_after_puts<F: Future<Output = Result<()>>>(
+        &self,
+        registry: &Registry,
+        pause: impl Fn() -> Duration,
+        is_current: impl Fn() -> F,
+    ) -> Infallible {
         loop {
             self.has_grown.notified().await;
             let nonce = self.env.random();
             let is_renewed = loop {
-                match self.renew(registry, nonce).await {
+                match is_current().and_then(|()| self.renew(registry, nonce)).await {
                     Ok(is_renewed) => break is_renewed,
                     Err(error) => tracing::debug!(%error, "cannot renew the storage's badge yet"),
                 }

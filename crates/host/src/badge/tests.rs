@@ -6,6 +6,7 @@ use std::time::Duration;
 use anabranch_model::Address;
 use anabranch_registry::Location;
 use anabranch_registry::embedded::{self, MemoryStore};
+use anabranch_registry::records::Salvage;
 use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
 use anabranch_world::{Node, World};
 use futures::FutureExt;
@@ -63,7 +64,10 @@ impl Rig {
         assert_eq!(self.look(&host).await, Some(Ok(())));
         let renewer = host.clone();
         if renews {
-            env.spawn(async move { renewer.keep_current(&registry, SECOND, || 1).await }).detach();
+            env.spawn(
+                async move { renewer.keep_current(&registry, SECOND, || 1, || async { Ok(()) }).await },
+            )
+            .detach();
         }
         host
     }
@@ -255,6 +259,9 @@ fn the_storage_is_still_taken_when_the_registry_has_gone_back() {
         }
         let revision = rig.registry.get::<Badge>(Badge::KEY).await.unwrap().unwrap().revision;
         rig.registry.swap(Badge::KEY, Some(revision), &first).await.unwrap();
+        let refusal = rig.look(&rig.unstarted_host("a")).await.unwrap().unwrap_err();
+        assert!(refusal.to_string().contains("newer than the registry"), "{refusal}");
+        accept_stale_registry(&rig.registry).await;
         let restarted = rig.host("a", true).await;
         rig.put(&restarted, "second").await.unwrap();
         assert!(restarted.latest().generation > 3 * KEPT_BADGES, "copies from before must now be old");
@@ -267,6 +274,7 @@ fn no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals
     (0..20).chain([186]).for_each(|seed| {
         Rig::run_with(seed, async |rig| {
             rig.found_cluster().await;
+            accept_stale_registry(&rig.registry).await;
             let (world, mut rng) = (&rig.world, rig.world.rng());
             let (registry, stores) = (world.node("registry"), ["a", "b"].map(|it| world.node(it).address(1)));
             let hosts = ["x", "y", "z"].map(|name| world.node(name));
@@ -302,6 +310,11 @@ fn no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals
     });
 }
 
+/// Without this, no host starts on storage that is ahead of the registry.
+async fn accept_stale_registry(registry: &Registry) {
+    Salvage { evidence: "a test".into(), may_deliver_orders: true }.declare(registry).await.unwrap();
+}
+
 async fn keep_putting(env: &Env, registry: Registry, stores: &[Address]) {
     let host = Badged::new(env, Arc::new(FileStore::new(env, stores)), CLUSTER);
     let put = async {
@@ -311,7 +324,7 @@ async fn keep_putting(env: &Env, registry: Registry, stores: &[Address]) {
             env.sleep(SECOND / 10).await;
         }
     };
-    futures::join!(put, host.keep_current(&registry, SECOND / 10, || 3));
+    futures::join!(put, host.keep_current(&registry, SECOND / 10, || 3, || async { Ok(()) }));
 }
 
 /// Storage on a mount that can be made read-only.

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anabranch_model::{NodeName, Result, TokenId};
+use anabranch_model::{Error, NodeName, Result, TokenId};
 use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::tokens::{ExchangeRevocations, Revocations, TellHosts};
 use anabranch_wire::encryption::KeyNumber;
@@ -104,7 +104,7 @@ impl Gossip {
             let request =
                 &TellHosts { hosts: untold.iter().map(|it| (it.host.name.clone(), it.host.boot)).collect() };
             let asks =
-                told.iter().take(GO_BETWEENS).map(|link| async move { self.peer(link).call(request).await });
+                told.iter().take(GO_BETWEENS).map(|link| async move { self.peer(link)?.call(request).await });
             let reached = Vec::from_iter(join_all(asks).await.into_iter().flatten().flatten());
             untold.retain(|link| !reached.contains(&link.host.name));
         }
@@ -173,7 +173,7 @@ impl Gossip {
 
     /// On success, the host has all that this node had heard when the exchange began.
     async fn exchange(&self, link: &Link) -> Result<()> {
-        let peer = self.peer(link);
+        let peer = self.peer(link)?;
         loop {
             let (sent, received) = (link.sent.load(Relaxed), link.received.load(Relaxed));
             let request =
@@ -189,17 +189,19 @@ impl Gossip {
         }
     }
 
-    fn peer(&self, link: &Link) -> Arc<Peer> {
+    /// A process that has yet to register calls no one, or a copy of the cluster could revoke the original's tokens.
+    fn peer(&self, link: &Link) -> Result<Arc<Peer>> {
+        let unregistered = || Error::Unavailable("this process has not registered yet".into());
+        let own = *self.registry.own.get().ok_or_else(unregistered)?;
         let mut shared = link.peer.lock();
         let peer = shared.upgrade().unwrap_or_else(|| {
             // The boot implies the cluster.
             let settings = PeerSettings { cluster: None, patience: PATIENCE };
-            Arc::new(
-                Peer::new(&self.env, link.host.address.clone(), settings).expect_boot(link.host.boot).clone(),
-            )
+            let peer = Peer::new(&self.env, link.host.address.clone(), settings);
+            Arc::new(peer.expect_boot(link.host.boot).call_as(own).clone())
         });
         *shared = Arc::downgrade(&peer);
-        peer
+        Ok(peer)
     }
 
     fn revocations_from(&self, index: usize) -> Revocations {

@@ -7,6 +7,9 @@ use anabranch_wire::rpc::Method;
 use bytes::{Buf, Bytes, BytesMut};
 
 const HELLO_BYTES: usize = 24;
+/// A node's hello has this bit set in this byte, and is then so much longer.
+const NAMES_CALLER: (u8, usize) = (1 << 6, 15);
+const REGISTRATION_BYTES: usize = 16;
 const HEADER_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +42,10 @@ impl Frames {
 
     pub fn push(&mut self, bytes: &[u8]) {
         self.unsplit.extend_from_slice(bytes);
-        let greeting_bytes = self.credential_bytes + HELLO_BYTES;
+        let (bit, byte) = NAMES_CALLER;
+        let names_caller = self.unsplit.get(self.credential_bytes + byte).is_some_and(|it| it & bit != 0);
+        let greeting_bytes =
+            self.credential_bytes + HELLO_BYTES + usize::from(names_caller) * REGISTRATION_BYTES;
         if self.greeting.is_none() && self.unsplit.len() >= greeting_bytes {
             self.greeting = Some(self.unsplit.split_to(greeting_bytes).freeze());
         }

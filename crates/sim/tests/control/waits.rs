@@ -54,7 +54,7 @@ async fn require_the_wait_to_pass_on(rig: &Rig, log: LogId) {
 fn a_container_that_waits_for_a_log_server_stays_until_another_host_reaches_that_server() {
     at_seeds(2, async |world| {
         let rig = start(world, sized(3, 3)).await;
-        leave_a_log_server_off(&rig, &rig.deployment.hosts()[..1]).await;
+        leave_a_log_server_off(&rig, &[rig.owner_of(ContainerId(0)).await]).await;
         require_the_wait_to_pass_on(&rig, LogId::Container(ContainerId(0))).await;
     });
 }

@@ -1,12 +1,28 @@
 //! A copy of the registry runs beside the original. It names the original's log servers, as they were before a restart.
 
-use anabranch_ledger::{LogClient, LogSettings, Node, Urgency};
-use anabranch_registry::{Location, embedded};
+use anabranch_ledger::{Log, LogClient, LogSettings, Node, Urgency};
+use anabranch_registry::Location;
+use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_world::World;
 use bytes::Bytes;
 
 use crate::rig::SECOND;
 use crate::scene::{Scene, append, restart};
+
+/// Starts a registry on the backup, and a process that can own logs by it.
+async fn start_copy(Scene { world, cluster }: &Scene, name: &str, backup: MemoryStore) -> LogClient {
+    let (node, address) = (world.node(name), world.node(name).address(1));
+    let (env, listener) = (node.env(), node.env().listen(&address).await.unwrap());
+    let registry = Location::Embedded(address.clone()).connect(&env);
+    node.start(async move |env| drop(embedded::serve(&env, backup.open(&env), listener).await));
+    let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address };
+    LogClient::new(&world.env(), &registry, cluster.id, node, LogSettings::default())
+}
+
+async fn require_unfenced(log: &Log) {
+    let lsn = log.append(Bytes::new(), Bytes::new(), Urgency::Data);
+    assert_eq!(log.acknowledgement(lsn).await, Ok(()), "the copy has stopped the original");
+}
 
 fn take_over_in_a_copy(original_restarts: bool) {
     World::run(0, async |world| {
@@ -19,16 +35,9 @@ fn take_over_in_a_copy(original_restarts: bool) {
         }
         let log = scene.own(&owner, 2).await;
 
-        let (node, address) = (world.node("copy"), world.node("copy").address(1));
-        let (env, listener) = (node.env(), node.env().listen(&address).await.unwrap());
-        let registry = Location::Embedded(address.clone()).connect(&env);
-        node.start(async move |env| drop(embedded::serve(&env, backup.open(&env), listener).await));
-        let node = Node { name: "copy".parse().unwrap(), machine: "copy".parse().unwrap(), address };
-        let copy = LogClient::new(&world.env(), &registry, scene.cluster.id, node, LogSettings::default());
+        let copy = start_copy(&scene, "copy", backup).await;
         assert!(scene.take_over(&copy, 9, 10 * SECOND).await.is_err());
-
-        let lsn = log.append(Bytes::new(), Bytes::new(), Urgency::Data);
-        assert_eq!(log.acknowledgement(lsn).await, Ok(()), "the copy has stopped the original");
+        require_unfenced(&log).await;
     });
 }
 
@@ -38,7 +47,80 @@ fn a_takeover_in_a_restored_copy_does_not_fence_the_original() {
 }
 
 #[test]
-#[should_panic(expected = "the copy has stopped the original")] // Known bug 74
 fn a_takeover_in_a_copy_of_a_running_cluster_does_not_fence_the_original() {
     take_over_in_a_copy(false);
+}
+
+async fn cut_log_servers_from_the_registry(Scene { world, cluster }: &Scene) {
+    cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
+    world.sleep(10 * SECOND).await;
+}
+
+/// The log servers have lost the registry by the time that the copy calls. `before` runs between the backup and that loss.
+fn take_over_in_a_copy_without_the_registry(before: impl AsyncFnOnce(&Scene, &Log)) {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        world.sleep(10 * SECOND).await;
+        let backup = scene.cluster.registry_store.copy();
+        before(&scene, &log).await;
+        cut_log_servers_from_the_registry(&scene).await;
+        let copy = start_copy(&scene, "copy", backup).await;
+        scene.take_over(&copy, 9, 10 * SECOND).await.ok();
+        require_unfenced(&log).await;
+    });
+}
+
+#[test]
+fn log_servers_that_lack_the_registry_refuse_a_copy_that_is_older_than_their_last_read() {
+    take_over_in_a_copy_without_the_registry(async |scene, log| {
+        for _ in 0..10 {
+            append(log, "since the backup").await;
+            scene.world.sleep(SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn log_servers_that_lack_the_registry_refuse_a_copy_if_they_have_met_one_before() {
+    take_over_in_a_copy_without_the_registry(async |scene, _| {
+        let earlier = start_copy(scene, "earlier", scene.cluster.registry_store.copy()).await;
+        assert!(scene.take_over(&earlier, 9, 10 * SECOND).await.is_err());
+    });
+}
+
+#[test]
+#[should_panic(expected = "the copy has stopped the original")] // Known bug 74
+fn log_servers_that_lack_the_registry_refuse_a_copy_that_is_as_new_as_their_last_read() {
+    take_over_in_a_copy_without_the_registry(async |_, _| {});
+}
+
+/// The servers see just what they see in the test above.
+#[test]
+fn control_a_new_process_takes_over_on_log_servers_that_lack_the_registry() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        append(&scene.own(&scene.client("owner").await, 1).await, "before").await;
+        cut_log_servers_from_the_registry(&scene).await;
+        let log = scene.take_over(&scene.client("successor").await, 2, SECOND).await.unwrap();
+        append(&log, "after").await;
+        world.heal();
+        world.sleep(10 * SECOND).await;
+        append(&log, "with the registry").await;
+        assert!(world.count("caller_admitted_in_doubt") > 0 && world.count("caller_of_a_copy_refused") == 0);
+    });
+}
+
+#[test]
+fn a_copy_that_was_admitted_in_doubt_is_cut_off_when_the_registry_is_back() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        cut_log_servers_from_the_registry(&scene).await;
+        let copy = start_copy(&scene, "copy", scene.cluster.registry_store.copy()).await;
+        let log = scene.own(&copy, 1).await;
+        world.heal();
+        world.sleep(10 * SECOND).await;
+        let lsn = log.append(Bytes::new(), Bytes::new(), Urgency::Data);
+        assert_eq!(world.env().timeout(30 * SECOND, log.acknowledgement(lsn)).await, None);
+    });
 }

@@ -20,7 +20,7 @@ use super::frame::{CallId, Frame, Header, Kind, LEISURE_SLOWS_BY};
 use super::hello::Hello;
 use super::inbox::{Broken, Inbox};
 use super::outbox::{Head, Outbox};
-use super::{ClusterPin, PeerSettings};
+use super::{ClusterPin, PeerSettings, Registration};
 
 /// Silence is counted in ticks that this process saw, so waking from a pause condemns no one.
 const TICKS_PER_PATIENCE: u32 = 4;
@@ -70,13 +70,15 @@ impl Connection {
         address: Address,
         settings: PeerSettings,
         boot: Option<BootId>,
+        caller: Option<Registration>,
         pin: Option<ClusterPin>,
         stretch: Arc<AtomicU32>,
     ) -> (Arc<Self>, Task) {
-        let hello =
-            Hello { heartbeat: settings.patience / TICKS_PER_PATIENCE, cluster: settings.cluster, boot };
+        let (heartbeat, cluster) = (settings.patience / TICKS_PER_PATIENCE, settings.cluster);
+        let mut hello = Hello { heartbeat, cluster, boot, names_caller: caller.is_some() }.encode();
+        caller.into_iter().for_each(|caller| caller.encode_into(&mut hello));
         let connection = Arc::new(Self {
-            outbox: Outbox::starting_with(&hello.encode(), None),
+            outbox: Outbox::starting_with(&hello, None),
             calls: Mutex::default(),
             called: Notify::new(),
             heard: AtomicBool::new(false),
@@ -169,7 +171,7 @@ impl Connection {
             }
             self.is_cluster_checked.store(true, Relaxed);
             self.read_replies(address, &mut inbox).await.map_err(|broken| match broken {
-                Broken::Protocol(error) if error != Hello::other_boot() => {
+                Broken::Protocol(error) if !Hello::is_turned_away(&error) => {
                     Broken::Io(std::io::Error::other(error))
                 }
                 other => other,

@@ -37,8 +37,13 @@ fn formats_have_not_changed_without_their_versions() {
     // It is never sent, but is declared here.
     protocol.shape::<events::PieceId>();
 
-    let mut hello =
-        Hello { heartbeat: Duration::from_millis(1), cluster: Some(ClusterId(2)), boot: None }.encode();
+    let mut hello = Hello {
+        heartbeat: Duration::from_millis(1),
+        cluster: Some(ClusterId(2)),
+        boot: None,
+        names_caller: true,
+    }
+    .encode();
     let version = Vec::from_iter(hello.drain(8..12));
     assert_eq!(version, u32::from(formats::PROTOCOL.version).to_le_bytes(), "every build looks for it there");
     protocol.sample(hello).sample(Denial::ALL.map(Denial::encode));

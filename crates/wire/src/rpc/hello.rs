@@ -5,7 +5,8 @@
 //! ```
 //!
 //! A cluster that is restored from a backup has the original's id, and its registry has the original's addresses. So a
-//! node that calls another names the boot that it means in place of the cluster, and sets the interval's top bit.
+//! node that calls another names the boot that it means in place of the cluster, and sets the interval's top bit. It also
+//! sets the next bit, and adds its own boot u64 and the revision u64 of its [`Registration`](super::Registration).
 //!
 //! The layout up to the version must never change, so that any two builds can tell each other that they differ.
 //!
@@ -20,6 +21,8 @@ use bytes::{Buf, BufMut};
 pub const PROTOCOL_VERSION: u32 = formats::PROTOCOL.version as u32;
 const MAGIC: &[u8; 8] = b"anabrnch";
 const NAMES_BOOT: u32 = 1 << 31;
+const NAMES_CALLER: u32 = 1 << 30;
+const INTERVAL_MASK: u32 = NAMES_CALLER - 1;
 
 #[derive(Clone, Copy)]
 pub(super) enum Denial {
@@ -61,6 +64,8 @@ pub(super) struct Hello {
     pub cluster: Option<ClusterId>,
     /// The only process that the caller wants. It goes in place of the cluster, which it implies.
     pub boot: Option<BootId>,
+    /// Whether a [`Registration`](super::Registration) follows.
+    pub names_caller: bool,
 }
 
 impl Hello {
@@ -69,8 +74,9 @@ impl Hello {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = MAGIC.to_vec();
         bytes.put_u32_le(PROTOCOL_VERSION);
-        let heartbeat_ms = self.heartbeat.as_millis().min(u128::from(!NAMES_BOOT)) as u32;
-        bytes.put_u32_le(heartbeat_ms | self.boot.map_or(0, |_| NAMES_BOOT));
+        let heartbeat_ms = self.heartbeat.as_millis().min(u128::from(INTERVAL_MASK)) as u32;
+        let names_caller = if self.names_caller { NAMES_CALLER } else { 0 };
+        bytes.put_u32_le(heartbeat_ms | self.boot.map_or(0, |_| NAMES_BOOT) | names_caller);
         bytes.put_u64_le(self.boot.map(|boot| boot.0).or(self.cluster.map(|cluster| cluster.0)).unwrap_or(0));
         bytes
     }
@@ -80,11 +86,23 @@ impl Hello {
         Error::Unavailable("it is not the process that the registry names".into())
     }
 
+    /// What a server says, having read none of its calls, to a node that is not in its registry.
+    pub fn other_registry() -> Error {
+        Error::Unavailable(
+            "its registry does not list this node, so one of the two is in a copy of the cluster".into(),
+        )
+    }
+
+    /// Whether a server that ends a connection with `error` has read none of its calls.
+    pub fn is_turned_away(error: &Error) -> bool {
+        *error == Self::other_boot() || *error == Self::other_registry()
+    }
+
     /// Whether [`Hello::accept`] failed because the other side is not the node that was wanted.
     pub fn is_from_a_stranger(error: &Error) -> bool {
         matches!(error, Error::Malformed(_) | Error::WrongCluster { .. })
             || *error == Denial::NodesOnly.error()
-            || *error == Self::other_boot()
+            || Self::is_turned_away(error)
     }
 
     /// Decodes the other side's hello, and checks that a node of `our_cluster` may talk to it.
@@ -101,14 +119,15 @@ impl Hello {
             return Err(Error::WrongVersion { what, found: version, supported: PROTOCOL_VERSION });
         }
         let (interval, id) = (bytes.get_u32_le(), bytes.get_u64_le());
-        let heartbeat = Duration::from_millis((interval & !NAMES_BOOT).into());
+        let heartbeat = Duration::from_millis((interval & INTERVAL_MASK).into());
+        let names_caller = interval & NAMES_CALLER != 0 && id != 0;
         let boot = (interval & NAMES_BOOT != 0 && id != 0).then_some(BootId(id));
         let cluster = (boot.is_none() && id != 0).then_some(ClusterId(id));
         match (cluster, our_cluster) {
             (Some(found), Some(expected)) if found != expected => {
                 Err(Error::WrongCluster { what: sender.to_string(), found, expected })
             }
-            _ => Ok(Self { heartbeat, cluster, boot }),
+            _ => Ok(Self { heartbeat, cluster, boot, names_caller }),
         }
     }
 }

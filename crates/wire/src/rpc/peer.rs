@@ -19,7 +19,7 @@ use super::connection::{Connection, Waiter};
 use super::frame::{CallId, Header, Kind};
 use super::outbox::Head;
 use super::replies::{Replies, Reply, ReplyFrame};
-use super::{Call, Method};
+use super::{Call, Method, OwnRegistration, Registration};
 
 /// Boots are drawn at random, so none is this.
 const NO_BOOT: BootId = BootId(u64::MAX);
@@ -45,6 +45,7 @@ struct PeerState {
     address: Address,
     settings: PeerSettings,
     boot: Mutex<Option<BootId>>,
+    caller: OnceLock<Registration>,
     pin: Option<ClusterPin>,
     stretch: Arc<AtomicU32>,
     connection: Mutex<Option<(Arc<Connection>, Task)>>,
@@ -67,6 +68,7 @@ impl Peer {
             settings,
             pin,
             boot: Mutex::default(),
+            caller: OnceLock::new(),
             stretch,
             connection,
         }))
@@ -75,6 +77,12 @@ impl Peer {
     /// From its next connection on, only this boot of a node takes its calls.
     pub fn expect_boot(&self, boot: BootId) -> &Self {
         *self.0.boot.lock() = Some(boot);
+        self
+    }
+
+    /// From its next connection on, only a node whose registry lists `caller` takes its calls.
+    pub fn call_as(&self, caller: Registration) -> &Self {
+        self.0.caller.get_or_init(|| caller);
         self
     }
 
@@ -163,7 +171,7 @@ impl Peer {
         body: &[Bytes],
         waiter: Waiter,
     ) -> (Arc<Connection>, CallId) {
-        let PeerState { env, address, settings, boot, pin, stretch, connection } = &*self.0;
+        let PeerState { env, address, settings, boot, caller, pin, stretch, connection } = &*self.0;
         let mut slot = connection.lock();
         let cluster = settings.cluster.or_else(|| pin.as_ref()?.get().copied());
         if let Some((early, _)) =
@@ -175,7 +183,8 @@ impl Peer {
         slot.take_if(|(connection, _)| connection.is_closed());
         let (connection, _) = slot.get_or_insert_with(|| {
             let settings = PeerSettings { cluster, ..*settings };
-            Connection::open(env, address.clone(), settings, *boot.lock(), pin.clone(), stretch.clone())
+            let (boot, caller) = (*boot.lock(), caller.get().copied());
+            Connection::open(env, address.clone(), settings, boot, caller, pin.clone(), stretch.clone())
         });
         (connection.clone(), connection.start(request, head, body, waiter))
     }
@@ -190,22 +199,36 @@ fn request_for(method: Method) -> Header {
 pub struct Peers {
     env: Env,
     settings: PeerSettings,
+    caller: Option<OwnRegistration>,
     by_address: Mutex<FxHashMap<(Address, Option<NodeName>), Peer>>,
 }
 
 impl Peers {
     pub fn new(env: &Env, settings: PeerSettings) -> Self {
-        Self { env: env.clone(), settings, by_address: Mutex::default() }
+        Self { env: env.clone(), settings, caller: None, by_address: Mutex::default() }
+    }
+
+    /// For a node's calls to other nodes. See [`Peer::call_as`].
+    pub fn of_node(env: &Env, settings: PeerSettings, caller: &OwnRegistration) -> Self {
+        Self { caller: Some(caller.clone()), ..Self::new(env, settings) }
+    }
+
+    fn connect(&self, address: &Address) -> Peer {
+        let peer = Peer::new(&self.env, address.clone(), self.settings);
+        if let Some(caller) = &self.caller {
+            peer.call_as(*caller.get().expect("a process registers before it calls a node"));
+        }
+        peer
     }
 
     pub fn get(&self, address: &Address) -> Peer {
-        let connect = || Peer::new(&self.env, address.clone(), self.settings);
+        let connect = || self.connect(address);
         self.by_address.lock().entry((address.clone(), None)).or_insert_with(connect).clone()
     }
 
     /// No node takes its calls until it has been told which boot to expect.
     pub fn node(&self, name: &NodeName, address: &Address) -> Peer {
-        let connect = || Peer::new(&self.env, address.clone(), self.settings).expect_boot(NO_BOOT).clone();
+        let connect = || self.connect(address).expect_boot(NO_BOOT).clone();
         self.by_address.lock().entry((address.clone(), Some(name.clone()))).or_insert_with(connect).clone()
     }
 

@@ -19,7 +19,7 @@ use super::frame::{Header, Kind};
 use super::hello::{Denial, Hello};
 use super::inbox::{Broken, Inbox};
 use super::session::Session;
-use super::{Gate, ServerLimits, Service, Unparsed};
+use super::{Gate, Membership, Registration, ServerLimits, Service, Unparsed};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(30);
 /// No handshake is cut short sooner, however many others are waiting.
@@ -31,6 +31,7 @@ pub struct Server {
     env: Env,
     cluster: Option<ClusterId>,
     boot: Option<BootId>,
+    membership: Option<Arc<dyn Membership>>,
     handlers: BTreeMap<u8, Box<dyn Fn(Unparsed) + Send + Sync>>,
     gate: Option<Arc<dyn Gate>>,
     crowd: Arc<Crowd>,
@@ -57,6 +58,7 @@ impl Server {
             env: env.clone(),
             cluster,
             boot: None,
+            membership: None,
             handlers: BTreeMap::new(),
             gate: None,
             crowd: Arc::default(),
@@ -67,6 +69,12 @@ impl Server {
     #[must_use]
     pub fn with_boot(self, boot: BootId) -> Self {
         Self { boot: Some(boot), ..self }
+    }
+
+    /// Turns away the nodes of a copy of the cluster. See [`Peer::call_as`](super::Peer::call_as).
+    #[must_use]
+    pub fn with_membership(self, membership: Arc<dyn Membership>) -> Self {
+        Self { membership: Some(membership), ..self }
     }
 
     #[must_use]
@@ -197,7 +205,7 @@ impl Server {
     }
 
     fn hello(&self) -> Vec<u8> {
-        Hello { heartbeat: Duration::ZERO, cluster: self.cluster, boot: None }.encode()
+        Hello { heartbeat: Duration::ZERO, cluster: self.cluster, boot: None, names_caller: false }.encode()
     }
 
     fn seat(&self, guest: Option<Guest>) -> Option<Admitted> {
@@ -225,7 +233,7 @@ impl Server {
                 // Every restart brings a few of these, until the callers have heard of it.
                 if error == Hello::other_boot() {
                     self.env.count("connection_for_another_boot");
-                } else {
+                } else if error != Hello::other_registry() {
                     tracing::warn!(%error, "closing a connection");
                     self.env.count("connection_rejected");
                 }
@@ -271,12 +279,35 @@ impl Server {
         if hello.boot.zip(self.boot).is_some_and(|(wanted, own)| wanted != own) {
             return Err(Hello::other_boot().into());
         }
+        let member = self.require_member(&hello, guest, inbox).await?;
+        let refuted = OptionFuture::from(member.map(|(membership, caller)| membership.refuted(caller)));
         let heartbeat = hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL);
         session.note_heard();
         tokio::select! {
             biased;
+            // Some of its calls may have taken effect, so it is not told that it was turned away.
+            Some(()) = branch(refuted) => Err(std::io::Error::other("the caller is of a copy").into()),
             broken = self.read_requests(session, guest, inbox) => broken,
             never = branch(session.send_heartbeats(&self.env, heartbeat)) => match never {},
+        }
+    }
+
+    /// Gives the caller if it is a node, with what has admitted it.
+    async fn require_member(
+        &self,
+        hello: &Hello,
+        guest: Option<&Guest>,
+        inbox: &mut Inbox,
+    ) -> Result<Option<(&dyn Membership, Registration)>, Broken> {
+        if !hello.names_caller {
+            return Ok(None);
+        }
+        let bytes = self.env.timeout(HELLO_WITHIN, inbox.take(Registration::BYTES)).await;
+        let caller = Registration::decode(&bytes.ok_or(Error::Malformed("half a hello arrived".into()))??);
+        // A client must not be able to make a node read the registry, or believe in a copy.
+        match self.membership.as_deref().filter(|_| guest.is_none()) {
+            Some(membership) if !membership.admit(caller).await => Err(Hello::other_registry().into()),
+            membership => Ok(membership.zip(Some(caller))),
         }
     }
 

@@ -1,0 +1,200 @@
+//! Keeps a copy of the cluster from acting on the original.
+//!
+//! A copy that is made from snapshots of running machines knows the present boots of the original's nodes. What sets it
+//! apart is that its own nodes start later, and so are listed only in its own registry. Every process therefore lists
+//! its boot before it calls a node, and a node takes calls only from boots that it finds listed.
+//!
+//! A node follows the list, so a takeover does not wait for a read, and no caller that it has seen there needs the
+//! registry again. For any other caller, the first of these that holds decides:
+//!
+//! | the node | the caller is |
+//! | --- | --- |
+//! | has read the list since the call came, or as of the revision that the caller names | refused |
+//! | cannot read the list, and has refused a caller before | refused, since there is a copy about |
+//! | cannot read the list | admitted until it can, since a node that has just restarted looks no different |
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use anabranch_model::{Address, BootId, NodeName, Result};
+use anabranch_platform::{Backoff, Env, Task};
+use anabranch_wire::rpc::{Membership, Registration};
+use async_trait::async_trait;
+use tokio::sync::{Notify, watch};
+
+use crate::records::Boots;
+use crate::{Listing, Registry, Revision, Swap, Versioned};
+
+/// A process that has been replaced may still own a log, until that is taken over.
+const KEPT_BOOTS: usize = 8;
+/// The list is read this often even if it stays the same, since a later revision tells more callers apart.
+const READ_INTERVAL: Duration = Duration::from_secs(5);
+/// A registry that takes longer over a read counts as out of reach.
+const READ_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Registry {
+    /// Lists a process that is about to call nodes. Waits for the registry for as long as it takes.
+    pub async fn register_boot(&self, name: &NodeName, at: &Address, boot: BootId) -> Result<Registration> {
+        // A machine's host, log server and controller may share a name.
+        let key = format!("{name}@{at}");
+        let mut found = self.get_patiently::<Boots>(&key).await?;
+        let revision = loop {
+            let (earlier, expected) = match found {
+                Some(Versioned { value, revision }) if value.0.contains(&boot) => break revision,
+                Some(Versioned { value, revision }) => (value.0, Some(revision)),
+                None => (Vec::new(), None),
+            };
+            let boots = Boots([boot].into_iter().chain(earlier).take(KEPT_BOOTS).collect());
+            match self.swap(key.as_str(), expected, &boots).await? {
+                Swap::Written(revision) => break revision,
+                Swap::Conflict(later) => found = later,
+            }
+        };
+        let registration = Registration { boot, revision };
+        self.own.get_or_init(|| registration);
+        Ok(registration)
+    }
+}
+
+/// Every boot that a node has seen in its registry.
+pub struct KnownBoots {
+    shared: Arc<Shared>,
+    has_refused: AtomicBool,
+    _following: Task,
+}
+
+struct Shared {
+    env: Env,
+    view: watch::Sender<View>,
+    reads_begun: AtomicU64,
+    read_wanted: Notify,
+}
+
+#[derive(Default)]
+struct View {
+    boots: BTreeSet<BootId>,
+    /// The number of the last read that succeeded, and the registry's revision then.
+    read: u64,
+    revision: Revision,
+    lacks_registry: bool,
+}
+
+impl View {
+    /// Whether it is certain that the caller is listed, or that it is not. It came when so many reads had begun.
+    fn lists(&self, caller: Registration, reads_begun: u64) -> Option<bool> {
+        let is_listed = self.boots.contains(&caller.boot);
+        (is_listed || self.read > reads_begun || self.revision >= caller.revision).then_some(is_listed)
+    }
+}
+
+impl KnownBoots {
+    pub fn follow(env: &Env, registry: &Registry) -> Arc<Self> {
+        let shared = Arc::new(Shared {
+            env: env.clone(),
+            view: watch::Sender::default(),
+            reads_begun: AtomicU64::new(0),
+            read_wanted: Notify::new(),
+        });
+        let (following, registry) = (shared.clone(), registry.clone());
+        let task = env.spawn(async move { match following.follow(&registry).await {} });
+        Arc::new(Self { shared, has_refused: AtomicBool::new(false), _following: task })
+    }
+
+    async fn await_view<T>(&self, judge: impl Fn(&View) -> Option<T>) -> T {
+        let mut views = self.shared.view.subscribe();
+        loop {
+            if let Some(verdict) = judge(&views.borrow_and_update()) {
+                return verdict;
+            }
+            views.changed().await.expect("this holds the sender");
+        }
+    }
+
+    fn note_refusal(&self) {
+        self.shared.env.count("caller_of_a_copy_refused");
+        if !self.has_refused.swap(true, SeqCst) {
+            tracing::warn!(
+                "refusing a node that is not in the registry; a copy of this cluster may be running"
+            );
+        }
+    }
+}
+
+#[async_trait]
+impl Membership for KnownBoots {
+    async fn admit(&self, caller: Registration) -> bool {
+        let Shared { env, view, reads_begun, read_wanted } = &*self.shared;
+        let reads_begun = reads_begun.load(SeqCst);
+        // A copy's nodes call again and again, and must not load the registry. The watch brings any new boot.
+        if view.borrow().lists(caller, reads_begun).is_none() && !self.has_refused.load(SeqCst) {
+            read_wanted.notify_one();
+        }
+        let settled = |view: &View| {
+            let is_listed = view.lists(caller, reads_begun);
+            (is_listed.is_some() || view.lacks_registry).then_some(is_listed)
+        };
+        match self.await_view(settled).await {
+            Some(true) => true,
+            None if !self.has_refused.load(SeqCst) => {
+                env.count("caller_admitted_in_doubt");
+                true
+            }
+            Some(false) | None => {
+                self.note_refusal();
+                false
+            }
+        }
+    }
+
+    async fn refuted(&self, caller: Registration) {
+        let reads_begun = self.shared.reads_begun.load(SeqCst);
+        if self.await_view(|view| view.lists(caller, reads_begun)).await {
+            return std::future::pending().await;
+        }
+        self.note_refusal();
+    }
+}
+
+impl Shared {
+    async fn follow(&self, registry: &Registry) -> Infallible {
+        let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
+        loop {
+            let follow = async {
+                let revision = self.read(registry).await?;
+                tokio::select! {
+                    biased;
+                    () = self.read_wanted.notified() => Ok(()),
+                    () = self.env.sleep(READ_INTERVAL) => Ok(()),
+                    changed = registry.watch::<Boots>(revision) => changed,
+                }
+            };
+            match follow.await {
+                Ok(()) => backoff.reset(),
+                Err(_) => backoff.wait(&self.env).await,
+            }
+        }
+    }
+
+    async fn read(&self, registry: &Registry) -> Result<Revision> {
+        let read = self.reads_begun.fetch_add(1, SeqCst) + 1;
+        let note_lack = || self.view.send_modify(|view| view.lacks_registry = true);
+        let mut listing = pin!(registry.list::<Boots>());
+        let listing = match self.env.timeout(READ_PATIENCE, &mut listing).await {
+            Some(listing) => listing,
+            None => {
+                note_lack();
+                listing.await
+            }
+        };
+        let Listing { entries, revision } = listing.inspect_err(|_| note_lack())?;
+        self.view.send_modify(|view| {
+            view.boots.extend(entries.into_iter().flat_map(|(_, stored)| stored.value.0));
+            (view.read, view.revision, view.lacks_registry) = (read, revision, false);
+        });
+        Ok(revision)
+    }
+}

@@ -1,0 +1,293 @@
+//! A whole cluster is copied from snapshots while it runs, and the copy is started where it can reach the original.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anabranch_client::{Client, Principal};
+use anabranch_ledger::Node;
+use anabranch_model::{Address, Error};
+use anabranch_platform::Env;
+use anabranch_registry::embedded::{self, MemoryStore};
+use anabranch_registry::{Location, Registry, Tokens};
+use anabranch_sim::Credential;
+use anabranch_storage::file_store::{self, FileStore, MemoryShelf};
+use anabranch_wire::calls::events::GetRoutes;
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_world::{DiskCopy, World};
+use bytes::Bytes;
+
+use crate::rig::{Rig, SECOND, tiering_soon};
+
+const PORT: u16 = 7400;
+const KEYS: u32 = 20;
+
+struct Snapshots {
+    registry: MemoryStore,
+    disks: Vec<DiskCopy>,
+    objects: BTreeMap<String, Bytes>,
+}
+
+/// The original, with events in long-term storage.
+async fn original(world: &World) -> Rig {
+    let rig = Rig::start(world, tiering_soon(), 3).await;
+    write(&rig).await;
+    rig.await_tiering().await;
+    rig
+}
+
+async fn write(rig: &Rig) {
+    rig.deployment.finish("a write to the original", rig.write(KEYS, 10)).await;
+}
+
+fn snapshots(rig: &Rig) -> Snapshots {
+    let cluster = &rig.deployment.cluster;
+    Snapshots {
+        registry: cluster.registry_store.copy(),
+        disks: cluster.log_servers.iter().map(|server| server.node.disk().copy()).collect(),
+        objects: rig.deployment.shelf.objects(),
+    }
+}
+
+/// Its nodes have the original's names, and other addresses.
+struct Copy<'a> {
+    rig: &'a Rig,
+    snapshots: Snapshots,
+}
+
+impl<'a> Copy<'a> {
+    fn start_registry(rig: &'a Rig, snapshots: Snapshots) -> Self {
+        let (copy, store) = (Self { rig, snapshots }, MemoryStore::default());
+        store.restore(&copy.snapshots.registry);
+        copy.start("registry", async move |env, node, _| {
+            let listener = env.listen(&node.address).await.unwrap();
+            drop(embedded::serve(&env, store.open(&env), listener).await)
+        });
+        copy
+    }
+
+    fn start<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        name: &str,
+        program: impl FnOnce(Env, Node, Registry) -> F,
+    ) -> Address {
+        let machine = self.rig.world.node(&format!("copy-{name}"));
+        let address = machine.address(PORT);
+        let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address };
+        let registry = Location::Embedded(self.rig.world.node("copy-registry").address(PORT));
+        machine.start(|env| program(env.clone(), node, registry.connect(&env)));
+        machine.address(PORT)
+    }
+
+    /// The first takes over the copy's logs. It finds the original's hosts in its registry.
+    async fn start_log_servers_and_controller(&self) {
+        let shape = &self.rig.deployment.cluster.shape;
+        for (number, snapshot) in self.snapshots.disks.iter().enumerate() {
+            let (disk, budget_bytes) =
+                (self.rig.world.node(&format!("copy-log-{number}")).disk(), shape.budget_bytes);
+            disk.restore(snapshot);
+            self.start(
+                &format!("log-{number}"),
+                async move |env, Node { name, machine, address }, registry| {
+                    let listener = env.listen(&address).await.unwrap();
+                    let settings = anabranch_log_server::Settings::new(name, machine, address, budget_bytes);
+                    panic!(
+                        "{}",
+                        anabranch_log_server::run(&env, Arc::new(disk), registry, listener, settings).await
+                    );
+                },
+            );
+        }
+        self.rig.world.sleep(5 * SECOND).await;
+        self.start_controller();
+    }
+
+    fn start_controller(&self) {
+        let settings = self.rig.deployment.tuning.controller.clone();
+        self.start("controller-0", async move |env, node, registry| {
+            let listener = env.listen(&node.address).await.unwrap();
+            panic!("{}", anabranch_controller::run(&env, registry, listener, node, settings).await);
+        });
+    }
+
+    fn originals_storage(&self) -> Vec<Address> {
+        let numbers = 0..self.rig.deployment.tuning.file_stores;
+        numbers.map(|number| self.rig.world.node(&format!("files-{number}")).address(PORT)).collect()
+    }
+
+    fn start_own_storage(&self) -> Vec<Address> {
+        let shelf = MemoryShelf::default();
+        shelf.swap_for(self.snapshots.objects.clone());
+        let start = |number| {
+            let shelf = shelf.clone();
+            self.start(&format!("files-{number}"), async move |env, node, _| {
+                let listener = env.listen(&node.address).await.unwrap();
+                match file_store::serve(&env, shelf, Default::default(), listener).await {}
+            })
+        };
+        (0..self.rig.deployment.tuning.file_stores).map(start).collect()
+    }
+
+    fn start_host(&self, storage: Vec<Address>) -> Address {
+        let settings = self.rig.deployment.tuning.host.clone();
+        self.start("host-0", async move |env, node, registry| {
+            let listener = env.listen(&node.address).await.unwrap();
+            let storage = Arc::new(FileStore::new(&env, &storage));
+            let Err(error) = anabranch_host::run(&env, node, registry, storage, listener, settings).await;
+            assert!(error.to_string().contains("newer than the registry"), "{error}");
+            env.count("copy_found_storage_ahead");
+        })
+    }
+
+    /// Tells whether the copy said that it had.
+    async fn delete_stream(&self, host: Address) -> bool {
+        let env = self.rig.world.env();
+        self.rig.world.sleep(20 * SECOND).await;
+        let delete = async {
+            Client::connect_with(&env, &[host], Default::default())
+                .await?
+                .stream("payments")
+                .await?
+                .delete()
+                .await?;
+            Ok::<_, Error>(())
+        };
+        let outcome = env.timeout(30 * SECOND, delete).await;
+        self.rig.world.sleep(30 * SECOND).await;
+        outcome == Some(Ok(()))
+    }
+}
+
+async fn require_unharmed(rig: &Rig, objects: BTreeMap<String, Bytes>) {
+    let left = rig.deployment.objects();
+    assert!(
+        objects.keys().all(|name| left.contains_key(name)),
+        "the copy has deleted the original's objects"
+    );
+    assert_eq!(rig.world.count("controller_deposed"), 0, "the copy has deposed the original's leader");
+    write(rig).await;
+    rig.audit().await;
+}
+
+#[test]
+fn a_copys_controller_gives_no_orders_to_the_originals_hosts_and_runs_on_its_own() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let (copy, objects) = (Copy::start_registry(&rig, snapshots(&rig)), rig.deployment.objects());
+        let host = copy.start_host(copy.start_own_storage());
+        // Otherwise it would stand by behind the original's leader, if that let it.
+        let controllers = &rig.deployment.controllers;
+        controllers.iter().for_each(|it| world.cut(&it.node, &world.node("copy-controller-0")));
+        copy.start_log_servers_and_controller().await;
+        let is_deleted = copy.delete_stream(host).await;
+        require_unharmed(&rig, objects).await;
+        assert!(is_deleted, "the copy does not work");
+    });
+}
+
+#[test]
+fn a_copys_host_passes_no_call_to_the_originals_leader() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let (copy, objects) = (Copy::start_registry(&rig, snapshots(&rig)), rig.deployment.objects());
+        let host = copy.start_host(copy.start_own_storage());
+        assert!(!copy.delete_stream(host).await, "the original has deleted its stream for the copy");
+        require_unharmed(&rig, objects).await;
+    });
+}
+
+#[test]
+fn a_copys_controller_does_not_take_over_the_originals_log() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let (copy, objects) = (Copy::start_registry(&rig, snapshots(&rig)), rig.deployment.objects());
+        let originals = [rig.deployment.hosts(), rig.deployment.controllers.clone()].concat();
+        originals.iter().for_each(|it| world.cut(&it.node, &world.node("copy-controller-0")));
+        copy.start_controller();
+        world.sleep(30 * SECOND).await;
+        require_unharmed(&rig, objects).await;
+    });
+}
+
+#[test]
+fn a_token_that_is_revoked_in_a_copy_still_works_in_the_original() {
+    World::run(0, async |world| {
+        world.set_shield(Credential::node());
+        let rig = original(&world).await;
+        let principal = Principal { client: "alice".parse().unwrap(), grants: Vec::new() };
+        let token = rig.client.create_token(principal).await.unwrap();
+        let copy = Copy::start_registry(&rig, snapshots(&rig));
+        let registry = Location::Embedded(world.node("copy-registry").address(PORT)).connect(&world.env());
+        world.sleep(SECOND).await;
+        assert_eq!(Tokens::revoke_all(&registry).await, Ok(1));
+        // As the HTTP port of a node does that is still starting.
+        let _unregistered = Tokens::follow(&world.env(), registry);
+        copy.start_host(copy.start_own_storage());
+        copy.start_log_servers_and_controller().await;
+        world.sleep(30 * SECOND).await;
+        let env = world.env().with_shield(Some(Credential::bearer(&token)));
+        for host in rig.deployment.host_addresses() {
+            let host = Peer::new(&env, host, PeerSettings { cluster: None, patience: SECOND });
+            assert_eq!(host.call(&GetRoutes).await.err(), None, "the copy has revoked the original's token");
+        }
+    });
+}
+
+/// Clients send appends and datagrams, and hosts relay and pull, only by the routes.
+#[test]
+fn a_copys_routes_never_lead_to_the_originals_hosts() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let copy = Copy::start_registry(&rig, snapshots(&rig));
+        let own = copy.start_host(copy.start_own_storage());
+        let host = Peer::new(&world.env(), own.clone(), PeerSettings { cluster: None, patience: SECOND });
+        let watch = async {
+            let mut seen = BTreeSet::new();
+            for _ in 0..600 {
+                if let Some(Ok(routes)) = world.env().timeout(SECOND, host.call(&GetRoutes)).await {
+                    seen.extend(routes.hosts.into_iter().map(|(address, _)| address));
+                }
+                world.sleep(SECOND / 20).await;
+            }
+            seen
+        };
+        let (seen, ()) = futures::join!(watch, copy.start_log_servers_and_controller());
+        assert_eq!(seen, [own].into());
+    });
+}
+
+/// The copy reaches nothing of the original's but its storage.
+fn share_storage(original_goes_on: bool) {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let copy = Copy::start_registry(&rig, snapshots(&rig));
+        let renewed = world.count("badge_renewed");
+        while original_goes_on && world.count("badge_renewed") < renewed + 2 {
+            write(&rig).await;
+            rig.await_tiering().await;
+        }
+        let objects = rig.deployment.objects();
+        for original in
+            rig.deployment.cluster.processes().iter().filter(|it| !it.node.name().starts_with("files"))
+        {
+            ["copy-controller-0", "copy-host-0"]
+                .iter()
+                .for_each(|it| world.cut(&original.node, &world.node(it)));
+        }
+        let host = copy.start_host(copy.originals_storage());
+        copy.start_log_servers_and_controller().await;
+        copy.delete_stream(host).await;
+        require_unharmed(&rig, objects).await;
+        assert_eq!(world.count("copy_found_storage_ahead"), 1);
+    });
+}
+
+#[test]
+fn a_copy_refuses_storage_that_the_original_has_added_to() {
+    share_storage(true);
+}
+
+#[test]
+#[should_panic(expected = "the copy has deleted the original's objects")] // Known bug 74
+fn a_copy_deletes_nothing_from_the_storage_of_an_original_that_has_been_idle() {
+    share_storage(false);
+}
