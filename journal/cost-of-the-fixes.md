@@ -45,6 +45,7 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 Some things take longer:
 
 - A node that cannot read the registry cannot reach a host or log server that has restarted ([10](bugs/10-restored-copy.md)).
+- A planned move waits for one more read and one write in the registry, made while the successor replays the log. The registry has a new kind of record, and `Status` a new field ([77](bugs/77-read-only-link-to-the-registry.md)).
 - A named writer's flush and a named HTTP append take more writes to a log, and wait while the name's primary container is away or its log is full ([16](bugs/16-used-numbers.md)).
 - In the simulator, the median time to replace a frozen host went from 360 to 366 ms, and the longest from 389 to 421 ms ([31](bugs/31-stranded-by-a-verdict.md)).
 - Replacing a leader can take some seconds more ([27](bugs/27-stuck-claimant.md), [30](bugs/30-moves-restart-a-wait.md), [78](bugs/78-sound-leader-deposed.md)). A container that has been moved several times without being served waits up to 25 s for its next move ([29](bugs/29-slow-registry.md)).

@@ -40,6 +40,6 @@ A standby now needs only an answer from a host. These tests were added:
 - `a_leader_that_lacks_the_registry_is_replaced_though_its_log_is_full`, and three more in its file, for a leader that its standbys cannot hear, and for a host without the registry or storage
 - `a_leader_without_the_registry_gives_way_to_a_standby_with_which_it_shares_no_host`
 
-A node that can read the registry and not write to it still fills the logs. That is [bug 77](77-read-only-link-to-the-registry.md).
+A node that can read the registry and not write to it still filled the logs. That was [bug 77](77-read-only-link-to-the-registry.md).
 
 With this change the scenario passed on real processes at seeds 4 and 6, both with `--security off`.

@@ -85,8 +85,9 @@ async fn outreach(around: &Surroundings, theirs: Reach, is_for_proof: bool, fail
     }
 }
 
-/// After an outage of the registry, that gives the leader time to find it again.
+/// After an outage of the registry, or of its writes alone, that gives the leader time to find it again.
 async fn keep_reaching_registry(around: &Surroundings) {
+    around.logs.probe_registry_writes().await;
     let mut since = around.env.now();
     while around.env.now() - since < around.settings.settle_time {
         if !around.logs.steady_reach(LogId::Controller).await.is_enough() {

@@ -118,8 +118,8 @@ pub async fn infer_standing(around: &Surroundings) -> Standing {
     let ask = |(host, address): (NodeName, Address)| around.peers.node(&host, &address).call(&GetStatus);
     let answers = FuturesUnordered::from_iter(choose(hosts).into_iter().map(ask));
     let mut statuses = answers.filter_map(|answer| std::future::ready(answer.ok()));
-    let Some(Some(status)) = around.env.timeout(around.settings.takeover_patience, statuses.next()).await
-    else {
+    let status = around.env.timeout(around.settings.takeover_patience, statuses.next()).await.flatten();
+    let Some(status) = status.filter(|it| !it.leader_lacks_registry) else {
         return Standing::WithoutRegistry;
     };
     let reports = status.hosts.iter().flat_map(|host| &host.containers);

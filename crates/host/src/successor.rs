@@ -1,11 +1,13 @@
 //! Prepares for a container that the controller means to move here, by replaying its log while its owner still serves.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use anabranch_ledger::Preload;
 use anabranch_model::{ContainerId, LogId};
 use anabranch_platform::{Backoff, Task};
 use anabranch_wire::calls::health::Reach;
+use futures::future::try_join;
 use parking_lot::Mutex;
 
 use crate::host::Host;
@@ -75,13 +77,22 @@ async fn follow(host: Arc<Host>, id: ContainerId, shared: Arc<Shared>) {
             host.surroundings.report_due.notify_waiters();
         }
     };
+    // The owner must not be given up for a host that can replay the log and not claim it.
+    let prove_writes = || async {
+        let mut probe = pin!(host.logs.probe_registry_writes());
+        if host.env.timeout(host.settings.patience / 2, &mut probe).await.is_none() {
+            report(Readiness::OutOfReach);
+            probe.await;
+        }
+        Ok(())
+    };
     loop {
         // This lets the controller try another host at once. The replay goes on, since all may be as slow.
         if !host.logs.reaches_promptly(log).await {
             report(Readiness::OutOfReach);
         }
         // The first round may take long, and so leave a long tail.
-        let mut round = preload.catch_up(&host.logs, log).await;
+        let mut round = try_join(preload.catch_up(&host.logs, log), prove_writes()).await.map(drop);
         let caught_up = host.env.now();
         while round.is_ok() {
             round = preload.catch_up(&host.logs, log).await;

@@ -45,7 +45,8 @@ pub struct LogClient {
     bulk: Arc<Peers>,
     prompt: Arc<Peers>,
     lacks_registry: Arc<AtomicBool>,
-    _roster_watch: Arc<Task>,
+    cannot_write: Arc<AtomicBool>,
+    _registry_watches: Arc<[Task; 2]>,
 }
 
 impl LogClient {
@@ -95,6 +96,14 @@ impl LogClient {
                 Err(error) => tracing::error!(%error, "cannot register, and so cannot call log servers"),
             }
         });
+        let cannot_write = Arc::<AtomicBool>::default();
+        let write_watch = env.spawn(watch_writes(
+            env.clone(),
+            registry.clone(),
+            node.name.clone(),
+            settings.patience,
+            cannot_write.clone(),
+        ));
         let (bulk, prompt) = (peers(), peers());
         Self {
             env: env.clone(),
@@ -110,7 +119,8 @@ impl LogClient {
             bulk,
             prompt,
             lacks_registry,
-            _roster_watch: task.into(),
+            cannot_write,
+            _registry_watches: [task, write_watch].into(),
         }
     }
 
@@ -129,9 +139,19 @@ impl LogClient {
         &self.registration
     }
 
-    /// Whether the registry has stopped answering this process. Its logs go on, but cannot be truncated or rolled.
+    /// Whether the registry has stopped answering this process's reads, or its writes. Its logs go on, but cannot be
+    /// truncated or rolled.
     pub fn lacks_registry(&self) -> bool {
-        self.lacks_registry.load(Relaxed)
+        self.lacks_registry.load(Relaxed) || self.cannot_write()
+    }
+
+    pub(crate) fn cannot_write(&self) -> bool {
+        self.cannot_write.load(Relaxed)
+    }
+
+    /// Waits until this process has shown that it can write to the registry, as it must to claim a log.
+    pub async fn probe_registry_writes(&self) {
+        self.registry.probe_writes(&self.node.name).await
     }
 
     /// Fails if the registry lacks something that it has confirmed to a log server that this process has heard from.
@@ -206,6 +226,31 @@ async fn register(registry: Registry, node: Node, boot: BootId, own: OwnRegistra
         own.get_or_init(|| registration);
     }
     Ok(())
+}
+
+/// A write that waits may be given up, as when its log is taken away. So the answer is awaited to a write of no
+/// importance, and a process that has been relieved is not taken for sound until it is.
+async fn watch_writes(
+    env: Env,
+    registry: Registry,
+    node: NodeName,
+    patience: Duration,
+    cannot_write: Arc<AtomicBool>,
+) {
+    let mut was_waiting = false;
+    loop {
+        env.sleep(patience / 2).await;
+        let is_waiting = registry.has_unanswered_write();
+        if std::mem::replace(&mut was_waiting, is_waiting) && is_waiting {
+            let mut probe = pin!(registry.probe_writes(&node));
+            // It takes a read and a write.
+            if env.timeout(2 * patience, &mut probe).await.is_none() {
+                cannot_write.store(true, Relaxed);
+                probe.await;
+                cannot_write.store(false, Relaxed);
+            }
+        }
+    }
 }
 
 async fn follow_roster(

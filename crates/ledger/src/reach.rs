@@ -55,7 +55,7 @@ impl LogClient {
         let Some(open) = record.as_ref().and_then(|it| it.value.ledgers.last()) else { return Reach::ALL };
         let members = join_all(open.members.iter().map(|member| ask(self, log, open, &member.server)));
         let (answers, enough) = futures::join!(members, ask_quorum(self, log, open));
-        Reach::new(enough.is_ok(), answers.iter().map(Result::is_ok))
+        Reach::new(enough.is_ok() && !self.cannot_write(), answers.iter().map(Result::is_ok))
     }
 
     /// What has been within reach throughout a second or more.
@@ -74,6 +74,9 @@ pub(crate) async fn find_acknowledged(
     client: &LogClient,
     log: LogId,
 ) -> Result<Option<(LogRecord, Lsn, Vec<NodeName>)>> {
+    if client.cannot_write() {
+        return Err(Error::Unavailable("the registry does not answer writes".into()));
+    }
     let Some(record) = client.registry.get::<LogRecord>(&log).await?.map(|it| it.value) else {
         return Ok(None);
     };

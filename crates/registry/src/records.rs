@@ -106,6 +106,19 @@ impl Record for LostDisk {
     type Key = NodeName;
 }
 
+/// What a node writes only to show that it can. Nothing reads it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteProbe {
+    pub nonce: u64,
+    /// Fills a packet, since a network that drops only the large ones lets reads through and stops writes.
+    pub padding: Vec<u8>,
+}
+
+impl Record for WriteProbe {
+    const FOLDER: &str = "write-probes/";
+    type Key = NodeName;
+}
+
 /// The registry has forgotten something that it confirmed.
 pub fn stale_registry(evidence: impl std::fmt::Display) -> Error {
     Error::Damaged(format!(

@@ -1,17 +1,19 @@
 //! Typed records, and writes whose outcome is always known.
 
 use std::fmt::Display;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use anabranch_model::formats::{REGISTRY, STORED};
 use anabranch_model::{ClusterId, NodeName, Result, codec};
 use anabranch_platform::{Backoff, Env};
+use anabranch_wire::calls::health::PROBE_PADDING;
 use anabranch_wire::rpc::OwnRegistration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::records::{Cluster, Drainable};
+use crate::records::{Cluster, Drainable, WriteProbe};
 use crate::tokens::Following;
 use crate::{Backend, Listing, Revision, Swap, Versioned};
 
@@ -32,11 +34,18 @@ pub struct Registry {
     pub(crate) tokens: Arc<Mutex<Weak<Following>>>,
     /// The first boot that this process has registered.
     pub(crate) own: OwnRegistration,
+    has_unanswered_write: Arc<AtomicBool>,
 }
 
 impl Registry {
     pub fn new(env: &Env, backend: Arc<dyn Backend>) -> Self {
-        Self { env: env.clone(), backend, tokens: Arc::default(), own: Arc::default() }
+        Self {
+            env: env.clone(),
+            backend,
+            tokens: Arc::default(),
+            own: Arc::default(),
+            has_unanswered_write: Arc::default(),
+        }
     }
 
     /// The cluster's id, which the first caller draws. Waits for the registry for as long as it takes.
@@ -101,13 +110,37 @@ impl Registry {
         value: &R,
     ) -> Result<Swap<Bytes>> {
         let (path, bytes) = (path::<R>(key), Bytes::from(codec::encode_versioned(REGISTRY.version, value)));
-        Ok(match self.persevere(|| self.backend.swap(&path, expected, Some(bytes.clone()))).await? {
+        let write = || {
+            self.has_unanswered_write.store(true, Relaxed);
+            self.backend.swap(&path, expected, Some(bytes.clone()))
+        };
+        let outcome = self.persevere(write).await?;
+        self.has_unanswered_write.store(false, Relaxed);
+        Ok(match outcome {
             Swap::Conflict(Some(found)) if found.value == bytes => {
                 self.env.count("registry_write_found_in_place");
                 Swap::Written(found.revision)
             }
             outcome => outcome,
         })
+    }
+
+    /// Whether a write has been sent, through this or a clone, since the last that was answered.
+    pub fn has_unanswered_write(&self) -> bool {
+        self.has_unanswered_write.load(Relaxed)
+    }
+
+    /// Waits until the registry has answered a write by `node` that changes nothing of importance.
+    pub async fn probe_writes(&self, node: &NodeName) {
+        let mut backoff = Backoff::default();
+        let write = || async {
+            let expected = self.backend.get(&path::<WriteProbe>(node)).await?.map(|found| found.revision);
+            let probe = WriteProbe { nonce: self.env.random(), padding: PROBE_PADDING.to_vec() };
+            self.swap_encoded(node, expected, &probe).await
+        };
+        while write().await.is_err() {
+            backoff.wait(&self.env).await;
+        }
     }
 
     /// Writes the record of a node that has started, over any earlier one. A drain outlasts that.

@@ -1,5 +1,6 @@
 //! A way to the registry on which writes go astray in every way that [`Backend`] allows.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -22,9 +23,9 @@ pub struct FlakyRegistry {
     location: Location,
     sound_path: Arc<dyn Backend>,
     astray_percent: Arc<AtomicU64>,
-    /// The process that takes this way, and the one whose writes are all lost.
+    /// The process that takes this way, and those whose writes are all lost.
     user: Option<String>,
-    reader_only: Arc<Mutex<Option<String>>>,
+    readers_only: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl FlakyRegistry {
@@ -36,7 +37,7 @@ impl FlakyRegistry {
             sound_path,
             astray_percent: Arc::default(),
             user: None,
-            reader_only: Arc::default(),
+            readers_only: Arc::default(),
         }
     }
 
@@ -45,7 +46,11 @@ impl FlakyRegistry {
     }
 
     pub fn lose_writes_of(&self, process: &str) {
-        *self.reader_only.lock() = Some(process.into());
+        self.readers_only.lock().insert(process.into());
+    }
+
+    pub fn mend_writes(&self) {
+        self.readers_only.lock().clear();
     }
 
     pub fn connect(&self, env: &Env) -> Registry {
@@ -80,8 +85,8 @@ impl Backend for Path {
     }
 
     async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
-        let FlakyRegistry { world, sound_path, astray_percent, user, reader_only, .. } = &self.flaky;
-        if user.is_some() && *user == *reader_only.lock() {
+        let FlakyRegistry { world, sound_path, astray_percent, user, readers_only, .. } = &self.flaky;
+        if user.as_ref().is_some_and(|it| readers_only.lock().contains(it)) {
             self.env.sleep(LONGEST_DELAY).await;
             return Err(Error::Interrupted("the registry did not answer a write".into()));
         }

@@ -89,6 +89,7 @@ mod tests {
             ("controller-2".parse().unwrap(), Default::default());
         let status = Status {
             verdict_on_predecessor: None,
+            leader_lacks_registry: false,
             read_only: None,
             leader,
             hosts,

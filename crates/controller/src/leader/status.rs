@@ -40,6 +40,7 @@ impl Leader {
                 merges: around.env.vitals().latencies(Timing::Merge),
                 merge_delay,
                 hosts,
+                leader_lacks_registry: around.logs.lacks_registry(),
                 leader: around.name,
                 verdict_on_predecessor: around.verdict_on_predecessor,
                 read_only,

@@ -62,13 +62,49 @@ fn a_host_that_lacks_storage_is_relieved_though_the_logs_are_full() {
 }
 
 #[test]
-#[should_panic(expected = "with the fault, 2 of 2 seeds failed")] // Known bug 77
 fn a_host_that_can_read_the_registry_and_not_write_to_it_is_relieved() {
     flood_after(3, async |_, rig| rig.deployment.cluster.lose_registry_writes_of(&rig.deployment.hosts()[0]));
 }
 
 #[test]
-#[should_panic(expected = "with the fault, 2 of 2 seeds failed")] // Known bug 77
 fn a_leader_that_can_read_the_registry_and_not_write_to_it_is_replaced() {
     flood_after(3, async |_, rig| rig.deployment.cluster.lose_registry_writes_of(&*rig.leader().await));
+}
+
+#[test]
+fn a_leader_that_cannot_write_to_the_registry_is_replaced_by_standbys_that_cannot_hear_it() {
+    flood_after(3, async |world, rig| {
+        let leader = rig.leader().await;
+        standbys(rig).await.iter().for_each(|standby| world.cut(&standby.node, &leader.node));
+        rig.deployment.cluster.lose_registry_writes_of(&leader);
+    });
+}
+
+#[test]
+fn the_only_host_and_the_only_controller_that_can_write_to_the_registry_are_found() {
+    flood_after(4, async |_, rig| {
+        let (able, hosts) = (standbys(rig).await[0].name(), rig.deployment.hosts());
+        let controllers = rig.deployment.controllers.iter().filter(|it| it.name() != able);
+        controllers.chain(&hosts[..3]).for_each(|it| rig.deployment.cluster.lose_registry_writes_of(it));
+    });
+}
+
+/// No successor could claim a log, so each must stay with the owner that serves it.
+#[test]
+fn nothing_moves_while_the_registry_takes_no_ones_writes() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let rig = start(&world, with_budget(4 << 20, sized(3, 3))).await;
+            let cluster = &rig.deployment.cluster;
+            cluster.processes().iter().for_each(|it| cluster.lose_registry_writes_of(it));
+            let mend = async {
+                world.sleep(60 * SECOND).await;
+                let changes = (world.count("container_moved"), world.count("controller_took_over"));
+                assert_eq!(changes, (0, 1));
+                cluster.mend_registry_writes();
+            };
+            futures::join!(flood(&rig), mend).0.unwrap();
+            assert_eq!((world.count("container_moved"), world.count("controller_took_over")), (0, 1));
+        });
+    }
 }

@@ -119,7 +119,8 @@ impl Roster {
                 if seat.host != seat.home
                     && may_leave
                     && is_fit(&seat.home)
-                    && self.has_settled(&seat.home, now) =>
+                    && self.has_settled(&seat.home, now)
+                    && !self.contacts[&seat.home].lacks_registry =>
             {
                 Some(Plan::HandOver(seat.home.clone()))
             }

@@ -17,6 +17,8 @@ pub struct Status {
     pub leader: NodeName,
     /// Why it took over, if that was because hosts found the last leader sick.
     pub verdict_on_predecessor: Option<Verdict>,
+    /// The registry answers its reads, or there would be no status, but not its writes.
+    pub leader_lacks_registry: bool,
     /// Why the cluster can only be read, if that is so.
     pub read_only: Option<String>,
     pub hosts: Vec<HostStatus>,
