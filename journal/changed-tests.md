@@ -51,3 +51,15 @@ These have not been checked by anyone else yet.
   `the_storage_is_still_taken_when_the_registry_has_gone_back` first requires the refusal. Their other steps, seeds and assertions are the same.
 - `a_container_that_waits_for_a_log_server_stays_until_another_host_reaches_that_server` took container 0 to be on the first host, which depends on which host registers first. It now asks which host has it.
 - `restored_copy.rs` has two helpers in place of the same lines, and the simulator's tap knows the longer hello.
+## Terms of named writers (bug 16)
+
+These have not been checked by anyone else yet. No seed or limit has changed.
+
+- The model of the store in the writers' tests has terms and used numbers, and a life that asks for a term is given one before it sends.
+- `lives_that_write_at_once_count_exactly_unless_they_are_too_many_and_never_count_too_much` requires that some event is left uncounted, and with terms none was. It runs as before, with shared marks.
+  `lives_that_take_turns_count_exactly_unless_they_are_too_many_and_never_count_too_much` has the same steps with terms, and a story leaves an event uncounted there.
+- `three_containers_that_are_full_of_the_largest_names_fit_in_a_log_servers_budget` builds a larger name, since numbers in tens now take almost no room. Its limit is the same.
+- `a_late_flush_uses_up_no_number_of_the_names_next_use` and the fuzzer's client use the new form of a flush.
+- The storms give any replayed number another key, where they gave it only to a flushed one among the last eight. An event that got two keys before it was saved may appear under either, once, and is left out of the check that
+  an author's events for a key are in order. A refusal as too old is excused only for a number that has had two keys.
+- The planted bug `open-marks-not-asked-for` is replaced by `used-numbers-ignored`, since an opening no longer goes by the marks of a stream of several segments.

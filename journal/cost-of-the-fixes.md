@@ -47,6 +47,8 @@ Some things take longer:
 - A node that cannot read the registry cannot reach a host or log server that has restarted ([10](bugs/10-restored-copy.md)).
 - A planned move waits for one more read and one write in the registry, made while the successor replays the log. The registry has a new kind of record, and `Status` a new field ([77](bugs/77-read-only-link-to-the-registry.md)).
 - A named writer's flush and a named HTTP append take more writes to a log, and wait while the name's primary container is away or its log is full ([16](bugs/16-used-numbers.md)).
+- In a stream of several segments, an opening of a named writer takes two more rounds of log writes before its first append, and again whenever another opening has stored something. It then waits for every container that the name has written to.
+  Processes under one name may pause each other for up to 2 s. A named writer runs at most 16,384 events ahead, and a log server's budget holds half as many names. The protocol and a container's log changed ([16](bugs/16-used-numbers.md)).
 - In the simulator, the median time to replace a frozen host went from 360 to 366 ms, and the longest from 389 to 421 ms ([31](bugs/31-stranded-by-a-verdict.md)).
 - Replacing a leader can take some seconds more ([27](bugs/27-stuck-claimant.md), [30](bugs/30-moves-restart-a-wait.md), [78](bugs/78-sound-leader-deposed.md)). A container that has been moved several times without being served waits up to 25 s for its next move ([29](bugs/29-slow-registry.md)).
 - `node wait` lasts until a verdict on a sick node is lifted, which is 5 to 40 s after the node is well ([19](bugs/19-whole-when-it-is-not.md)). After a broken link is mended, it or a drain may take up to 80 s more ([26](bugs/26-parted-hosts.md)).

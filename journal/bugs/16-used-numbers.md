@@ -1,74 +1,92 @@
 # Bug 16: a used number was stored again if its key was in another segment
 
-It is fixed for every HTTP request that has had a 200, and for flushed numbers unless they have many gaps. Three narrower cases are **open**: see the end of "Fix".
+No number is stored twice any more. A limit on old irregular numbers is **open**: see the end of "Fix".
 
 ## How it showed
 
 In a stream of several segments, a named writer stored number 1, was opened again, and wrote number 1 with another key. That was stored too, and counted as stored.
 Over HTTP, the numbers 5, 5, 5, 4 and 1 with five keys were all stored.
 
+A first fix recorded eight ranges of flushed numbers. It left three cases: two writers that were open at once, numbers that were never flushed, and numbers with many gaps, as when they go up in tens.
+
 ## Cause
 
-A mark speaks only for its own segment's keys. It cannot speak for others, since after a crash a replay must fill in lower numbers that other segments lack.
+A mark speaks only for its own segment's keys. It cannot speak for others, since after a crash a replay must fill in lower numbers that other segments lack. And each container decided alone.
 
 ## Fix
 
-A name now has a few ranges of numbers that are *used*, whatever the key (`wire/used_numbers.rs`). A range has only numbers that some opening has written and seen acknowledged.
+One opening of a name stores at a time, and it first learns exactly what the others have stored (`client/append/term.rs`).
 
-- A flush records its opening's ranges in the name's primary container, and returns once that is durable. The call names the generation, so a late copy does nothing to the name's next use. The controller has no part in it.
-- Each stored append records its opening's latest range in its own container, at no further cost. And a mark is always the number of a stored event. So a writer that waits for each acknowledgement needs no flush.
-- An opening reads all of those with its marks, and skips what they cover.
-- The HTTP gateway flushes before each 200. It keeps writers open, so before each request it asks the primary for the highest number flushed, and skips up to that, as its contract says.
-- A stream that has only ever had one segment needs neither call, since its one mark speaks for every key.
+- An opening that has an event to store begins a *term* at the name's primary container. That answers with the other containers that the name has written to, and the opening fences those too.
+  A container refuses the appends of any lower term. An opening that is refused begins another term, after a random pause if that keeps happening.
+- Before a term first writes to any other container, it *enlists* it at the primary, which allows that only to the latest term. So no fence misses a container.
+- Each append says which numbers it has, and its container keeps them as series at equal intervals (`wire/used_numbers/`). The answers to the fences bring those, and the opening skips what they have.
+- Each term has marks of its own. So a number that a crash left unsaved is stored even under a key whose segment has higher numbers. Before, it was acknowledged and dropped.
+- The answers to the fences also bring the opening's counters, so its counts stay exact when it loses a term with appends on their way.
+- A stream that has only ever had one segment needs no terms, since its one mark speaks for every key.
+- The HTTP gateway flushes before each 200, asks the primary before each request for the highest number flushed, and skips up to that, as its contract says.
 
-One watermark would have been simpler, but it would skip events that are not stored: an opening that begins at 10 would vouch for a 7 that an earlier one left unsaved. Ranges leave that gap open.
-A container keeps the highest eight, and forgets the lowest for a ninth.
+The controller and the registry have no part in this. A container keeps every number that is not yet known to be acknowledged, and those count against the quota of named writers. Of the rest it keeps the highest 24 series,
+and the highest number that it has forgotten. Consecutive numbers, or numbers in tens, come to one series however many there are.
 
-Three cases remain. In each, one number is given two keys in different segments, and both events are stored and counted as stored.
+**What remains.** Irregular numbers take a series for every two, so a container forgets all but about its last 48. For a number that old, an event with one of that container's keys is taken for a replay and skipped.
+Any other is refused with a clear error, since it may be new. So a true replay always works and nothing is stored twice, but:
 
-1. **The number is stored after the second writer was opened** (over HTTP: before the first request has had its 200). Two containers each get one of the two events. To store only one, they must hear from each other or from a third
-   before they acknowledge. Every named append would then need a second container, and a second write to a log. It was not built.
-2. **The number was on its way together with others, and was never flushed.** Any subset of such numbers may be stored, so a container would have to keep each one, and a client's buffer holds hundreds of thousands. That is possible only with a far
-   larger quota for each name, or a limit on the events in flight. It was not built. It would not close the case either, since a dead process's append may arrive after the next opening, which is case 1.
-3. **The name's numbers have eight or more gaps above the number,** as when they go up in tens. Its range has been forgotten. HTTP is not affected, since it goes by the highest number.
+1. An old used number that comes with another key may be refused, where it should be skipped.
+2. A new event under an old number that was passed over is refused or skipped, where it could be stored.
+
+No bounded state can avoid both. There are 2^n sets of numbers below n, and any of them can be written. So with fewer than n bits, two sets leave the same state, and some number must be skipped after one and stored after the other.
+Keeping them all against the quota would in time refuse every writer that uses timestamps. What is left to try is to page old series out to long-term storage, as a segment's index is. That was not built.
+
+3. In a stream that has only ever had one segment, a new event under any number that was passed over is skipped, as it always was. Terms would cure that down to the same limit, for one more write with each opening. That was not built either.
 
 ## Tests
 
-- `a_used_number_is_skipped_whatever_its_key_in_a_stream_of_several_segments`, unchanged, and the others in `used_numbers.rs`, which cover gaps, scales, forgetting, and a replay below a higher flush.
+- The three that were expected to fail, unchanged: `flushed_numbers_with_many_gaps_are_skipped_whatever_their_keys`, `a_number_is_stored_once_though_two_writers_that_are_open_at_once_give_it_different_keys`
+  and `numbers_that_were_on_their_way_together_and_never_flushed_are_skipped_whatever_their_keys`.
+- The others in `used_numbers.rs` cover gaps, scales, forgetting, a replay with other keys after a crash, five processes at once, turns without the controller and the registry, and old irregular numbers.
 - `a_number_at_or_below_one_that_is_saved_is_skipped_whatever_its_key_and_its_host`, over HTTP on real processes.
-- `a_late_flush_uses_up_no_number_of_the_names_next_use`.
-- In the simulator's storms, a replay now sometimes gives a flushed number, among its last eight, another key and payload, which must never appear.
-- `an_event_between_the_numbers_of_many_flushes_is_stored`, `an_event_whose_number_an_earlier_life_passed_over_is_stored` and `flushed_numbers_with_a_few_gaps_are_skipped_whatever_their_keys_and_the_gaps_are_not`.
-- Expected to fail: `flushed_numbers_with_many_gaps_are_skipped_whatever_their_keys`, `a_number_is_stored_once_though_two_writers_that_are_open_at_once_give_it_different_keys` and `numbers_that_were_on_their_way_together_and_never_flushed_are_skipped_whatever_their_keys`.
+- `lives_that_give_each_number_any_key_store_it_once_and_acknowledge_only_what_is_stored` runs the writers against a model of the store. The container's tests cover late fences, enlisting and the quota.
+- In the simulator's storms, any replayed number may get another key, saved or not, and also from a twin that races its writer.
+- On real processes, `anabranch-audit scenarios used-numbers --seed 1601` kept every promise, with and without security, over 13 faults and some 97,000 events each.
+- Expected to fail: `an_old_irregular_number_is_skipped_whatever_its_key`, `a_new_event_under_a_number_that_was_passed_over_long_ago_is_stored` and `a_new_event_under_a_number_that_was_passed_over_is_stored_in_a_stream_of_one_segment`.
 
 ## Cost
 
-In a stream of several segments, a named writer's flush takes one more write to a log, and a named HTTP append takes three in turn where it took one. The time was not measured.
-Both wait while the name's primary container is away or its log is full. Acknowledgements of single events do not. A flush that gives up there is of the unknown kind, though its events are saved.
-The protocol and the container's log and snapshots changed. An append carries the start of a range, a flush carries up to eight ranges, and a name takes 128 bytes more of a container's memory.
+These were counted from the code, and no time was measured. In a stream of several segments:
+
+| when | more writes to a log, each with a round trip |
+| --- | --- |
+| any later append, or an opening that only skips | none |
+| an opening's first append | one at the primary, and then one at each enlisted container, all at once |
+| a name's first append to a container | one at the primary |
+| an append after another opening has stored, as when HTTP requests change hosts | the append that is refused, and then the same as a first append |
+| a flush | one at the primary. A named HTTP append takes three in turn where it took one |
+
+- A new term waits while any container that the name has written to is away, and the first append to a container waits for the primary. A flush that gives up there is of the unknown kind, though its events are saved.
+- An opening whose oldest event is among a container's forgotten numbers asks the controller for the stream's segments, and waits while that is away.
+- Processes that write under one name at once slow each other down, and may pause for up to 2 s at a time.
+- In any stream, a named writer runs at most 16,384 events ahead of its oldest that is unacknowledged. An append has 32 events at most unless their numbers are at equal intervals, and fewer if they are far apart.
+  A flush also writes to each container that was sent an event while more than 16 were unacknowledged.
+- A name that stops without a flush in the middle of a burst goes on counting as several until its next append there. In a container that is full of names, such a burst can be refused.
+- A container accepts one name for every 16 KB of a log server's budget, where it was 8 KB. So 50,000 names in one container need a budget of 800 MB.
+- The protocol and the container's log and snapshots changed.
 
 ## What failed on the way
 
-`an_append_in_doubt_is_answered_as_unknown_and_its_prompt_repeat_is_stored_once` takes the quorum away and expected a 504. In a stream of several segments the gateway now fails before it has sent anything, and truly says 503.
-The test keeps its 504 on a stream of one segment, where the append is still in doubt, and a new test has the same steps with four segments and expects the 503.
+The first fix **lost events** in its first form. A fifth range closed the lowest gap, and a range ran over numbers that its opening had passed. An independent review found both, and three tests of gaps came from that.
+
+Since that fix, the gateway fails before it has sent anything if the quorum is away in a stream of several segments, and truly says 503. So `an_append_in_doubt_is_answered_as_unknown_and_its_prompt_repeat_is_stored_once` keeps its 504
+on a stream of one segment, and another test has the same steps with four segments. The review checked that change.
+
+A second reading of terms found two faults, each of which now has a test:
+
+- With the controller away, a writer that had fallen far behind went on with the segments that it knew, and could refuse a true replay as too old. It now waits (`a_true_replay_of_old_irregular_numbers_in_unknown_segments_waits_for_the_controller_and_is_not_refused`).
+- The first term wiped the mark that had stood for a flush while the stream had one segment, so HTTP could store a number below one that had had a 200. That mark now counts as flushed
+  (`a_writer_that_skips_all_that_is_flushed_skips_a_gap_below_a_flush_from_before_the_first_split`).
+
+Claims on ranges of numbers were considered in place of terms. They would let two processes store different numbers at once, but a container would need a fence for each range, and so state without a bound.
 
 ## Attempt to break it
 
-An independent review found that the first form of the fix **lost events** in two ways. Both are fixed, and each of the three tests of gaps failed before that.
-
-- A fifth range closed the lowest gap. After twenty openings had each flushed one odd number, 16 of the 20 even ones were acknowledged and not stored. The lowest range is now forgotten instead.
-- A range ran from an opening's first number to its last, over any that it had passed. So a partial replay, or a second process with the numbers in between, lost those, even without a flush. A range now ends at each gap.
-
-The price is case 3, in which an event is stored twice only if its caller gives one number two keys. For that reason the storms give another key only to one of a name's last eight events, where they had given it to any that was flushed.
-
-The review read, and found no way to drop an event in, the repeat of a batch after a 504, a writer that has failed, a scale in the middle of a request, a forget, and late copies. Ranges reach only as far as everything
-is acknowledged, and belong to one generation. HTTP does skip a number below the highest that has had a 200 though no one has used it, so two callers cannot share a name there. That is what its contract says, and the answer counts it as skipped.
-A flush needs neither the controller nor the registry, so that promise holds. It does need the primary container, which is under "Cost".
-
-**The open cases have fixes left to try.** The first form of this file held that case 1 is impossible, but appends are promised to go on only without the registry and the controller, not without other containers.
-The primary could record the segment of each number before it is sent, and settle a conflict with that segment's container. That would close cases 1 and 2, at the price of a second write for every named append.
-Case 3 cannot be closed in bounded room, since any set of numbers may have been written. It could be with ranges that count against a quota, or that are kept in long-term storage. None of these has been attempted.
-
-The review checked the change to `an_append_in_doubt_is_answered_as_unknown_and_its_prompt_repeat_is_stored_once`. Both forms keep its steps and its last check, and each requires one exact status.
-
-A second review checked the change to the storms. It is **narrower** than their first form, by what case 3 gives up, and a test that is expected to fail covers that. Nothing that they checked before this bug was fixed has been lost.
+Not yet made for terms.

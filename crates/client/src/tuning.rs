@@ -161,3 +161,14 @@ pub const PASSING_PORTION_BYTES: usize = 8 << 20;
 /// How often in a row a worker does incomplete work again before it tells its stage. One bad event would make it do so
 /// for ever, while a write that is cancelled now and then needs no error.
 pub const MAX_SILENT_REDOS: u32 = 10;
+
+// Named writers.
+
+/// Openings that keep taking the term from each other pause for up to twice as many takeovers each time, and at most
+/// this many, so that one of them gets its events stored.
+pub const LONGEST_TERM_PAUSE_TAKEOVERS: u32 = 16;
+/// A takeover that waited out a failure says nothing of how long the next will take.
+pub const LONGEST_TERM_PAUSE: Duration = Duration::from_secs(2);
+/// A container that was sent an event while more than this were unacknowledged is told of the next flush. With fewer, the
+/// numbers that it keeps do not count against the quota.
+pub const CROWDED_EVENTS: usize = 16;

@@ -11,7 +11,7 @@ use anabranch_model::*;
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::*;
-use anabranch_wire::used_numbers::UsedNumbers;
+use anabranch_wire::used_numbers::Series;
 use anabranch_wire::voucher::Voucher;
 use anabranch_world::World;
 use futures::FutureExt;
@@ -115,7 +115,12 @@ impl<'a> Scene<'a> {
             }
             _ => Source::Writer(Sequenced {
                 writer,
-                opening: Some(Opening { id: OpeningId(self.calls % 11), used_from: Sequence(1) }),
+                opening: Some(Opening {
+                    id: OpeningId(self.calls % 11),
+                    term: self.calls / 4,
+                    used: Some(Series::one(Sequence(1))),
+                    gaps: vec![1, 5].into(),
+                }),
                 previous: Sequence(0),
                 first: Sequence(self.calls),
                 last: Sequence(self.calls),
@@ -158,13 +163,15 @@ impl<'a> Scene<'a> {
                     generation: WriterGeneration(0),
                     seen: WritersRevision(self.calls),
                 };
-                let mut numbers = UsedNumbers::default();
-                numbers.add(Sequence(self.calls), Sequence(self.calls));
+                let (generation, through) = (WriterGeneration(0), Sequence(self.calls));
+                let term = Term { number: self.calls / 4, opening: OpeningId(self.calls % 11) };
                 let change = caller.dice.pick(&[
                     register,
                     register,
                     WriterChange::Forget { before: WriterGeneration(1) },
-                    WriterChange::Flushed { generation: WriterGeneration(0), numbers },
+                    WriterChange::Flushed { generation, through, used: Some(Series::one(through)) },
+                    WriterChange::Fence { generation, term },
+                    WriterChange::Enlist { generation, term, container, segment },
                 ]);
                 let client = ClientId::default();
                 caller

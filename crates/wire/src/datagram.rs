@@ -108,6 +108,7 @@ pub fn is_rejection(outcome: &Outcome, is_named: bool) -> bool {
         Outcome::Failed(Error::Denied(_) | Error::Invalid(_) | Error::OverQuota { .. }) => false,
         Outcome::Failed(error) => error.is_refusal(),
         Outcome::Mark(Mark { stored, .. }) => is_named && !stored,
+        Outcome::Fenced(_) => true,
         other => *other == Outcome::Stale,
     }
 }

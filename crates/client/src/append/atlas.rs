@@ -1,19 +1,15 @@
 //! What a client knows of a stream's segments, and how it learns more.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{
-    ContainerId, Epoch, KeyHash, KeyRange, Result, Segment, Sequence, StreamId, StreamMap,
-};
+use anabranch_model::{Epoch, Result, Segment, StreamId, StreamMap};
 use anabranch_wire::calls::control::{GetMap, GetSegments};
-use anabranch_wire::calls::events::Registration;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::Named;
+use super::{Named, Stored};
 use crate::hosts::{Awaited, Hosts, Wait};
 
 /// Where events go in one epoch.
@@ -21,48 +17,6 @@ use crate::hosts::{Awaited, Hosts, Wait};
 pub struct Layout {
     pub map: Arc<StreamMap>,
     pub named: Stored,
-}
-
-/// What a name's containers said of it. An anonymous writer has nothing here.
-#[derive(Clone, Debug, Default)]
-pub struct Stored {
-    /// Highest first: final ones in the segments of earlier epochs, and those so far in this one's.
-    marks: Vec<(KeyRange, Sequence)>,
-    /// Ranges of numbers that are used whatever the key, with both their ends. They are in order, and do not overlap.
-    used: Vec<(Sequence, Sequence)>,
-    pub highest_flushed: Sequence,
-    pub next_counters: BTreeMap<ContainerId, u64>,
-}
-
-impl Stored {
-    pub fn new(mut marks: Vec<(KeyRange, Sequence)>, registrations: &[(ContainerId, Registration)]) -> Self {
-        marks.sort_by_key(|&(_, mark)| std::cmp::Reverse(mark));
-        let next_counters =
-            registrations.iter().map(|(container, it)| (*container, it.next_counter)).collect();
-        // A mark is always the number of an event that is stored.
-        let points = marks.iter().map(|&(_, mark)| (mark, mark));
-        let mut used =
-            Vec::from_iter(registrations.iter().flat_map(|(_, it)| it.used.ranges()).chain(points));
-        used.sort_unstable();
-        used.dedup_by(|next, range| {
-            let overlaps = next.0 <= range.1;
-            range.1 = if overlaps { range.1.max(next.1) } else { range.1 };
-            overlaps
-        });
-        let highest_flushed = registrations.iter().map(|(_, it)| it.used.highest()).max().unwrap_or_default();
-        Self { marks, used, highest_flushed, next_counters }
-    }
-
-    /// Whether some opening of the writer had stored this event, or used its number, when the containers were asked.
-    pub fn contains(&self, sequence: Sequence, hash: KeyHash) -> bool {
-        let used = self.used.get(self.used.partition_point(|(_, through)| *through < sequence));
-        let mut marks = self.marks.iter().take_while(|(_, mark)| sequence <= *mark);
-        used.is_some_and(|(from, _)| *from <= sequence) || marks.any(|(range, _)| range.contains(hash))
-    }
-
-    pub fn highest_mark(&self) -> Option<Sequence> {
-        self.marks.first().map(|&(_, mark)| mark)
-    }
 }
 
 impl Layout {

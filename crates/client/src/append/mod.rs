@@ -8,17 +8,21 @@ mod atlas;
 mod gates;
 mod pump;
 mod registration;
+mod stored;
+mod term;
 
 use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Epoch, Error, Timestamp};
-use anabranch_wire::calls::events::{Append, Outcome};
+use anabranch_wire::calls::events::{Append, Outcome, Term};
 use bytes::Bytes;
 
-pub use atlas::{Atlas, Layout, Stored};
+pub use atlas::{Atlas, Layout};
 pub use gates::{Dose, Gates};
 pub use pump::Pump;
 pub use registration::{Name, Named};
+pub use stored::{Number, Stored};
+pub use term::Bid;
 
 /// Given a container and how long it has been waited for, gives another to write to if it is late.
 pub type FindHolder<'a> = &'a mut dyn FnMut(ContainerId, Duration) -> Option<ContainerId>;
@@ -41,6 +45,11 @@ pub trait Appender: Send + 'static {
     /// Its epoch, if it has learnt that there is a later one.
     fn outdated(&self) -> Option<Epoch>;
     fn adopt(&mut self, now: Instant, layout: Layout);
+    /// For a named writer that can send nothing until it has begun a term.
+    fn bid(&self) -> Option<Bid> {
+        None
+    }
+    fn begin_term(&mut self, _now: Instant, _term: Term, _stored: Stored) {}
     /// Whether something has been unacknowledged since `cutoff`.
     fn has_waited_since(&self, cutoff: Instant) -> bool;
     /// Fails for good whatever has been unacknowledged since `cutoff`.

@@ -8,16 +8,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Epoch, Error, Result};
-use anabranch_wire::calls::events::{Append, MAX_CALL_ITEMS, Outcome, Source, Write, Written};
+use anabranch_wire::calls::events::{Append, MAX_CALL_ITEMS, Outcome, Source, Term, Write, Written};
 use anabranch_wire::rpc::Peer;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Ticket, is_throttled};
+use super::term::Contention;
+use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Stored, Ticket, is_throttled};
 use crate::hosts::{Answer, Awaited, Need, Wait};
 use crate::tuning::{CHECKS_PER_DEADLINE, FULL_CALL_BYTES, SPINS_BEFORE_SLEEP};
 
@@ -56,7 +57,9 @@ impl<A: Appender> Pump<A> {
     pub fn change<T>(self: &Arc<Self>, change: impl FnOnce(&mut A, Instant) -> T) -> T {
         let env = &self.atlas.hosts.env;
         let mut state = self.lock_eagerly();
-        let plan = |appender: &A| (appender.due(), appender.outdated(), appender.is_idle());
+        let plan = |appender: &A| {
+            (appender.due(), appender.outdated(), appender.bid().is_some(), appender.is_idle())
+        };
         let before = plan(&state.appender);
         let result = change(&mut state.appender, env.now());
         if !state.running && !state.appender.is_idle() {
@@ -99,6 +102,7 @@ impl<A: Appender> Pump<A> {
         let mut flights = FuturesUnordered::new();
         let (mut later_layout, mut later_routes) = (Fuse::terminated(), Fuse::terminated());
         let (mut alarm, mut alarm_at) = (Fuse::terminated(), None);
+        let (mut takeover, mut contention) = (Fuse::terminated(), Contention::default());
         let next_check = |now| hosts.settings.write_deadline.map(|limit| now + limit / CHECKS_PER_DEADLINE);
         let mut check_at = next_check(hosts.env.now());
         loop {
@@ -112,6 +116,11 @@ impl<A: Appender> Pump<A> {
             if let Some(epoch) = outdated.filter(|_| later_layout.is_terminated()) {
                 later_layout = self.atlas.layout_after(epoch, self.named.as_deref()).boxed().fuse();
             }
+            if let Some(named) = self.named.as_ref().filter(|_| takeover.is_terminated())
+                && let Some(bid) = self.look(A::bid)
+            {
+                takeover = named.begin_term(bid, contention.pause(&hosts.env)).boxed().fuse();
+            }
             let wake_at = due.into_iter().chain(check_at).min();
             if wake_at != alarm_at || alarm.is_terminated() {
                 alarm_at = wake_at;
@@ -120,6 +129,10 @@ impl<A: Appender> Pump<A> {
             tokio::select! {
                 biased;
                 layout = &mut later_layout => self.adopt(layout),
+                begun = &mut takeover => {
+                    contention.note_ended(hosts.env.now());
+                    self.begin_term(begun);
+                }
                 () = &mut later_routes => self.state.lock().appender.on_routes_changed(hosts.env.now()),
                 Some((tickets, sent, reply)) = flights.next() => {
                     if self.answer(tickets, sent.at, reply) {
@@ -164,19 +177,27 @@ impl<A: Appender> Pump<A> {
         }
     }
 
-    /// A named writer's first appends to a container wait until it has been registered there.
+    /// A named writer's first appends to a container wait until it has been registered there, and has enlisted it.
     fn fly(&self, now: Instant, tickets: Vec<Ticket>, body: Vec<Bytes>, leisure: Duration) -> Flight {
-        let (atlas, Append { container, segment, .. }) = (&self.atlas, tickets[0].append);
+        let (atlas, Append { container, segment, source, .. }) = (&self.atlas, tickets[0].append);
         let sent = Sent { at: now, routes_version: atlas.hosts.routes_version() };
-        let Some(named) = self.named.as_ref().filter(|named| !named.is_registered(container)) else {
+        let term = match source {
+            Source::Writer(append) => append.opening.unwrap_or_default().term(),
+            _ => Term::default(),
+        };
+        let Some(named) = self.named.as_ref().filter(|named| !named.may_append(container, term)) else {
             return call(atlas, &tickets, &body, leisure).map(move |reply| (tickets, sent, reply)).boxed();
         };
         let (atlas, named) = (atlas.clone(), named.clone());
         Box::pin(async move {
-            let reply = named
-                .register(container, segment)
-                .and_then(|()| call(&atlas, &tickets, &body, leisure))
-                .await;
+            let reply = match named.prepare((container, segment), term).await {
+                Ok(()) => call(&atlas, &tickets, &body, leisure).await,
+                Err(outcome) => {
+                    let (outcomes, stamp) =
+                        (vec![outcome; tickets.len()], atlas.hosts.clock().stamp(sent.at));
+                    Ok(Written { outcomes, stamp, later_stamps: Vec::new() })
+                }
+            };
             (tickets, sent, reply)
         })
     }
@@ -224,6 +245,15 @@ impl<A: Appender> Pump<A> {
         let now = self.atlas.hosts.env.now();
         match layout {
             Ok(layout) => state.appender.adopt(now, layout),
+            Err(refusal) => state.appender.give_up(now, &refusal),
+        }
+    }
+
+    fn begin_term(&self, begun: Result<(Term, Stored)>) {
+        let mut state = self.state.lock();
+        let now = self.atlas.hosts.env.now();
+        match begun {
+            Ok((term, stored)) => state.appender.begin_term(now, term, stored),
             Err(refusal) => state.appender.give_up(now, &refusal),
         }
     }

@@ -3,7 +3,7 @@
 //! A writer's life, from its first opening until it is forgotten, has a *generation*. One container, the name's
 //! *primary*, issues that and says whether it is still current. It is told first when the writer is forgotten, so
 //! forgetting takes effect at one moment, and what it leaves in other containers belongs to a generation that is over.
-//! It also hears of each flush, so that one place knows which numbers are used whatever their keys.
+//! It also hears of each flush, and decides which opening has the [term](super::term).
 //!
 //! Any other container hears of the writer before its first append there, in three steps: get the container's
 //! revision, check with the primary, and register unless the name has been forgotten since that revision. If the check
@@ -21,30 +21,37 @@ use anabranch_wire::calls::control::GetSegments;
 use anabranch_wire::calls::events::{
     ChangeWriter, GetMarks, MAX_CALL_ITEMS, Mark, Registration, WriterChange,
 };
-use anabranch_wire::used_numbers::UsedNumbers;
-use futures::future::try_join_all;
+use anabranch_wire::used_numbers::Series;
+use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::term::Enlisted;
 use super::{Atlas, Layout, Stored};
 use crate::hosts::{Awaited, Hosts, Need, Wait, retry, retry_query};
 
 type Marks = Vec<(KeyRange, Sequence)>;
 
+/// A container, and a segment in it that says which stream is meant.
+pub(super) type Place = (ContainerId, SegmentId);
+
 /// A writer's name in one stream.
 pub struct Name {
-    atlas: Arc<Atlas>,
+    pub(super) atlas: Arc<Atlas>,
     name: WriterName,
     /// A segment in its primary container.
-    primary: (ContainerId, SegmentId),
+    pub(super) primary: Place,
 }
 
 /// One generation of a name.
 pub struct Named {
-    name: Name,
-    generation: WriterGeneration,
+    pub(super) name: Name,
+    pub(super) generation: WriterGeneration,
     /// It registers with each container once. To do so again might hide that marks have been dropped there.
     registered: Mutex<BTreeMap<ContainerId, Arc<OnceCell<()>>>>,
+    pub(super) enlisted: Enlisted,
+    /// All that the stream has had, as far as is known. With these a term can begin while the controller is away.
+    pub(super) segments: Mutex<Vec<Segment>>,
 }
 
 impl Name {
@@ -70,7 +77,8 @@ impl Name {
 
     /// Joins a generation without asking. Getting its marks fails if it is over.
     pub fn resume(self, generation: WriterGeneration) -> Named {
-        Named { name: self, generation, registered: Mutex::default() }
+        let (registered, enlisted, segments) = Default::default();
+        Named { name: self, generation, registered, enlisted, segments }
     }
 
     /// Forgets every generation so far, or none later than `through`.
@@ -119,7 +127,7 @@ impl Name {
         self.hosts().attend(&route, Wait::Suspicious, route.peer.call(&request)).await
     }
 
-    async fn change(&self, place: (ContainerId, SegmentId), change: WriterChange) -> Result<Registration> {
+    pub(super) async fn change(&self, place: Place, change: WriterChange) -> Result<Registration> {
         let ((container, segment), client) = (place, ClientId::default());
         let route = self.hosts().route(Need::Relay(container))?;
         let request =
@@ -132,7 +140,7 @@ impl Name {
         waits.watch(Awaited::Writes, |_| true, retry_query(env, settings.call_deadline, request)).await
     }
 
-    fn hosts(&self) -> &Arc<Hosts> {
+    pub(super) fn hosts(&self) -> &Arc<Hosts> {
         &self.atlas.hosts
     }
 }
@@ -142,12 +150,16 @@ impl Named {
         WriterId::Named(self.name.name, self.generation)
     }
 
-    pub fn is_registered(&self, container: ContainerId) -> bool {
+    pub(super) fn is_registered(&self, container: ContainerId) -> bool {
         self.registered.lock().get(&container).is_some_and(|registered| registered.initialized())
     }
 
+    pub(super) fn note_registered(&self, container: ContainerId) {
+        _ = self.registered.lock().entry(container).or_default().set(());
+    }
+
     /// Tries once. The error is for an append that was waiting, so it never says that the outcome is unknown.
-    pub async fn register(&self, container: ContainerId, segment: SegmentId) -> Result<()> {
+    pub(super) async fn register(&self, container: ContainerId, segment: SegmentId) -> Result<()> {
         let (name, generation, place) = (&self.name, self.generation, (container, segment));
         let register = async || {
             let mut found = name.registration(place).await?;
@@ -162,16 +174,29 @@ impl Named {
         registered.get_or_try_init(register).await.copied().map_err(Error::without_effect)
     }
 
-    /// Tells the primary that all of one opening's events are stored, and gives their numbers.
-    pub async fn record_flush(&self, numbers: UsedNumbers) -> Result<()> {
-        let (name, change) = (&self.name, WriterChange::Flushed { generation: self.generation, numbers });
+    /// Says that all of one opening's events are stored. The primary must hear it if the stream `is_divided`. The
+    /// `crowded` containers are told once, only so that they need not go on keeping many numbers.
+    pub async fn record_flush(
+        &self,
+        (through, used): (Sequence, Option<Series>),
+        is_divided: bool,
+        mut crowded: BTreeMap<ContainerId, SegmentId>,
+    ) -> Result<()> {
+        let (name, change) =
+            (&self.name, WriterChange::Flushed { generation: self.generation, through, used });
         let Hosts { env, settings, waits, .. } = &**name.hosts();
+        crowded.retain(|container, _| !is_divided || *container != name.primary.0);
+        let relieve = join_all(crowded.into_iter().map(|place| name.change(place, change)));
+        if !is_divided {
+            relieve.await;
+            return Ok(());
+        }
         let record = retry_query(env, settings.write_deadline, || name.change(name.primary, change));
-        match waits.watch(Awaited::Writes, |_| true, record).await {
+        match join(waits.watch(Awaited::Writes, |_| true, record), relieve).await.0 {
             // A deleted stream has no numbers left to guard, and neither has a generation that is over.
             Ok(_) | Err(Error::NotFound(_)) => Ok(()),
             Err(error) => Err(Error::Interrupted(format!(
-                "the events are saved, but their numbers may not be recorded as used; flush again ({})",
+                "the events are saved, but the flush may not be recorded; flush again ({})",
                 error.reason()
             ))),
         }
@@ -181,7 +206,7 @@ impl Named {
     pub async fn highest_flushed(&self) -> Result<Sequence> {
         let found = self.name.query(|| self.name.registration(self.name.primary)).await?;
         (found.generation == Some(self.generation))
-            .then(|| found.used.highest())
+            .then(|| found.used.acknowledged())
             .ok_or(Error::WriterForgotten)
     }
 
@@ -192,7 +217,7 @@ impl Named {
         current: &Layout,
         deadline: Option<Duration>,
     ) -> Result<Stored> {
-        let (env, containers) = (&self.name.hosts().env, by_container(segments));
+        let (env, containers) = (&self.name.hosts().env, by_container(segments.clone()));
         let asks = containers.values().flat_map(|all| all.chunks(MAX_CALL_ITEMS)).map(|segments| {
             retry_query(env, deadline, move || self.marks_in(segments[0].container, segments, current))
         });
@@ -202,7 +227,9 @@ impl Named {
             retry_query(env, deadline, || self.name.require_current(self.generation)).await?;
         }
         let (marks, registrations): (Vec<_>, Vec<_>) = found.into_iter().flatten().unzip();
-        Ok(Stored::new(marks.concat(), &registrations))
+        let stored = Stored::new(marks.concat(), &registrations, &segments);
+        *self.segments.lock() = segments;
+        Ok(stored)
     }
 
     /// `None` if it is not registered there.
@@ -220,7 +247,7 @@ impl Named {
         if found.generation != Some(self.generation) {
             return Ok(None);
         }
-        _ = self.registered.lock().entry(container).or_default().set(());
+        self.note_registered(container);
         let all = segments.iter().zip(marks).map(|(segment, mark)| (segment.range, mark.sequence));
         Ok(Some((all.filter(|(_, mark)| *mark > Sequence(0)).collect(), (container, found))))
     }

@@ -391,7 +391,7 @@ impl Appender for Shadows {
                 self.start_again(now, segment);
             }
             Outcome::Failed(_) => {}
-            Outcome::Mark(_) | Outcome::Stale => {
+            Outcome::Mark(_) | Outcome::Stale | Outcome::Fenced(_) => {
                 self.stop(Halt::Failed(Error::Malformed("a writer's outcome for a shadow".into())));
             }
         }

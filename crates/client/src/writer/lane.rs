@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, Event, Result, Segment, Sequence, Timestamp, WriterId};
 use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Opening, Sequenced, Source};
+use anabranch_wire::used_numbers::Gaps;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::append::{Dose, Parcel, Pass, Ticket};
@@ -43,6 +44,11 @@ impl Pending {
 
     pub fn may_be_stored(&self) -> bool {
         self.unanswered > 0 || self.in_doubt
+    }
+
+    /// For an event that is now known not to be stored, and whose copies never will be.
+    pub fn unstored(self) -> Self {
+        Self { unanswered: 0, in_doubt: false, ..self }
     }
 
     pub fn acknowledge(self) {
@@ -112,6 +118,16 @@ impl Lane {
         self.events.get(self.sent)?;
         let first = self.events[from].sequence;
         let previous = from.checked_sub(1).map_or(Sequence(0), |before| self.events[before].sequence);
+        let (mut opening, mut most_events) = (opening, usize::MAX);
+        if let Some(opening) = &mut opening {
+            let mut bytes = 0;
+            let fitting = self.events.range(from..).take_while(|pending| {
+                let before = bytes;
+                bytes += pending.event.encoded().len();
+                before == 0 || bytes <= most_bytes
+            });
+            (opening.gaps, most_events) = Gaps::of(fitting.map(|pending| pending.sequence));
+        }
         let (oldest_stamp, newest_stamp) = (Timestamp(u64::MAX), Timestamp(0));
         let mut sequenced = Sequenced {
             writer,
@@ -124,7 +140,7 @@ impl Lane {
             newest_stamp,
         };
         let (mut body, mut bytes) = (Vec::new(), 0);
-        for pending in self.events.range_mut(from..) {
+        for pending in self.events.range_mut(from..).take(most_events) {
             let encoded = pending.event.encoded();
             if bytes > 0 && bytes + encoded.len() > most_bytes {
                 break;
@@ -173,6 +189,11 @@ impl Lane {
 
     /// The events that a sealed segment will never store.
     pub fn into_unstored(self) -> impl Iterator<Item = Pending> {
-        self.events.into_iter().map(|pending| Pending { unanswered: 0, in_doubt: false, ..pending })
+        self.events.into_iter().map(Pending::unstored)
+    }
+
+    /// Its events, when no more answers will be heeded.
+    pub fn into_abandoned(self) -> impl Iterator<Item = Pending> {
+        self.events.into_iter().map(|it| Pending { unanswered: 0, in_doubt: it.may_be_stored(), ..it })
     }
 }

@@ -2,6 +2,7 @@
 
 mod lane;
 mod named;
+mod numbers;
 mod queue;
 mod tally;
 #[cfg(test)]

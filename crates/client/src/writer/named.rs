@@ -16,9 +16,9 @@ use crate::append::Named;
 /// Those that are stored already are *skipped*: acknowledged, and not stored again. A number must always mean the same
 /// event, since a new event under a used number is skipped too. [`NamedWriter::counts`] shows when that has happened.
 ///
-/// A number that was flushed before the writer was opened is skipped whatever its key. One that was stored since, or
-/// never flushed, or that has eight or more gaps in the flushed numbers above it, may be recognised only under the key
-/// that it had.
+/// Each number is stored once, whatever its key, and however many processes write under the name. Those take turns, so
+/// they slow each other down. The store remembers numbers at equal intervals for good, and of irregular ones only the
+/// latest. It skips an older one that comes with the key that it had, and may refuse it with another.
 pub struct NamedWriter {
     writer: Writer,
     named: Arc<Named>,
@@ -43,7 +43,7 @@ impl NamedWriter {
     pub(crate) async fn open(beside: &Outlet, map: Arc<StreamMap>, named: Named) -> Result<Self> {
         let (atlas, id) = (&beside.pump.atlas, named.id());
         let layout = atlas.layout_of(map, &named, atlas.hosts.settings.call_deadline).await?;
-        let (named, highest_stored) = (Arc::new(named), layout.named.highest_mark());
+        let (named, highest_stored) = (Arc::new(named), layout.named.highest);
         let outlet = Outlet::new(atlas, &beside.buffer, Some(named.clone()), layout);
         let writer =
             Writer { outlet, id, last: Sequence(0), accepted: 0, flushed: 0, failure: Failure::default() };
@@ -89,7 +89,7 @@ impl NamedWriter {
         generation
     }
 
-    /// See [`Writer::write`].
+    /// As [`Writer::write`]. It also waits while 16,384 events have followed the oldest that is unacknowledged.
     pub async fn write(
         &mut self,
         sequence: Sequence,
@@ -104,14 +104,16 @@ impl NamedWriter {
             let last = self.writer.last;
             return Err(Error::Invalid(format!("sequence number {sequence} must be higher than {last}")));
         }
+        self.writer.outlet.pump.wait_for(|writers| writers.has_room_in_window().then_some(())).await;
         self.writer.accept(sequence, event).await
     }
 
-    /// As [`Writer::flush`]. It then has the store record that this writer's numbers are used.
+    /// As [`Writer::flush`]. It then has the store record how far this writer has flushed.
     pub async fn flush(&mut self) -> Result<()> {
         self.writer.flush().await?;
-        if self.recorded < self.writer.last && !self.is_undivided() {
-            self.named.record_flush(self.writer.outlet.pump.look(Writers::written)).await?;
+        if self.recorded < self.writer.last {
+            let (flushed, crowded) = self.writer.outlet.pump.change(|writers, _| writers.note_flushed());
+            self.named.record_flush(flushed, !self.is_undivided(), crowded).await?;
             self.recorded = self.writer.last;
         }
         Ok(())

@@ -3,6 +3,8 @@
 //! A writer's lanes never overlap in keys. So a successor gets a lane only when every older segment that overlaps
 //! it has given its last word on this writer's events. Until then events for it wait, and then they enter in
 //! sequence order. A mark in any segment therefore vouches for all the writer's earlier events in its range.
+//!
+//! All the events of a named writer also wait while it needs a term, and are then judged by what that has found stored.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,8 +15,9 @@ use anabranch_model::{Error, Segment, SegmentId, Sequence};
 use tokio::sync::oneshot;
 
 use super::lane::{Lane, Pending};
+use super::numbers::Numbers;
 use super::tally::Tally;
-use crate::append::{Layout, Pass};
+use crate::append::{Layout, Number, Pass};
 
 pub type Failure = Arc<Fates>;
 
@@ -47,6 +50,11 @@ pub struct Terrain {
     pub passes: Pass,
     /// A named writer shares nothing with others, and has this too.
     pub tally: Option<Tally>,
+    pub numbers: Numbers,
+    /// The number of its latest term, or 0 if it has had none.
+    pub term: u64,
+    /// While it needs another: the number of the highest that it has heard of.
+    pub outbid: Option<u64>,
     /// For one that skips every event up to the highest number flushed: that number.
     pub skip_through: Option<Sequence>,
 }
@@ -81,14 +89,26 @@ impl Queue {
     /// Takes the writer's next event. Gives the segment of its lane, if that had nothing else to send.
     pub fn place(&mut self, pending: Pending, terrain: &mut Terrain) -> Option<Segment> {
         let hash = pending.event.key_hash();
-        if Some(pending.sequence) <= terrain.skip_through
-            || terrain.layout.named.contains(pending.sequence, hash)
-        {
-            terrain.tally.iter_mut().for_each(Tally::note_found_stored);
-            self.note_saved(1, terrain.tally.as_ref());
-            pending.acknowledge();
-            return None;
-        }
+        let number = match Some(pending.sequence) <= terrain.skip_through {
+            true => Number::Used,
+            false => terrain.layout.named.judge(pending.sequence, hash),
+        };
+        let pending = match number {
+            Number::Used => {
+                terrain.tally.iter_mut().for_each(|tally| tally.note_found_stored(&pending));
+                self.note_saved(1, terrain.tally.as_ref());
+                pending.acknowledge();
+                return None;
+            }
+            Number::Unused if terrain.outbid.is_none() && !self.is_stopped() => pending.unstored(),
+            Number::Unused | Number::Forgotten => {
+                if number == Number::Forgotten && terrain.outbid.is_none() {
+                    self.stop(too_old(pending.sequence));
+                }
+                self.waiting.push(pending);
+                return None;
+            }
+        };
         let target = *terrain.layout.map.segment_for(hash);
         let index = self.first_lane_from(target);
         let overlapping = self.lanes.get(index).filter(|lane| lane.segment.range.overlaps(target.range));
@@ -107,6 +127,9 @@ impl Queue {
 
     /// Gives the segments whose lanes now have something to send.
     pub fn place_waiting(&mut self, terrain: &mut Terrain) -> Vec<Segment> {
+        if terrain.outbid.is_some() {
+            return Vec::new();
+        }
         let waiting = std::mem::take(&mut self.waiting);
         waiting.into_iter().filter_map(|pending| self.place(pending, terrain)).collect()
     }
@@ -124,14 +147,28 @@ impl Queue {
         }
     }
 
+    /// Ends every lane, since their term is over. The next one finds out which of their events were stored.
+    pub fn abandon_lanes(&mut self) {
+        self.waiting.extend(self.lanes.drain(..).flat_map(Lane::into_abandoned));
+        self.waiting.sort_by_key(|pending| pending.sequence);
+    }
+
     pub fn has_waited_since(&self, cutoff: Instant) -> bool {
         self.fronts().any(|pending| pending.accepted_at <= cutoff)
     }
 
     /// All the writer's events up to this one are stored. One that fails takes the rest of the queue with it.
     pub fn acknowledged(&mut self) -> Sequence {
-        let oldest = self.acknowledged.or_else(|| self.fronts().map(|pending| pending.after).min());
-        *self.acknowledged.insert(oldest.unwrap_or_default())
+        *self.acknowledged.insert(self.acknowledged.unwrap_or_else(|| self.before_oldest()))
+    }
+
+    pub fn oldest(&self) -> Option<Sequence> {
+        self.fronts().map(|pending| pending.sequence).min()
+    }
+
+    /// The event before the oldest that is unacknowledged.
+    pub fn before_oldest(&self) -> Sequence {
+        self.fronts().map(|pending| pending.after).min().unwrap_or_default()
     }
 
     /// Counts events that are about to be acknowledged.
@@ -173,4 +210,11 @@ impl Queue {
     fn first_lane_from(&self, segment: Segment) -> usize {
         self.lanes.partition_point(|lane| lane.segment.range.end() <= segment.range.start())
     }
+}
+
+fn too_old(number: Sequence) -> Error {
+    Error::Invalid(format!(
+        "no event with this key has been stored as number {number}, and the store no longer knows whether one with \
+         another key has; replay a number with the key that it had, and give a new event a higher number"
+    ))
 }

@@ -11,51 +11,62 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_model::{ContainerId, OpeningId, Sequence};
-use anabranch_wire::calls::events::{COUNTERS_PER_NAME, Counter, Mark, Opening, Sequenced};
-use anabranch_wire::used_numbers::UsedNumbers;
+use anabranch_wire::calls::events::{COUNTERS_PER_NAME, Counter, Mark, Sequenced};
 
 use super::lane::Pending;
 use super::queue::Fates;
 
 pub struct Tally {
-    id: OpeningId,
-    /// The numbers of the latest events that it has been given.
-    pub written: UsedNumbers,
+    pub id: OpeningId,
     /// The number of each container's next counter when the writer was opened. None of ours is lower.
     first_counters: BTreeMap<ContainerId, u64>,
     /// The latest that each container has given.
     counters: BTreeMap<ContainerId, Counter>,
     stored: u64,
-    /// Events that were skipped without being sent. This shows them before all answers are in.
+    /// Events that were skipped, and that we cannot have stored. This shows them before all answers are in.
     unsent: u64,
     /// Acknowledged events that we may have stored, though no counter that we have heard of includes them.
     unaccounted: u64,
+    /// When its latest term began, the highest event that a dropped counter of ours may have counted.
+    dropped_through: Sequence,
 }
 
 impl Tally {
     pub fn new(id: OpeningId, first_counters: BTreeMap<ContainerId, u64>) -> Self {
-        let (written, counters) = Default::default();
-        Self { id, written, first_counters, counters, stored: 0, unsent: 0, unaccounted: 0 }
+        let (counters, dropped_through) = Default::default();
+        Self { id, first_counters, counters, stored: 0, unsent: 0, unaccounted: 0, dropped_through }
     }
 
-    /// For an append that says that all events up to the one numbered `acknowledged` are stored.
-    pub fn opening(&self, acknowledged: Sequence) -> Opening {
-        Opening { id: self.id, used_from: self.written.start_of(acknowledged).unwrap_or(acknowledged) }
+    /// Takes the counters of all the containers that were fenced for a new term. They include all that its earlier
+    /// terms have stored.
+    pub fn note_term(&mut self, counters: &[(ContainerId, Counter)]) {
+        for &(container, counter) in counters {
+            self.hear(container, counter);
+            if !self.has_lost_none(container, counter) {
+                self.dropped_through = self.dropped_through.max(counter.dropped_through);
+            }
+        }
     }
 
-    /// Counts an event that was known to be stored without being sent.
-    pub fn note_found_stored(&mut self) {
-        self.unsent += 1;
+    /// Counts an event whose number was found used. If an earlier term has sent it, that may be what used it.
+    pub fn note_found_stored(&mut self, pending: &Pending) {
+        match pending.may_be_stored() {
+            true => self.unaccounted += u64::from(pending.sequence <= self.dropped_through),
+            false => self.unsent += 1,
+        }
+    }
+
+    fn has_lost_none(&self, container: ContainerId, counter: Counter) -> bool {
+        counter.number <= self.first_counters.get(&container).copied().unwrap_or(0) + COUNTERS_PER_NAME
     }
 
     /// Takes the answer to `append`, which acknowledges the events that are `saved`.
     pub fn note_answer(&mut self, container: ContainerId, append: &Sequenced, mark: Mark, saved: &[Pending]) {
         let counter = mark.counter.filter(|counter| self.hear(container, *counter));
-        let first_counter = self.first_counters.get(&container).copied().unwrap_or(0);
         for pending in saved {
             let is_stored_now = mark.stored && pending.sequence >= append.first;
             let is_accounted_for = counter.is_some_and(|counter| {
-                let has_lost_none = counter.number <= first_counter + COUNTERS_PER_NAME;
+                let has_lost_none = self.has_lost_none(container, counter);
                 is_stored_now || has_lost_none || pending.sequence > counter.dropped_through
             });
             self.unaccounted += u64::from(!is_accounted_for && (is_stored_now || pending.may_be_stored()));

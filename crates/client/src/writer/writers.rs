@@ -2,21 +2,23 @@
 //!
 //! A writer with nothing unacknowledged takes no room here.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{
     ContainerId, Epoch, Error, ErrorKind, OpeningId, Segment, SegmentId, Sequence, WriterId,
 };
-use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Outcome, Sequenced, Source};
-use anabranch_wire::used_numbers::UsedNumbers;
+use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Mark, Opening, Outcome, Sequenced, Source, Term};
+use anabranch_wire::used_numbers::Series;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::lane::{Lane, Pending};
 use super::queue::{Failure, Queue, Terrain};
 use super::tally::Tally;
-use crate::append::{Appender, Dose, Gates, Layout, Parcel, Pass, StoreClock, Ticket, smaller_append_bytes};
+use crate::append::{
+    Appender, Bid, Dose, Gates, Layout, Parcel, Pass, StoreClock, Stored, Ticket, smaller_append_bytes,
+};
 use crate::tuning::BUSY_WRITER_FACTOR;
 
 pub struct Writers {
@@ -42,6 +44,8 @@ enum Verdict {
     ResendLater,
     /// The segment will store nothing more of it.
     Sealed,
+    /// Another opening of the name has begun this term.
+    Fenced(Term),
     Fail(Error),
 }
 
@@ -49,8 +53,8 @@ impl Writers {
     /// With an `opening`, it serves only that one named writer.
     pub fn new(layout: Layout, opening: Option<OpeningId>, clock: StoreClock, linger: Duration) -> Self {
         let tally = opening.map(|id| Tally::new(id, layout.named.next_counters.clone()));
-        let terrain =
-            Terrain { layout, sealed: BTreeSet::new(), passes: Pass::default(), tally, skip_through: None };
+        let (outbid, (sealed, passes, numbers)) = (layout.named.term_to_outbid, Default::default());
+        let terrain = Terrain { layout, sealed, passes, tally, numbers, term: 0, outbid, skip_through: None };
         Self {
             queues: FxHashMap::default(),
             terrain,
@@ -67,8 +71,8 @@ impl Writers {
     /// Takes an event that is numbered higher than its writer's last. The writer must not have failed.
     pub fn push(&mut self, writer: WriterId, failure: &Failure, pending: Pending) {
         let now = pending.accepted_at;
-        if let Some(tally) = &mut self.terrain.tally {
-            tally.written.add(pending.sequence, pending.sequence);
+        if self.terrain.tally.is_some() {
+            self.terrain.numbers.push(pending.sequence);
         }
         self.lingering_bytes += pending.event.encoded().len();
         let pace = self.pace.unwrap_or(now).max(now) + self.linger / BUSY_WRITER_FACTOR;
@@ -81,6 +85,10 @@ impl Writers {
             self.gates.enqueue(segment.container, (writer, segment.id), due);
         } else if queue.is_empty() {
             self.queues.remove(&writer);
+            self.terrain.numbers.acknowledge(Sequence(u64::MAX), &self.terrain.layout.named);
+        } else if queue.is_stopped() && !queue.awaits_answers() {
+            queue.fail();
+            self.queues.remove(&writer);
         }
         if self.lingering_bytes >= MAX_APPEND_BYTES {
             self.gates.hurry(now);
@@ -92,9 +100,18 @@ impl Writers {
         self.terrain.skip_through = self.terrain.skip_through.max(Some(sequence));
     }
 
-    /// The numbers of a named writer's latest events, stored or not.
-    pub fn written(&self) -> UsedNumbers {
-        self.terrain.tally.as_ref().map(|tally| tally.written).unwrap_or_default()
+    /// Whether a named writer may be given another event.
+    pub fn has_room_in_window(&self) -> bool {
+        let Some(needed) = self.terrain.numbers.must_be_acknowledged() else { return true };
+        self.queues.values().all(|queue| needed <= queue.before_oldest())
+    }
+
+    /// For a named writer all of whose events are saved. Gives its last number and the latest series of used ones, and
+    /// the containers that may be keeping many of its numbers.
+    pub fn note_flushed(&mut self) -> ((Sequence, Option<Series>), BTreeMap<ContainerId, SegmentId>) {
+        let Terrain { numbers, layout, .. } = &mut self.terrain;
+        let used = numbers.acknowledge(Sequence(u64::MAX), &layout.named);
+        ((numbers.acknowledged(), used), numbers.take_crowded())
     }
 
     /// Whether the stream has only ever had one segment, as far as is known. Its mark then speaks for every key.
@@ -135,6 +152,10 @@ impl Writers {
                 let since = lane.events.front().map_or(now, |oldest| oldest.accepted_at);
                 gates.enqueue(segment.container, (writer, segment.id), since);
             }
+            Verdict::Fenced(term) => {
+                queue.abandon_lanes();
+                terrain.outbid = Some(term.number);
+            }
             Verdict::Fail(cause) => queue.stop(cause),
         }
         // Appends that are on their way may be refused too, and until then their outcome is unknown.
@@ -147,6 +168,18 @@ impl Writers {
             Pending::acknowledge_all(saved.drain(..));
             queues.remove(&writer);
         }
+    }
+
+    /// Places every event that was waiting for a later epoch or for a term.
+    fn place_all_waiting(&mut self, now: Instant) {
+        let Self { queues, terrain, gates, .. } = self;
+        queues.retain(|&writer, queue| {
+            place_waiting(writer, queue, terrain, gates, now);
+            if queue.is_stopped() && !queue.awaits_answers() {
+                queue.fail();
+            }
+            !queue.is_empty()
+        });
     }
 }
 
@@ -162,8 +195,13 @@ impl Appender for Writers {
                 return 0;
             };
             let acknowledged = queue.acknowledged();
-            let opening = self.terrain.tally.as_ref().map(|tally| tally.opening(acknowledged));
             let Some(lane) = queue.lane(segment) else { return 0 };
+            let Terrain { tally, numbers, layout, term, .. } = &mut self.terrain;
+            let opening = tally.as_ref().map(|tally| {
+                let used = numbers.acknowledge(acknowledged, &layout.named);
+                numbers.note_sending(lane.segment);
+                Opening { id: tally.id, term: *term, used, ..Opening::default() }
+            });
             let stamp = self.clocks.get(&lane.segment.container).unwrap_or(&self.first_clock).stamp(now);
             let appends = std::iter::from_fn(|| lane.send(writer, opening, acknowledged, dose, stamp));
             let before = parcels.len();
@@ -180,7 +218,11 @@ impl Appender for Writers {
         let Source::Writer(append) = ticket.append.source else {
             unreachable!("only writers' appends are sent")
         };
-        self.gates.answered(ticket, matches!(outcome, Outcome::Mark(_)), now);
+        self.gates.answered(ticket, matches!(outcome, Outcome::Mark(_) | Outcome::Fenced(_)), now);
+        // Its events have left their lanes, and a later term accounts for them.
+        if append.opening.is_some_and(|opening| opening.term != self.terrain.term) {
+            return;
+        }
         let Some(queue) = self.queues.get_mut(&append.writer) else { return };
         let Some(lane) = queue.lane(ticket.append.segment) else { return };
         let (segment, saved_before) = (lane.segment, self.saved.len());
@@ -214,14 +256,31 @@ impl Appender for Writers {
     }
 
     fn adopt(&mut self, now: Instant, layout: Layout) {
-        let Self { queues, terrain, gates, .. } = self;
+        let terrain = &mut self.terrain;
         terrain.sealed.retain(|&id| layout.map.segments.iter().any(|segment| segment.id == id));
         terrain.skip_through = terrain.skip_through.map(|known| known.max(layout.named.highest_flushed));
-        terrain.layout = layout;
-        queues.retain(|&writer, queue| {
-            place_waiting(writer, queue, terrain, gates, now);
-            !queue.is_empty()
-        });
+        if terrain.term > 0 {
+            // No one else has stored anything since the term began, or else an append will be told so.
+            terrain.layout.map = layout.map;
+        } else {
+            terrain.outbid = terrain.outbid.max(layout.named.term_to_outbid);
+            terrain.layout = layout;
+        }
+        self.place_all_waiting(now);
+    }
+
+    fn bid(&self) -> Option<Bid> {
+        let (outbid, opening) = (self.terrain.outbid?, self.terrain.tally.as_ref()?.id);
+        let oldest = self.queues.values().next()?.oldest()?;
+        Some(Bid { opening, above: outbid.max(self.terrain.term), oldest })
+    }
+
+    fn begin_term(&mut self, now: Instant, term: Term, stored: Stored) {
+        let terrain = &mut self.terrain;
+        terrain.tally.iter_mut().for_each(|tally| tally.note_term(&stored.counters));
+        terrain.skip_through = terrain.skip_through.map(|known| known.max(stored.highest_flushed));
+        (terrain.term, terrain.outbid, terrain.layout.named) = (term.number, None, stored);
+        self.place_all_waiting(now);
     }
 
     fn has_waited_since(&self, cutoff: Instant) -> bool {
@@ -268,6 +327,7 @@ fn judge(
                 Verdict::GoOn
             }
         }
+        &Outcome::Fenced(term) => Verdict::Fenced(term),
         Outcome::Stale if leads && in_doubt => {
             Verdict::Fail(Error::Forgotten("an event whose acknowledgement was lost".into()))
         }

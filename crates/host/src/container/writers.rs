@@ -1,9 +1,9 @@
-//! A container's side of opening, flushing and forgetting named writers.
+//! A container's side of opening, fencing, flushing and forgetting named writers.
 
 use anabranch_ledger::Urgency;
 use anabranch_model::{Error, Resource, Result};
 use anabranch_registry::records::Salvage;
-use anabranch_wire::calls::events::{ChangeWriter, GetMarks, Mark, Registration};
+use anabranch_wire::calls::events::{ChangeWriter, GetMarks, Mark, Registration, WriterChange};
 
 use super::Container;
 use super::core::Core;
@@ -40,7 +40,12 @@ impl Container {
             if core.state().marks().named.validate(client, (stream, name), change, limit)? {
                 core.propose(Record::ChangeWriter { client, stream, name, change }, Urgency::Data);
             }
-            Ok(core.state().marks().named.registration((stream, name)))
+            let named = &core.state().marks().named;
+            let counter = match change {
+                WriterChange::Fence { term, .. } => named.counter((stream, name), term.opening),
+                _ => None,
+            };
+            Ok(Registration { counter, ..named.registration((stream, name)) })
         })
         .await
     }

@@ -2,14 +2,16 @@
 //!
 //! | source | stored if | the answer |
 //! | --- | --- | --- |
-//! | a writer | the segment is open, and `previous <= mark < first` | the mark, stale, or forgotten |
+//! | a writer | the segment is open, no higher term has begun, and `previous <= mark < first` | the mark, stale, fenced or forgotten |
 //! | a shadow or a detour | the transaction is open, and the offset is the shadow's length | that length |
 //! | a pulled piece | `from` is as far as the piece has come | nothing that anyone needs |
+
+use std::cmp::Ordering;
 
 use anabranch_ledger::BodyPlace;
 use anabranch_model::{
     CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, LOSS_MARKER, Offset, Resource, Result,
-    SegmentId, ShadowId, StreamId, WriterId,
+    SegmentId, Sequence, ShadowId, StreamId, WriterId,
 };
 use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, Sequenced, Source};
 use anabranch_wire::voucher::Voucher;
@@ -124,7 +126,16 @@ impl State {
         }
         let (Marks { anonymous, named }, stream) = (&self.marks, segment.stream);
         let mark = match append.writer {
-            WriterId::Named(name, generation) => named.mark_for((stream, name), generation, id)?,
+            WriterId::Named(name, generation) => {
+                let (mark, term) =
+                    (named.mark_for((stream, name), generation, id)?, named.term((stream, name)));
+                match append.opening.unwrap_or_default().term().cmp(&term) {
+                    Ordering::Less => return Ok(Verdict { record: None, outcome: Outcome::Fenced(term) }),
+                    Ordering::Equal => mark,
+                    // The term has enlisted this container itself, so no earlier one can have written here.
+                    Ordering::Greater => Sequence(0),
+                }
+            }
             WriterId::Anonymous(writer) => match anonymous.mark_for(caller, (stream, writer), id, append) {
                 Some(mark) => mark,
                 None if anonymous.fresh_stamp(caller).is_none() => {

@@ -2,7 +2,7 @@
 //!
 //! Every event is written with a payload that names it, so whatever is read can be traced to its one write.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +41,9 @@ pub struct Draft {
 pub(super) struct Fact {
     pub stream: StreamId,
     pub key: u32,
+    /// All the keys that a named writer has given it, if it got another before it was known to be saved. It may be stored
+    /// under any one of them, which `key` then is, and later events with that key may have come first.
+    pub rival_keys: Vec<u32>,
     pub author: Author,
     pub made: Moment,
     pub made_at: Duration,
@@ -169,7 +172,18 @@ impl History {
 
     pub fn draft(&self, author: Author, stream: &Stream, key: u32, filler_bytes: usize) -> Draft {
         let (stream, made, made_at, fate) = (stream.id(), self.now(), self.world.elapsed(), Fate::Unknown);
-        let fact = Fact { stream, key, author, made, made_at, fate, input: None, seen: None, filler_bytes };
+        let fact = Fact {
+            stream,
+            key,
+            rival_keys: Vec::new(),
+            author,
+            made,
+            made_at,
+            fate,
+            input: None,
+            seen: None,
+            filler_bytes,
+        };
         let mut notes = self.notes();
         let draft = fact.draft(EventId(notes.events.len()));
         notes.events.push(fact);
@@ -210,11 +224,14 @@ impl History {
         Opening { author, began: self.now(), events: Vec::new() }
     }
 
-    /// The events that some opening has flushed. Their numbers are used, whatever key they come with.
-    pub fn flushed(&self, author: Author) -> BTreeSet<EventId> {
-        let notes = self.notes();
-        let flushes = notes.counted.iter().filter(|it| it.has_flushed && it.opening.author == author);
-        flushes.flat_map(|it| it.opening.events.iter().copied()).collect()
+    /// The same event under another key. Whichever is stored first is the only one that may appear.
+    pub fn rekey(&self, draft: Draft, key: u32) -> Draft {
+        self.notes().events[draft.id.0].rival_keys.extend([u32::from_le_bytes(draft.key), key]);
+        Draft { key: key.to_le_bytes(), ..draft }
+    }
+
+    pub fn has_rival_keys(&self, event: EventId) -> bool {
+        !self.notes().events[event.0].rival_keys.is_empty()
     }
 
     pub fn note_counts(&self, opening: Opening, writer: &NamedWriter, has_flushed: bool) {
@@ -256,6 +273,10 @@ impl History {
         let mut notes = self.notes();
         let found = id.and_then(|id| Some((id, notes.events.get_mut(id.0)?)));
         let (id, fact) = found.unwrap_or_else(|| panic!("no one wrote {event:?}"));
+        if let Some(&key) = fact.rival_keys.iter().find(|key| key.to_le_bytes() == event.key()) {
+            assert!(fact.seen.is_none() || fact.key == key, "stored twice: {fact:?} also has the key {key}");
+            fact.key = key;
+        }
         let Draft { key, payload, .. } = fact.draft(id);
         assert!(
             (stream, event.key(), event.payload()) == (fact.stream, &key, &payload),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encryption::IssuedTicket;
 pub use crate::routes::Routes;
-use crate::used_numbers::UsedNumbers;
+use crate::used_numbers::{Gaps, Series, UsedNumbers};
 use crate::voucher::Voucher;
 
 crate::service! {
@@ -118,12 +118,32 @@ pub struct Sequenced {
     pub newest_stamp: Timestamp,
 }
 
-/// One opening of a named writer, by one process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One opening of a named writer, by one process, and what it says with an append.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
     pub id: OpeningId,
-    /// It has written every number from this one to [`Sequenced::acknowledged`], so those are [used](UsedNumbers).
-    pub used_from: Sequence,
+    /// The number of its [`Term`], or 0 if it has needed none.
+    pub term: u64,
+    /// Between the numbers of this append's events.
+    pub gaps: Gaps,
+    /// Numbers up to [`Sequenced::acknowledged`] that it knows to be [used](UsedNumbers).
+    pub used: Option<Series>,
+}
+
+impl Opening {
+    pub fn term(&self) -> Term {
+        if self.term == 0 { Term::default() } else { Term { number: self.term, opening: self.id } }
+    }
+}
+
+/// The time during which one opening alone may store events under a name. A container that has heard of a term refuses
+/// the appends of every lower one, and begins the name's marks afresh.
+///
+/// All openings share the lowest for as long as a stream has only ever had one segment, whose mark speaks for every key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Term {
+    pub number: u64,
+    pub opening: OpeningId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +187,8 @@ pub enum Outcome {
     /// Not stored, because the transaction has ended.
     Ended,
     Failed(Error),
+    /// Not stored now or later, because another opening of the name has begun this term.
+    Fenced(Term),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,15 +227,21 @@ pub struct GetMarks {
     pub segments: Vec<SegmentId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registration {
     /// The only one whose appends the container takes.
     pub generation: Option<WriterGeneration>,
     pub revision: WritersRevision,
     /// The number that its next [`Counter`] will have.
     pub next_counter: u64,
-    /// As far as appends have shown. The name's primary container also hears of every flush.
+    /// The numbers of all the events that it has stored, and any others that it has been told of.
     pub used: UsedNumbers,
+    /// The highest that it has heard of.
+    pub term: Term,
+    /// In the name's primary container, the others that any term may have written to, with a segment in each.
+    pub enlisted: Vec<(ContainerId, SegmentId)>,
+    /// In the answer to a fence, that of the term's opening.
+    pub counter: Option<Counter>,
 }
 
 impl Registration {
@@ -242,9 +270,14 @@ pub enum WriterChange {
     Register { generation: WriterGeneration, seen: WritersRevision },
     /// Drops the name's marks if its generation is lower than `before`, so a late copy spares the name's next use.
     Forget { before: WriterGeneration },
-    /// One opening has seen all its events stored, and these were among their numbers. That stays true for the rest of the
-    /// generation, and nothing happens in any other.
-    Flushed { generation: WriterGeneration, numbers: UsedNumbers },
+    /// One opening has had all its events up to `through` acknowledged, and knows these numbers to be used. That stays
+    /// true for the rest of the generation, and nothing happens in any other.
+    Flushed { generation: WriterGeneration, through: Sequence, used: Option<Series> },
+    /// Begins a term, unless the container has heard of a higher one. So a late copy does nothing.
+    Fence { generation: WriterGeneration, term: Term },
+    /// Tells the primary that a term is about to write to another container. Nothing happens unless that term is the
+    /// latest, so the next one learns of every container that it must fence.
+    Enlist { generation: WriterGeneration, term: Term, container: ContainerId, segment: SegmentId },
 }
 
 /// A stream of [`Delivery`]s: a segment's events in `range`, from `from` on, as they become durable.

@@ -42,6 +42,7 @@ impl Run {
                 self.outbox.get(life.written.len()).inspect(|&event| life.write(self.now, event.clone()));
             }
             20..40 => {
+                life.take_over(self.now, &mut self.store);
                 self.requests.extend(life.writers.take(self.now).into_iter().map(|it| (Some(index), it)))
             }
             40..65 => self.deliver_request(),
@@ -162,10 +163,22 @@ fn a_named_writer_counts_exactly_what_it_stored_and_skipped_whatever_answers_are
 
 #[test]
 fn lives_that_write_at_once_count_exactly_unless_they_are_too_many_and_never_count_too_much() {
+    assert!(count_with_lives_at_once(true) > 0, "no counter was ever missed");
+}
+
+#[test]
+fn lives_that_take_turns_count_exactly_unless_they_are_too_many_and_never_count_too_much() {
+    count_with_lives_at_once(false);
+}
+
+/// Gives how many events were left uncounted.
+fn count_with_lives_at_once(shares_marks: bool) -> u64 {
     let mut left_uncounted = 0;
     for seed in 0..SEEDS / 8 {
         let (mut run, lives) = (Run::new(seed, TILL), [2, 3, COUNTERS_PER_NAME, 14][seed as usize % 4]);
-        run.lives.extend((1..lives).map(|_| Life::new(TILL, &run.store, run.origin)));
+        run.store = Store::new(&[4]);
+        run.store.shares_marks = shares_marks;
+        run.lives = (0..lives).map(|_| Life::new(TILL, &run.store, run.origin)).collect();
         run.outbox.clear();
         let require_true_counts = |run: &Run, is_settled: bool| {
             let uncounted = (0..).zip(&run.lives).map(|(opening, life)| {
@@ -184,6 +197,7 @@ fn lives_that_write_at_once_count_exactly_unless_they_are_too_many_and_never_cou
             run.step();
             for (index, life) in run.lives.iter_mut().enumerate() {
                 life.follow(run.now, &run.store);
+                life.take_over(run.now, &mut run.store);
                 run.requests.extend(life.writers.take(run.now).into_iter().map(|it| (Some(index), it)));
             }
             run.now += Duration::from_millis(20);
@@ -196,7 +210,33 @@ fn lives_that_write_at_once_count_exactly_unless_they_are_too_many_and_never_cou
         run.settle();
         left_uncounted += require_true_counts(&run, true);
     }
-    assert!(left_uncounted > 0, "no counter was ever missed");
+    left_uncounted
+}
+
+#[test]
+fn lives_that_give_each_number_any_key_store_it_once_and_acknowledge_only_what_is_stored() {
+    for seed in 0..SEEDS {
+        let mut run = Run::new(seed, TILL);
+        for _ in 0..3 * STEPS {
+            run.step();
+            if run.rng.u8(..100) == 0 {
+                run.lives.push(Life::new(TILL, &run.store, run.origin));
+            }
+            let rekeyed = run.rng.usize(..run.outbox.len());
+            run.outbox[rekeyed] = event(run.rng.u64(..KEYS), run.outbox[rekeyed].time().0);
+        }
+        run.settle();
+        let mut stored = Vec::from_iter(run.store.events().map(|event| event.time()));
+        stored.sort();
+        let written = run.lives.iter().map(|life| life.written.len()).max().unwrap();
+        assert_eq!(stored, Vec::from_iter(run.outbox[..written].iter().map(Event::time)), "seed {seed}");
+        for (opening, life) in (0..).zip(&run.lives) {
+            let own = run.store.stored_by.get(&OpeningId(opening)).copied().unwrap_or(0);
+            let is_exact = life.counts() == (own, life.written.len() as u64 - own);
+            assert!(is_exact || run.lives.len() as u64 > COUNTERS_PER_NAME, "seed {seed}");
+        }
+        assert!(run.lives.into_iter().flat_map(Life::fates).all(|(_, fate)| fate.is_ok()), "seed {seed}");
+    }
 }
 
 #[test]

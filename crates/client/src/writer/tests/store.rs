@@ -1,12 +1,15 @@
-//! The store's rules on marks, in the fewest words.
+//! The store's rules on marks and terms, in the fewest words.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use anabranch_model::{ContainerId, Event, OpeningId, Segment, SegmentId, Sequence, Timestamp, WriterId};
-use anabranch_wire::calls::events::{Append, COUNTERS_PER_NAME, Counter, Mark, Outcome, Source};
+use anabranch_wire::calls::events::{
+    Append, COUNTERS_PER_NAME, Counter, Mark, Outcome, Registration, Source, Term,
+};
+use anabranch_wire::used_numbers::UsedNumbers;
 
-use crate::append::{Layout, Parcel, Stored};
+use crate::append::{Bid, Layout, Parcel, Stored};
 use crate::testing::Epochs;
 
 pub struct Store {
@@ -16,6 +19,10 @@ pub struct Store {
     /// The newest stamp of any writer that has been forgotten.
     horizon: Option<Timestamp>,
     openings: Cell<u64>,
+    /// If set, openings share the marks as they do in a stream of one segment, though this one may have more.
+    pub shares_marks: bool,
+    /// The latest of the one name that there is.
+    term: Term,
     /// The truth, which no container knows for long.
     pub stored_by: BTreeMap<OpeningId, u64>,
 }
@@ -26,6 +33,8 @@ struct Memory {
     acknowledged: Sequence,
     marks: BTreeMap<SegmentId, Sequence>,
     stamp: Timestamp,
+    used: UsedNumbers,
+    term: Term,
     /// All that were ever begun, each with its count and its highest event. Only the last few are looked at.
     counters: Vec<(OpeningId, u64, Sequence)>,
 }
@@ -33,6 +42,11 @@ struct Memory {
 impl Memory {
     fn mark(&self, segment: SegmentId) -> Sequence {
         self.marks.get(&segment).copied().unwrap_or(self.acknowledged)
+    }
+
+    fn registration(&self) -> Registration {
+        let (used, next_counter) = (self.used.clone(), self.counters.len() as u64);
+        Registration { used, next_counter, term: self.term, ..Registration::default() }
     }
 
     fn counter(&self, opening: OpeningId) -> Counter {
@@ -47,8 +61,17 @@ impl Memory {
 
 impl Store {
     pub fn new(cuts: &[u64]) -> Self {
-        let (events, writers, horizon, openings, stored_by) = Default::default();
-        Self { epochs: Epochs::new(cuts), events, writers, horizon, openings, stored_by }
+        let (events, writers, horizon, openings, term, stored_by) = Default::default();
+        Self {
+            epochs: Epochs::new(cuts),
+            events,
+            writers,
+            horizon,
+            openings,
+            shares_marks: false,
+            term,
+            stored_by,
+        }
     }
 
     pub fn new_opening(&self) -> OpeningId {
@@ -64,6 +87,9 @@ impl Store {
         let Append { container, segment, source: Source::Writer(append), .. } = parcel.ticket.append else {
             unreachable!()
         };
+        if append.opening.is_some_and(|opening| opening.term() < self.term) {
+            return Outcome::Fenced(self.term);
+        }
         let mut memory = self.writers.get(&(container, append.writer)).cloned().unwrap_or_default();
         let (mark, sealed) = (memory.mark(segment), self.epochs.is_sealed(segment));
         let is_old =
@@ -80,6 +106,9 @@ impl Store {
         memory.marks.retain(|_, mark| *mark > memory.acknowledged);
         memory.marks.insert(segment, append.last);
         if let Some(opening) = append.opening {
+            memory.term = opening.term();
+            memory.used.acknowledge(append.acknowledged, opening.used);
+            opening.gaps.numbers(append.first, append.last).into_iter().for_each(|it| memory.used.add(it));
             let (number, events) = (memory.counter(opening.id).number as usize, parcel.body.len() as u64);
             match memory.counters.get_mut(number) {
                 Some((_, stored, highest)) => {
@@ -104,11 +133,33 @@ impl Store {
         self.horizon = self.horizon.max(dropped.map(|(_, memory)| memory.stamp).max());
     }
 
+    /// Fences every container at one moment.
+    pub fn begin_term(&mut self, Bid { opening, above, .. }: Bid) -> (Term, Stored) {
+        self.term = Term { number: above.max(self.term.number) + 1, opening };
+        let fence = |(&(container, _), memory): (_, &mut Memory)| {
+            (memory.term, memory.acknowledged, memory.marks) = (self.term, Sequence(0), BTreeMap::new());
+            (container, Registration { counter: Some(memory.counter(opening)), ..memory.registration() })
+        };
+        let fenced = Vec::from_iter(self.writers.iter_mut().map(fence));
+        (self.term, Stored::new(Vec::new(), &fenced, &self.segments(self.epochs.maps.len() - 1)))
+    }
+
+    fn segments(&self, through_epoch: usize) -> Vec<Segment> {
+        self.epochs.maps[..=through_epoch].iter().flat_map(|map| map.segments.iter().copied()).collect()
+    }
+
     pub fn layout(&self, epoch: usize, named: Option<WriterId>) -> Layout {
         let map = self.epochs.maps[epoch].clone();
-        let all = self.epochs.maps[..=epoch].iter().flat_map(|map| &map.segments);
-        let mark = |it: &Segment| Some((it.range, self.writers.get(&(it.container, named?))?.mark(it.id)));
-        let marks = all.filter_map(mark).collect();
-        Layout { map, named: Stored::new(marks, &[]) }
+        let Some(named) = named else { return Layout::new(map) };
+        let all = self.segments(epoch);
+        let mark = |it: &Segment| Some((it.range, self.writers.get(&(it.container, named))?.mark(it.id)));
+        if self.shares_marks {
+            return Layout { map, named: Stored::new(all.iter().filter_map(mark).collect(), &[], &[]) };
+        }
+        let found = self.writers.iter().map(|(&(container, _), memory)| (container, memory.registration()));
+        Layout {
+            map,
+            named: Stored::new(all.iter().filter_map(mark).collect(), &Vec::from_iter(found), &all),
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use anabranch_model::{Error, ErrorKind, Sequence, WriterId};
-use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome, Sequenced, Source};
+use anabranch_wire::calls::events::{COUNTERS_PER_NAME, MAX_APPEND_BYTES, Outcome, Sequenced, Source};
 use tokio::sync::oneshot::error::TryRecvError;
 
 use super::{LINGER, Life, Pending, Store, TILL, lost};
@@ -30,6 +30,7 @@ impl Story {
     /// Writes events, given as (key, number), and takes exactly `N` appends.
     fn send<const N: usize>(&mut self, events: &[(u64, u64)]) -> [Parcel; N] {
         events.iter().for_each(|&(key, number)| self.life.write(self.now, event(key, number)));
+        self.life.take_over(self.now, &mut self.store);
         self.now += SECOND;
         let parcels = self.life.writers.take(self.now);
         parcels.try_into().unwrap_or_else(|parcels: Vec<_>| panic!("{} appends were sent", parcels.len()))
@@ -126,6 +127,35 @@ fn what_another_life_stores_after_this_one_was_opened_is_counted_as_skipped() {
     story.deliver(&fifth);
     story.life.settle(&mut story.now, &mut story.store);
     assert_eq!((other.counts(), story.life.counts()), ((3, 0), (2, 3)));
+}
+
+#[test]
+fn an_event_of_a_term_that_is_over_is_left_uncounted_only_if_its_answer_was_lost_and_its_counter_dropped() {
+    for (rivals, stored) in [(COUNTERS_PER_NAME - 1, 1), (COUNTERS_PER_NAME, 0)] {
+        let mut story = Story::of(TILL, &[4]);
+        let [unheard] = story.send(&[(0, 1)]);
+        let [fenced] = story.send(&[(0, 2)]);
+        story.store.append(&unheard);
+        for number in 2..2 + rivals {
+            let mut rival = Life::new(TILL, &story.store, story.origin);
+            rival.write(story.now, event(0, number));
+            rival.settle(&mut story.now, &mut story.store);
+        }
+        story.deliver(&fenced);
+        story.life.settle(&mut story.now, &mut story.store);
+        assert_eq!(story.life.counts(), (stored, 1));
+    }
+}
+
+#[test]
+fn a_number_that_a_crash_left_unsaved_is_stored_under_a_key_whose_mark_has_passed_it() {
+    let mut story = Story::of(TILL, &[4]);
+    let [_lost, second] = story.send(&[(0, 1), (7, 2)]);
+    story.deliver(&second);
+    story.life = Life::new(TILL, &story.store, story.origin);
+    let [first] = story.send(&[(7, 1), (0, 2)]);
+    story.deliver(&first);
+    assert_eq!((story.life.counts(), story.store.events().count()), ((1, 1), 2));
 }
 
 #[test]

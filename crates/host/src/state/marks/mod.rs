@@ -33,8 +33,8 @@ pub(crate) struct Marks {
 pub(crate) struct MarkUpdate {
     caller: CallerId,
     writer: WriterId,
-    /// With how many events it stores.
-    opening: Option<(Opening, u64)>,
+    /// With the number of its first event, and how many it stores.
+    opening: Option<(Opening, Sequence, u64)>,
     mark: Sequence,
     acknowledged: Sequence,
     stamp: Timestamp,
@@ -43,7 +43,7 @@ pub(crate) struct MarkUpdate {
 impl MarkUpdate {
     pub fn new(caller: CallerId, append: &Sequenced, events: u64) -> Self {
         let stamp = append.newest_stamp.max(append.oldest_stamp);
-        let opening = append.opening.map(|opening| (opening, events));
+        let opening = append.opening.map(|opening| (opening, append.first, events));
         Self {
             caller,
             writer: append.writer,
@@ -116,10 +116,10 @@ impl WriterMarks {
         weight_of(self.marks.len())
     }
 
-    fn grows_with(&self, segment: SegmentId, append: &Sequenced) -> bool {
+    fn weight_with(&self, segment: SegmentId, append: &Sequenced) -> u64 {
         let acknowledged = self.acknowledged.max(append.acknowledged);
         let kept = self.marks.iter().filter(|(of, mark)| *of != segment && *mark > acknowledged);
-        weight_of(kept.count() + 1) > self.weight()
+        weight_of(kept.count() + 1)
     }
 }
 

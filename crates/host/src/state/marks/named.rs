@@ -3,21 +3,30 @@
 //! Only a registration makes an entry, and an append is stored only under an entry of exactly its generation. So an
 //! append that comes after its writer was forgotten is refused, however late it is, and no tombstone is needed.
 //! [`WriterChange`] says why late registrations and late requests to forget are harmless too.
+//!
+//! An entry's marks are those of its latest [`Term`]. What earlier terms have stored is in its used numbers.
 
 use std::collections::BTreeMap;
 
 use anabranch_model::{
-    ClientId, Error, OpeningId, Result, SegmentId, Sequence, StreamId, WriterGeneration, WriterName,
-    WritersRevision,
+    ClientId, ContainerId, Error, OpeningId, Result, SegmentId, Sequence, StreamId, WriterGeneration,
+    WriterName, WritersRevision,
 };
-use anabranch_wire::calls::events::{Counter, Registration, Sequenced, WriterChange};
-use anabranch_wire::used_numbers::UsedNumbers;
+use anabranch_wire::calls::events::{Counter, MAX_CALL_ITEMS, Registration, Sequenced, Term, WriterChange};
+use anabranch_wire::used_numbers::{Series, UsedNumbers, WINDOW_EVENTS};
 use serde::{Deserialize, Serialize};
 
 use super::by_stream::ByStream;
 use super::counters::Counters;
 use super::{MarkUpdate, WriterMarks};
 use crate::state::holdings::{Holdings, Limit};
+
+/// A name counts as one writer with so many recent series of numbers and enlisted containers, which are its *entries*.
+const FREE_ENTRIES: usize = 16;
+/// So many more take about as much of a snapshot as is allowed for a writer.
+const ENTRIES_PER_WEIGHT: usize = 48;
+/// More than honest openings can cause, and few enough to fit in one reply.
+const MAX_ENTRIES: usize = WINDOW_EVENTS + MAX_CALL_ITEMS;
 
 type Key = (StreamId, WriterName);
 
@@ -41,6 +50,8 @@ struct Writer {
     marks: WriterMarks,
     counters: Counters,
     used: UsedNumbers,
+    term: Term,
+    enlisted: Vec<(ContainerId, SegmentId)>,
 }
 
 impl NamedWriters {
@@ -54,8 +65,15 @@ impl NamedWriters {
             generation: writer.map(|it| it.generation),
             revision: self.revision,
             next_counter: writer.map_or(0, |it| it.counters.next_number()),
-            used: writer.map(|it| it.used).unwrap_or_default(),
+            used: writer.map(|it| it.used.clone()).unwrap_or_default(),
+            term: self.term(key),
+            enlisted: writer.map(|it| it.enlisted.clone()).unwrap_or_default(),
+            counter: None,
         }
+    }
+
+    pub fn term(&self, key: Key) -> Term {
+        self.writers.get(&key).map(|writer| writer.term).unwrap_or_default()
     }
 
     pub fn counter(&self, key: Key, opening: OpeningId) -> Option<Counter> {
@@ -80,19 +98,52 @@ impl NamedWriters {
         append: &Sequenced,
         limit: Limit,
     ) -> Result<()> {
-        let growing = self.writers.get(&key).filter(|writer| writer.marks.grows_with(segment, append));
-        growing.map_or(Ok(()), |writer| self.held.require_room(writer.client, limit))
+        let Some(writer) = self.writers.get(&key) else { return Ok(()) };
+        let new = append.opening.map_or(0, |opening| opening.gaps.numbers(append.first, append.last).len());
+        let entries = writer.used.recent_above(append.acknowledged) + new + writer.enlisted.len();
+        self.require_room_to_grow(writer, writer.marks.weight_with(segment, append), entries, limit)
+    }
+
+    fn require_room_to_grow(
+        &self,
+        writer: &Writer,
+        of_marks: u64,
+        entries: usize,
+        limit: Limit,
+    ) -> Result<()> {
+        if entries > MAX_ENTRIES {
+            return Err(Error::Invalid(
+                "this writer has too many events above any that it has seen acknowledged; replay them in order".into(),
+            ));
+        }
+        match of_marks + weight_of_entries(entries) > writer.weight() {
+            true => self.held.require_room(writer.client, limit),
+            false => Ok(()),
+        }
     }
 
     /// Whether `change` is to be made.
     pub fn validate(&self, client: ClientId, key: Key, change: WriterChange, limit: Limit) -> Result<bool> {
         let writer = self.writers.get(&key);
+        let current = |generation| writer.filter(|writer| writer.generation == generation);
         let (generation, seen) = match change {
             WriterChange::Register { generation, seen } => (generation, seen),
             WriterChange::Forget { .. } => return Ok(true),
-            WriterChange::Flushed { generation, numbers } => {
+            WriterChange::Flushed { generation, through, .. } => {
                 let flushed = writer.filter(|writer| writer.generation == generation);
-                return Ok(flushed.is_some_and(|writer| writer.used.with(numbers) != writer.used));
+                return Ok(flushed.is_some_and(|writer| writer.used.acknowledged() < through));
+            }
+            WriterChange::Fence { generation, term } => {
+                return Ok(current(generation).is_some_and(|writer| writer.term < term));
+            }
+            WriterChange::Enlist { generation, term, container, .. } => {
+                let is_new = |writer: &Writer| writer.enlisted.iter().all(|(known, _)| *known != container);
+                let writer = current(generation).filter(|writer| writer.term == term && is_new(writer));
+                let Some(writer) = writer else { return Ok(false) };
+                let entries = writer.entries() + 1;
+                return self
+                    .require_room_to_grow(writer, writer.marks.weight(), entries, limit)
+                    .map(|()| true);
             }
         };
         let forgotten_at = self.forgotten_at.get(&(client, key.1.0[0])).unwrap_or(&self.all_forgotten_at);
@@ -108,18 +159,19 @@ impl NamedWriters {
         let dropped = match change {
             WriterChange::Register { generation, .. } => {
                 self.revision = self.revision.next();
-                let (marks, counters, used) =
-                    (WriterMarks::default(), Counters::default(), UsedNumbers::default());
-                self.held.change(client, 0, marks.weight());
-                self.writers.insert(
-                    key,
-                    Writer { client, generation, registered_at: self.revision, marks, counters, used },
-                )
+                let ((marks, counters, used, term, enlisted), registered_at) =
+                    (Default::default(), self.revision);
+                let writer =
+                    Writer { client, generation, registered_at, marks, counters, used, term, enlisted };
+                self.held.change(client, 0, writer.weight());
+                self.writers.insert(key, writer)
             }
-            WriterChange::Flushed { numbers, .. } => {
-                let writer = self.writers.get_mut(&key).expect("a flush was validated");
-                writer.used = writer.used.with(numbers);
-                None
+            WriterChange::Flushed { through, used, .. } => {
+                return self.modify(key, |writer| writer.used.acknowledge(through, used));
+            }
+            WriterChange::Fence { term, .. } => return self.modify(key, |writer| writer.hear_of(term)),
+            WriterChange::Enlist { container, segment, .. } => {
+                return self.modify(key, |writer| writer.enlisted.push((container, segment)));
             }
             WriterChange::Forget { before } => {
                 self.revision = self.revision.next();
@@ -132,14 +184,26 @@ impl NamedWriters {
     }
 
     pub(super) fn update(&mut self, key: Key, segment: SegmentId, update: &MarkUpdate) {
-        let writer = self.writers.get_mut(&key).expect("an append was judged");
-        let before = writer.marks.weight();
-        writer.marks.update(segment, update);
-        if let Some((opening, events)) = update.opening {
-            writer.counters.add(opening.id, events, update.mark);
-            writer.used.add(opening.used_from, update.acknowledged);
-        }
-        self.held.change(writer.client, before, writer.marks.weight());
+        self.modify(key, |writer| {
+            if let Some((opening, first, events)) = update.opening {
+                writer.hear_of(opening.term());
+                writer.counters.add(opening.id, events, update.mark);
+                writer.used.acknowledge(update.acknowledged, opening.used);
+                opening
+                    .gaps
+                    .numbers(first, update.mark)
+                    .into_iter()
+                    .for_each(|series| writer.used.add(series));
+            }
+            writer.marks.update(segment, update);
+        });
+    }
+
+    fn modify(&mut self, key: Key, modify: impl FnOnce(&mut Writer)) {
+        let writer = self.writers.get_mut(&key).expect("the record was validated");
+        let before = writer.weight();
+        modify(writer);
+        self.held.change(writer.client, before, writer.weight());
     }
 
     pub(super) fn can_compact(&self) -> bool {
@@ -163,7 +227,31 @@ impl NamedWriters {
 }
 
 impl Writer {
-    fn release(&self, held: &mut Holdings) {
-        held.change(self.client, self.marks.weight(), 0);
+    /// A new term may have to store a number that an earlier one left unsaved, under a key whose mark has passed it.
+    fn hear_of(&mut self, term: Term) {
+        if term > self.term {
+            if self.term == Term::default() {
+                // Without terms there was one segment, whose mark stood for a flush.
+                let mark = self.used.series().map(Series::last).max().unwrap_or_default();
+                self.used.acknowledge(mark, None);
+            }
+            (self.term, self.marks) = (term, WriterMarks::default());
+        }
     }
+
+    fn entries(&self) -> usize {
+        self.used.recent_above(Sequence(0)) + self.enlisted.len()
+    }
+
+    fn weight(&self) -> u64 {
+        self.marks.weight() + weight_of_entries(self.entries())
+    }
+
+    fn release(&self, held: &mut Holdings) {
+        held.change(self.client, self.weight(), 0);
+    }
+}
+
+fn weight_of_entries(entries: usize) -> u64 {
+    entries.saturating_sub(FREE_ENTRIES).div_ceil(ENTRIES_PER_WEIGHT) as u64
 }

@@ -1,14 +1,14 @@
 //! No copy of a named writer's calls does any harm, however late it comes.
 
 use anabranch_model::{
-    ClientId, Error, OpeningId, Resource, Result, SegmentId, Sequence, WriterGeneration, WriterId,
-    WriterName, WritersRevision, codec,
+    ClientId, ContainerId, Error, OpeningId, Resource, Result, SegmentId, Sequence, WriterGeneration,
+    WriterId, WriterName, WritersRevision, codec,
 };
 use anabranch_wire::calls::events::{
-    COUNTERS_PER_NAME, Opening, Outcome, Registration, Sequenced, Source, WriterChange,
+    COUNTERS_PER_NAME, Opening, Outcome, Registration, Sequenced, Source, Term, WriterChange,
 };
 use anabranch_wire::calls::orders::Order;
-use anabranch_wire::used_numbers::UsedNumbers;
+use anabranch_wire::used_numbers::{HISTORY_SERIES, Series};
 
 use super::marks::{mark, sequenced};
 use super::{Bench, Limits, Record, STREAM, event};
@@ -60,7 +60,7 @@ fn a_name_keeps_counters_for_only_its_latest_openings_and_says_what_it_has_dropp
     let mut bench = Bench::with_segments(1);
     let writer = WriterId::Named(TILL, bench.open(TILL).unwrap());
     let write_two = |bench: &mut Bench, opening: u64, last: u64| {
-        let opening = Some(Opening { id: OpeningId(opening), used_from: Sequence(last - 1) });
+        let opening = Some(Opening { id: OpeningId(opening), ..Opening::default() });
         let source = Source::Writer(Sequenced { writer, opening, ..sequenced(0, 0, last - 1..=last, 0) });
         let Ok(Outcome::Mark(mark)) = bench.append(1, source, &event(b"event").repeat(2)) else { panic!() };
         bench.restart_from_snapshot();
@@ -82,15 +82,17 @@ fn three_containers_that_are_full_of_the_largest_names_fit_in_a_log_servers_budg
     const BUDGET_BYTES: u64 = 256_000_000;
     let mut bench = Bench::with_segments(8);
     let writer = WriterId::Named(TILL, bench.open(TILL).unwrap());
+    // No three of these numbers are at equal intervals, and each takes as many bytes as any can.
+    let number = |step: u64| u64::MAX / 2 + 1 + ((step * step) << 48);
     let mut write = |segment: u64, step: u64, acknowledged: u64| {
-        let (number, acknowledged) = (u64::MAX - 1000 + 10 * step, u64::MAX - 1005 + 10 * acknowledged);
-        let (id, acknowledged) = (OpeningId(u64::MAX - step), Sequence(acknowledged));
-        let opening = Some(Opening { id, used_from: acknowledged });
+        let (number, acknowledged) = (number(step), Sequence(number(acknowledged) - 1));
+        let opening = Some(Opening { id: OpeningId(u64::MAX - step), ..Opening::default() });
         let append = Sequenced { writer, opening, acknowledged, ..sequenced(0, 0, number..=number, 0) };
         bench.append(segment, Source::Writer(append), &event(b"event")).unwrap();
     };
-    (0..30).for_each(|step| write(1, step, step));
-    (1..=8).for_each(|segment| write(segment, 30 + segment, 0));
+    (0..100).for_each(|step| write(1, step, step));
+    (100..128).for_each(|step| write(1 + step % 8, step, 0));
+    assert_eq!(bench.registration(TILL).used.series().count(), HISTORY_SERIES + 15);
     assert_eq!(bench.state.marks().named.held().total(), 1);
 
     let limits = Limits { max_writers: usize::MAX, budget_bytes: BUDGET_BYTES, ..bench.limits() };
@@ -118,17 +120,79 @@ fn a_late_append_is_refused_after_its_writer_is_forgotten_and_in_the_names_next_
 #[test]
 fn a_late_flush_uses_up_no_number_of_the_names_next_use() {
     let mut bench = Bench::with_segments(1);
-    let mut numbers = UsedNumbers::default();
-    numbers.add(Sequence(1), Sequence(9));
-    let late = WriterChange::Flushed { generation: bench.open(TILL).unwrap(), numbers };
+    let (through, used) = (Sequence(9), Some(Series::between(Sequence(1), Sequence(9), 1)));
+    let late = WriterChange::Flushed { generation: bench.open(TILL).unwrap(), through, used };
     bench.change(TILL, late).unwrap();
     bench.restart_from_snapshot();
-    assert_eq!(bench.registration(TILL).used.highest(), Sequence(9));
+    assert_eq!(bench.registration(TILL).used.latest(), used);
     bench.change(TILL, bench.forgetting()).unwrap();
     assert_eq!(bench.change(TILL, late), Ok(None));
     bench.open(TILL).unwrap();
     bench.change(TILL, late).unwrap();
-    assert_eq!(bench.registration(TILL).used.highest(), Sequence(0));
+    assert_eq!(bench.registration(TILL).used, Default::default());
+}
+
+fn term(number: u64) -> Term {
+    Term { number, opening: OpeningId(number) }
+}
+
+fn in_term(generation: WriterGeneration, term: u64, number: u64) -> Source {
+    let opening = Some(Opening { id: OpeningId(term), term, ..Opening::default() });
+    let writer = WriterId::Named(TILL, generation);
+    Source::Writer(Sequenced { writer, opening, ..sequenced(0, 0, number..=number, 0) })
+}
+
+#[test]
+fn a_fence_stops_earlier_terms_and_a_late_copy_of_it_does_nothing() {
+    let mut bench = Bench::with_segments(1);
+    let generation = bench.open(TILL).unwrap();
+    assert!(bench.offer(1, in_term(generation, 1, 5)).1);
+    let fence = |number| WriterChange::Fence { generation, term: term(number) };
+    bench.change(TILL, fence(2)).unwrap();
+    bench.restart_from_snapshot();
+    assert_eq!(bench.offer(1, in_term(generation, 1, 6)), (Outcome::Fenced(term(2)), false));
+    assert!(
+        bench.offer(1, in_term(generation, 2, 4)).1,
+        "the earlier term's mark hid a number that it left out"
+    );
+    [1, 2].into_iter().for_each(|late| _ = bench.change(TILL, fence(late)));
+    assert!(!bench.offer(1, in_term(generation, 2, 4)).1);
+    assert_eq!(
+        Vec::from_iter(bench.registration(TILL).used.series().flat_map(Series::numbers)),
+        [4, 5].map(Sequence)
+    );
+
+    bench.change(TILL, bench.forgetting()).unwrap();
+    bench.open(TILL).unwrap();
+    bench.change(TILL, fence(3)).unwrap();
+    assert_eq!(bench.registration(TILL).term, Term::default());
+}
+
+#[test]
+fn only_the_latest_term_enlists_a_container() {
+    let mut bench = Bench::with_segments(1);
+    let generation = bench.open(TILL).unwrap();
+    bench.change(TILL, WriterChange::Fence { generation, term: term(2) }).unwrap();
+    for number in [1, 2, 2, 3] {
+        let (container, segment) = (ContainerId(number as _), SegmentId(number));
+        bench
+            .change(TILL, WriterChange::Enlist { generation, term: term(number), container, segment })
+            .unwrap();
+    }
+    assert_eq!(bench.registration(TILL).enlisted, [(ContainerId(2), SegmentId(2))]);
+}
+
+#[test]
+fn numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are() {
+    let mut bench = Bench::with_segments(1);
+    let generation = bench.open(TILL).unwrap();
+    (1..=1000).for_each(|step| assert!(bench.offer(1, in_term(generation, 1, step * step)).1));
+    assert_eq!(bench.state.marks().named.held().total(), 12);
+    bench
+        .change(TILL, WriterChange::Flushed { generation, through: Sequence(1_000_000), used: None })
+        .unwrap();
+    assert_eq!(bench.state.marks().named.held().total(), 1);
+    assert!(codec::encode(bench.state.marks()).len() < 300);
 }
 
 #[test]

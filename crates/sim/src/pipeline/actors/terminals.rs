@@ -1,14 +1,15 @@
 //! Writers outside transactions: anonymous ones that come and go, and named ones that replay an outbox.
 
-use anabranch_client::{Ack, NamedWriter};
+use std::sync::Arc;
+
+use anabranch_client::{Ack, NamedWriter, Stream};
 use anabranch_model::{Error, Event, Result, Sequence};
 use anabranch_platform::Task;
-use anabranch_wire::used_numbers::MAX_RANGES;
 use fastrand::Rng;
 use futures::FutureExt;
 use futures::future::try_join_all;
 
-use super::super::history::{Author, Draft, EventId, Opening};
+use super::super::history::{Author, Draft, EventId, History, Opening};
 use super::Actor;
 use crate::Chance;
 
@@ -68,10 +69,12 @@ impl Actor {
         let Outbox { stream, author, events } = play.outboxes.lock().get(&self.name)?.clone();
         let mut next = events.iter().take_while(|(_, draft)| history.is_saved(draft.id)).count();
         let mut opening = history.begin_opening(author);
-        let mut writer = self.open(stream).await.ok()?.named_writer(&self.name).await.ok()?;
+        let stream = self.open(stream).await.ok()?;
+        let mut writer = stream.named_writer(&self.name).await.ok()?;
         for _ in 0..MOST_EVENTS_IN_A_ROUND {
             let events = play.outboxes.lock()[&self.name].events[next..].to_vec();
             for (sequence, draft) in events {
+                let (draft, _) = self.perhaps_rekey(&stream, draft);
                 let ack = write_as(&mut writer, &mut opening, sequence, &draft).await.ok()?;
                 self.await_ack(draft.id, ack, Result::is_ok).detach();
                 next += 1;
@@ -80,6 +83,21 @@ impl Actor {
         }
         self.note_counts_later(writer, opening);
         Some(())
+    }
+
+    /// Now and then gives a number another key, and says whether it has. If the number is known to be used, it gets
+    /// another payload too, which must never appear.
+    fn perhaps_rekey(&self, stream: &Stream, draft: Draft) -> (Draft, bool) {
+        let (history, key) = (&self.play.history, self.env.random() as u32 % self.play.workload.keys);
+        if !self.env.random().is_multiple_of(8) {
+            (draft, false)
+        } else if history.is_saved(draft.id) {
+            self.env.count("used_number_given_another_event");
+            (Draft { id: draft.id, ..history.draft_hidden(history.new_author(), stream, key, 0) }, true)
+        } else {
+            self.env.count("unsaved_number_given_another_key");
+            (history.rekey(draft, key), true)
+        }
     }
 
     /// After a flush, or at some moment when events may still be on their way.
@@ -106,15 +124,16 @@ impl Actor {
         let Outbox { stream, author, events } =
             play.outboxes.lock().entry(self.name.clone()).or_insert(new).clone();
         let stream = self.open(stream).await?;
-        let (mut opening, flushed) = (history.begin_opening(author), history.flushed(author));
+        let mut opening = history.begin_opening(author);
         let mut writer = stream.named_writer(&self.name).await?;
 
         let saved = events.iter().take_while(|(_, draft)| history.is_saved(draft.id)).count();
         let mut last = events.last().map_or(Sequence(0), |(sequence, _)| *sequence);
         let first = self.rng.usize(..=saved);
         let mut replayed = events.into_iter().skip(self.rng.pick(&[0, first, saved]));
-        let mut acks = Vec::new();
+        let (mut acks, mut written) = (Vec::new(), Vec::new());
         for _ in 0..replayed.len() as u64 + self.rng.up_to(MOST_EVENTS_IN_A_ROUND, 3) {
+            let is_replay = replayed.len() > 0;
             let (sequence, mut draft) = replayed.next().unwrap_or_else(|| {
                 let (key, filler_bytes) = self.draw_event();
                 last.0 += self.rng.pick(&[1, 1, 5]);
@@ -122,17 +141,14 @@ impl Actor {
                 play.outboxes.lock().entry(self.name.clone()).and_modify(|it| it.events.push(event.clone()));
                 event
             });
-            // The store keeps only so many ranges of used numbers, and each later event may have its own.
-            if flushed.contains(&draft.id)
-                && replayed.len() < MAX_RANGES
-                && self.env.random().is_multiple_of(8)
-            {
-                let key = self.env.random() as u32 % play.workload.keys;
-                draft = Draft { id: draft.id, ..history.draft_hidden(history.new_author(), &stream, key, 0) };
-                self.env.count("used_number_given_another_event");
+            let mut is_rekeyed = false;
+            if is_replay {
+                (draft, is_rekeyed) = self.perhaps_rekey(&stream, draft);
             }
+            written.push((sequence, draft.id, is_rekeyed));
             let Ok(ack) = write_as(&mut writer, &mut opening, sequence, &draft).await else {
-                return Err(writer.flush().await.expect_err("it has stopped"));
+                let error = writer.flush().await.expect_err("it has stopped");
+                return Err(excuse(&history, &written, error));
             };
             // A failure speaks only for this life.
             acks.push(self.await_ack(draft.id, ack, Result::is_ok));
@@ -141,7 +157,12 @@ impl Actor {
             }
         }
         self.note_counts_later(writer, opening);
-        Ok(acks)
+        let written = Arc::new(written);
+        let excused = acks.into_iter().map(|ack| {
+            let (history, written) = (history.clone(), written.clone());
+            self.env.spawn(ack.map(move |answer| answer.map_err(|error| excuse(&history, &written, error))))
+        });
+        Ok(excused.collect())
     }
 
     pub(super) fn await_ack(
@@ -159,6 +180,18 @@ impl Actor {
             answer
         })
     }
+}
+
+/// A number that has had two keys may be refused as too old to check, and no other may. `written` says of each of an
+/// opening's events whether it was given another key.
+fn excuse(history: &History, written: &[(Sequence, EventId, bool)], error: Error) -> Error {
+    let is_meant = |number| error.reason().contains(&format!("stored as number {number},"));
+    let mut meant = written.iter().filter(|(number, ..)| is_meant(number.0));
+    if !meant.any(|&(_, event, is_rekeyed)| is_rekeyed || history.has_rival_keys(event)) {
+        return error;
+    }
+    history.world().env().count("used_number_too_old_to_check");
+    Error::Interrupted(error.reason().to_string())
 }
 
 async fn write_as(

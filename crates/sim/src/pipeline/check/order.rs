@@ -20,10 +20,10 @@ impl Case<'_> {
     }
 
     /// An author's events for a key are stored in the order written, and none after one that is missing. Nor does
-    /// any event come after one that was made once it had been saved.
+    /// any event come after one that was made once it had been saved. Only the latter holds of one with rival keys.
     pub(super) fn keys_keep_their_order(&self) {
         let mut written = BTreeMap::<_, Vec<_>>::new();
-        for (event, fact) in self.facts() {
+        for (event, fact) in self.facts().filter(|(_, fact)| fact.rival_keys.is_empty()) {
             written.entry((fact.stream, fact.key, fact.author)).or_default().push(event);
         }
         for events in
@@ -37,7 +37,9 @@ impl Case<'_> {
                     "out of order: {newest:?}, {fact:?}"
                 );
                 newest = if fact.made > newest.made { fact } else { newest };
-                authors.entry((fact.stream, fact.key, fact.author)).or_default().push(event);
+                if fact.rival_keys.is_empty() {
+                    authors.entry((fact.stream, fact.key, fact.author)).or_default().push(event);
+                }
             }
             for (author, stored) in authors {
                 let written = &written[&author];

@@ -1,0 +1,123 @@
+//! What a name's containers have said of it, and what follows for each of its numbers.
+
+use std::collections::BTreeMap;
+
+use anabranch_model::{ContainerId, KeyHash, KeyRange, Segment, Sequence};
+use anabranch_wire::calls::events::{Counter, Registration};
+use anabranch_wire::used_numbers::Series;
+
+/// A series with fewer steps is looked up number by number. That leaves few to be searched in turn.
+const SHORT_SERIES_STEPS: u64 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Number {
+    Used,
+    /// When the containers were asked. Only a term keeps it so.
+    Unused,
+    /// It was not stored with this key. A container that has other keys no longer knows whether it stored it.
+    Forgotten,
+}
+
+/// An anonymous writer has nothing here.
+#[derive(Clone, Debug, Default)]
+pub struct Stored {
+    /// Highest first. An event with one of these keys, up to that number, is taken for a replay. Where openings share
+    /// the marks, those are such numbers. Otherwise they are the ones that the keys' container has forgotten.
+    replays: Vec<(KeyRange, Sequence)>,
+    /// Consecutive used numbers, with both their ends. They are in order, and have gaps between them.
+    ranges: Vec<(Sequence, Sequence)>,
+    /// The other used numbers.
+    long_series: Vec<Series>,
+    pub forgotten_through: Sequence,
+    pub highest: Option<Sequence>,
+    pub highest_flushed: Sequence,
+    /// The number of the highest term, if an opening needs one of its own to store anything.
+    pub term_to_outbid: Option<u64>,
+    pub next_counters: BTreeMap<ContainerId, u64>,
+    /// This opening's, if the containers were fenced.
+    pub counters: Vec<(ContainerId, Counter)>,
+}
+
+impl Stored {
+    /// `segments` are all that the stream has had.
+    pub fn new(
+        marks: Vec<(KeyRange, Sequence)>,
+        registrations: &[(ContainerId, Registration)],
+        segments: &[Segment],
+    ) -> Self {
+        let all = || registrations.iter().map(|(_, it)| it);
+        let series = || all().flat_map(|it| it.used.series());
+        let highest = marks.iter().map(|(_, mark)| *mark).chain(series().map(Series::last)).max();
+        let term = all().map(|it| it.term.number).max().unwrap_or(0);
+        let term_to_outbid = (term > 0 || segments.len() > 1).then_some(term);
+
+        let forgotten: BTreeMap<_, _> =
+            registrations.iter().map(|(container, it)| (*container, it.used.forgotten_through())).collect();
+        let forgotten_in = |it: &Segment| Some((it.range, *forgotten.get(&it.container)?));
+        let mut replays = match term_to_outbid {
+            Some(_) => segments.iter().filter_map(forgotten_in).collect(),
+            None => marks,
+        };
+        replays.sort_by_key(|&(_, through)| std::cmp::Reverse(through));
+
+        let (ranges, long_series) = index(series());
+        Self {
+            replays,
+            ranges,
+            long_series,
+            forgotten_through: forgotten.into_values().max().unwrap_or_default(),
+            highest,
+            highest_flushed: all().map(|it| it.used.acknowledged()).max().unwrap_or_default(),
+            term_to_outbid,
+            next_counters: registrations
+                .iter()
+                .map(|(container, it)| (*container, it.next_counter))
+                .collect(),
+            counters: registrations
+                .iter()
+                .filter_map(|(container, it)| Some((*container, it.counter?)))
+                .collect(),
+        }
+    }
+
+    pub fn judge(&self, sequence: Sequence, hash: KeyHash) -> Number {
+        if Some(sequence) > self.highest {
+            return Number::Unused;
+        }
+        let mut replays = self.replays.iter().take_while(|(_, through)| sequence <= *through);
+        if self.range_through(sequence).is_some()
+            || self.long_series.iter().any(|series| series.contains(sequence))
+            || replays.any(|(range, _)| range.contains(hash))
+        {
+            Number::Used
+        } else if sequence <= self.forgotten_through && self.term_to_outbid.is_some() {
+            Number::Forgotten
+        } else {
+            Number::Unused
+        }
+    }
+
+    /// The consecutive used numbers that end with this one.
+    pub fn range_through(&self, last: Sequence) -> Option<Series> {
+        let (first, _) = self.ranges.get(self.ranges.partition_point(|(_, through)| *through < last))?;
+        (*first <= last).then(|| Series::between(*first, last, 1))
+    }
+}
+
+fn index(all: impl Iterator<Item = Series>) -> (Vec<(Sequence, Sequence)>, Vec<Series>) {
+    let (mut ranges, mut long_series) = (Vec::new(), Vec::new());
+    for series in all {
+        match series {
+            Series { step: 1, .. } => ranges.push((series.first, series.last())),
+            Series { steps: ..SHORT_SERIES_STEPS, .. } => ranges.extend(series.numbers().map(|it| (it, it))),
+            _ => long_series.push(series),
+        }
+    }
+    ranges.sort_unstable();
+    ranges.dedup_by(|next, range| {
+        let touches = next.0.0 <= range.1.0.saturating_add(1);
+        range.1 = if touches { range.1.max(next.1) } else { range.1 };
+        touches
+    });
+    (ranges, long_series)
+}

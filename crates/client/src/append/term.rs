@@ -1,0 +1,135 @@
+//! Lets one opening of a name store events at a time, so that no number is stored twice under different keys.
+//!
+//! An opening that has something to store begins a [`Term`] at the name's primary container, which answers with the other
+//! containers that earlier terms have *enlisted*. It fences those too, and their answers say exactly which numbers are
+//! stored. Nothing can be added to those except by this term, until a higher one fences it in the same way.
+//!
+//! A term enlists a container before its first append there, which the primary allows only to the latest term. So an
+//! earlier term is either stopped by a fence or cannot enlist, and what it stored before that is in the answers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_model::{ContainerId, Epoch, Error, OpeningId, Result, Sequence};
+use anabranch_platform::Env;
+use anabranch_wire::calls::control::GetSegments;
+use anabranch_wire::calls::events::{Outcome, Registration, Term, WriterChange};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::registration::Place;
+use super::{Named, Stored};
+use crate::hosts::{Wait, retry_query};
+use crate::tuning::{LONGEST_TERM_PAUSE, LONGEST_TERM_PAUSE_TAKEOVERS};
+
+/// The containers that a term may write to. What holds for one term must not let through an append of an earlier one.
+pub(super) type Enlisted = Mutex<BTreeMap<(Term, ContainerId), Arc<OnceCell<()>>>>;
+
+/// An opening's request for a term.
+#[derive(Clone, Copy)]
+pub struct Bid {
+    pub opening: OpeningId,
+    /// The number of the highest term that it has had or heard of.
+    pub above: u64,
+    /// The lowest number that it has yet to store.
+    pub oldest: Sequence,
+}
+
+/// Spaces out the takeovers of an opening that loses its term again while it is still busy.
+#[derive(Default)]
+pub(super) struct Contention {
+    began: Option<Instant>,
+    took: Duration,
+    pause_takeovers: u32,
+}
+
+impl Contention {
+    /// How long to wait before the next takeover. There is no wait before the first.
+    pub fn pause(&mut self, env: &Env) -> Duration {
+        let longest = (self.took * self.pause_takeovers).min(LONGEST_TERM_PAUSE);
+        let pause = if longest.is_zero() { longest } else { longest.mul_f64(env.random_fraction()) };
+        self.pause_takeovers = (2 * self.pause_takeovers).clamp(2, LONGEST_TERM_PAUSE_TAKEOVERS);
+        self.began = Some(env.now() + pause);
+        pause
+    }
+
+    pub fn note_ended(&mut self, now: Instant) {
+        self.took = now.saturating_duration_since(self.began.unwrap_or(now));
+    }
+}
+
+impl Named {
+    /// Waits for as long as it takes. Gives the term, and all that was stored before it.
+    pub(super) async fn begin_term(&self, bid: Bid, pause: Duration) -> Result<(Term, Stored)> {
+        let (name, hosts) = (&self.name, self.name.hosts());
+        if !pause.is_zero() {
+            hosts.env.count("named_writer_contended");
+            hosts.env.sleep(pause).await;
+        }
+        let (term, primary) = self.outbid(bid).await?;
+        // If another has outbid it since, the answers are still true, and its appends will be fenced.
+        let fences = primary.enlisted.iter().map(|&place| self.fence(place, term));
+        let mut found = try_join_all(fences.collect::<Vec<_>>()).await?;
+        found.push((name.primary.0, primary));
+        found.iter().for_each(|(container, _)| self.note_registered(*container));
+        let done = || Arc::new(OnceCell::from(()));
+        *self.enlisted.lock() = found.iter().map(|(container, _)| ((term, *container), done())).collect();
+
+        let mut segments = self.segments.lock().clone();
+        if found.iter().any(|(_, it)| it.used.forgotten_through() >= bid.oldest) {
+            // Another opening may have stored those numbers in segments that this one has not heard of.
+            let request = GetSegments { stream: name.atlas.stream, through: Epoch(u64::MAX) };
+            segments = hosts.query_until(&request, None, Wait::Suspicious).await?;
+        }
+        Ok((term, Stored::new(Vec::new(), &found, &segments)))
+    }
+
+    async fn outbid(&self, Bid { opening, mut above, .. }: Bid) -> Result<(Term, Registration)> {
+        loop {
+            let used_up = || Error::Invalid("this writer's terms are used up; forget it".into());
+            let term = Term { number: above.checked_add(1).ok_or_else(used_up)?, opening };
+            let (_, primary) = self.fence(self.name.primary, term).await?;
+            if primary.term == term {
+                return Ok((term, primary));
+            }
+            above = primary.term.number.max(term.number);
+        }
+    }
+
+    /// A container is registered before it is enlisted, so one that lacks the generation has been told to forget it.
+    async fn fence(&self, place: Place, term: Term) -> Result<(ContainerId, Registration)> {
+        let (name, generation) = (&self.name, self.generation);
+        let fence = || name.change(place, WriterChange::Fence { generation, term });
+        let found = retry_query(&name.hosts().env, None, fence).await?;
+        (found.generation == Some(generation)).then_some((place.0, found)).ok_or(Error::WriterForgotten)
+    }
+
+    pub(super) fn may_append(&self, container: ContainerId, term: Term) -> bool {
+        let is_enlisted = || self.enlisted.lock().get(&(term, container)).is_some_and(|it| it.initialized());
+        self.is_registered(container) && (term == Term::default() || is_enlisted())
+    }
+
+    /// Tries once to make [`Named::may_append`] true. The error is the outcome of the appends that were waiting.
+    pub(super) async fn prepare(&self, (container, segment): Place, term: Term) -> Result<(), Outcome> {
+        self.register(container, segment).await.map_err(Outcome::Failed)?;
+        if term == Term::default() {
+            return Ok(());
+        }
+        let (name, generation) = (&self.name, self.generation);
+        let enlist = async || {
+            let change = WriterChange::Enlist { generation, term, container, segment };
+            match name.change(name.primary, change).await {
+                Err(error) => Err(Outcome::Failed(error.without_effect())),
+                Ok(found) if found.generation != Some(generation) => {
+                    Err(Outcome::Failed(Error::WriterForgotten))
+                }
+                Ok(found) if found.term != term => Err(Outcome::Fenced(found.term)),
+                Ok(_) => Ok(()),
+            }
+        };
+        let enlisted = self.enlisted.lock().entry((term, container)).or_default().clone();
+        enlisted.get_or_try_init(enlist).await.copied()
+    }
+}

@@ -1,0 +1,119 @@
+//! The numbers of a named writer that are used, whatever their events' keys are.
+//!
+//! An event under one of them is acknowledged and not stored. So they must never include a number that no one has
+//! written, such as one that a writer passed over. And an event under any other number is stored, so they must leave
+//! none out without saying so.
+
+mod gaps;
+mod series;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use anabranch_model::Sequence;
+use serde::{Deserialize, Serialize};
+
+pub use self::gaps::Gaps;
+pub use self::series::Series;
+
+/// So many series of acknowledged numbers are kept. Irregular numbers take one for every two.
+pub const HISTORY_SERIES: usize = 24;
+
+/// A named writer runs at most this many events ahead of its oldest that is unacknowledged, since containers must keep
+/// the number of each.
+pub const WINDOW_EVENTS: usize = 16_384;
+
+/// Every number that has been added is in one of its series, or is at most `forgotten_through`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsedNumbers {
+    /// Some opening has had all its events up to this one acknowledged.
+    acknowledged: Sequence,
+    /// Series that end above that, in the order of their ends. A crash may have left any number among them unsaved, and
+    /// a replay must find out which. So they are never forgotten.
+    recent: VecDeque<Series>,
+    /// The highest of the others, in the same order. They may overlap.
+    history: Vec<Series>,
+    forgotten_through: Sequence,
+}
+
+impl UsedNumbers {
+    pub fn series(&self) -> impl Iterator<Item = Series> {
+        self.history.iter().chain(&self.recent).copied()
+    }
+
+    pub fn acknowledged(&self) -> Sequence {
+        self.acknowledged
+    }
+
+    /// Numbers up to this one may be used though no series has them.
+    pub fn forgotten_through(&self) -> Sequence {
+        self.forgotten_through
+    }
+
+    /// The series that ends highest among those that are acknowledged.
+    pub fn latest(&self) -> Option<Series> {
+        self.history.last().copied()
+    }
+
+    /// How many series would be recent if everything up to `acknowledged` were.
+    pub fn recent_above(&self, acknowledged: Sequence) -> usize {
+        self.recent.len() - self.recent.partition_point(|series| series.last() <= acknowledged)
+    }
+
+    pub fn add(&mut self, series: Series) {
+        if series.last() <= self.acknowledged {
+            return self.add_to_history(series);
+        }
+        let place = self.recent.partition_point(|kept| kept.last() <= series.last());
+        match place.checked_sub(1).and_then(|before| self.recent[before].join(series)) {
+            Some(joined) => self.recent[place - 1] = joined,
+            None => self.recent.insert(place, series),
+        }
+    }
+
+    /// An opening has had all its events up to `through` acknowledged, and `used` were among their numbers. One such
+    /// series takes the place of the scattered parts of it that a container has stored.
+    pub fn acknowledge(&mut self, through: Sequence, used: Option<Series>) {
+        self.acknowledged = self.acknowledged.max(through);
+        if let Some(used) = used.filter(|used| used.is_sound() && used.last() <= through) {
+            self.add_to_history(used);
+        }
+        while let Some(series) = self.recent.front().copied().filter(|it| it.last() <= self.acknowledged) {
+            self.recent.pop_front();
+            self.add_to_history(series);
+        }
+        if self.recent.capacity() > 2 * self.recent.len() + 8 {
+            self.recent.shrink_to_fit();
+        }
+    }
+
+    fn add_to_history(&mut self, mut new: Series) {
+        let is_single = |series: Series| series.steps == 0;
+        while let Some((place, joined)) = self.find_join(new, |kept| !is_single(kept) || !is_single(new)) {
+            self.history.remove(place);
+            new = joined;
+        }
+        // Where two overlap, the longer keeps the numbers, since it is likelier to grow.
+        let mut longer = self.history.iter().filter(|kept| kept.steps >= new.steps);
+        let Some(mut new) = longer.try_fold(new, |new, kept| new.without(*kept)) else { return };
+        self.history.retain_mut(|kept| {
+            kept.steps >= new.steps || kept.without(new).map(|rest| *kept = rest).is_some()
+        });
+        if let Some((place, pair)) = self.find_join(new, is_single) {
+            self.history.remove(place);
+            new = pair;
+        }
+        self.history.reserve_exact(1);
+        self.history.push(new);
+        self.history.sort_by_key(|series| series.last());
+        if self.history.len() > HISTORY_SERIES {
+            self.forgotten_through = self.forgotten_through.max(self.history.remove(0).last());
+        }
+    }
+
+    fn find_join(&self, new: Series, is_wanted: impl Fn(Series) -> bool) -> Option<(usize, Series)> {
+        let mut wanted = self.history.iter().enumerate().rev().filter(|(_, kept)| is_wanted(**kept));
+        wanted.find_map(|(place, kept)| Some((place, kept.join(new)?)))
+    }
+}
