@@ -1,19 +1,37 @@
 # Bug 57: callers without a token take most of a host's thread
 
-This bug is **open**. No fix has been tried yet.
-
 ## How it showed
 
-With 40,000 tokens, 20 connections a second with an unknown token took three quarters of a host's thread. A flood of TLS handshakes got nodes found sick, in one run that has no test yet.
+With 40,000 tokens, 20 connections a second with an unknown token took three quarters of a host's thread. A flood of TLS handshakes got a host, a log server and the leader found sick, in one run each.
 
 ## Cause
 
-For each unknown token the host fetches the whole list. Handshakes run on the serving thread, and their share of its time is not bounded.
+For each unknown token, and for each token that was created or revoked, a node fetched the whole list.
+Handshakes ran on the serving thread in the order of their packets, so a node's heartbeats and appends waited behind thousands of them.
 
 ## Fix
 
-To try: fetch only the one record, at a limited rate, and bound the time spent on handshakes.
+- An unknown token costs one read of one record, and a node makes at most 50 of those a second. Beyond that the caller is told to try again. A real token that is new gets in regardless, as soon as the node hears of it.
+- Nodes fetch only the tokens that have changed, and all of them only after they have lost the registry. A node's HTTP port and its other port share one list.
+- All of a node's handshakes, on both ports and in every role, get half of one thread's time, in batches of 16 steps ([platform/handshakes](../../crates/platform/src/handshakes.rs)). When they must wait, callers' addresses take turns.
+
+A flood still delays *new* connections: those from its own address wait behind it, and all wait in the kernel's queue once the node has its most handshakes open.
 
 ## Tests
 
-Expected to fail: `an_unknown_token_costs_a_host_little_however_many_tokens_there_are` in `cargo test -p anabranch-cli --test hostile -- --test-threads 1`. Its outcome depends on the machine, so it may pass, and CI accepts only that or the known failure.
+- `cargo test -p anabranch-registry --test tokens` counts reads and records.
+- `cargo test -p anabranch-platform --test handshakes` counts the handshakes that other work waits behind, and their CPU time.
+- With real processes, in `cargo test -p anabranch-cli --test hostile -- --test-threads 1`: `an_unknown_token_costs_a_host_little_however_many_tokens_there_are`, where the host now spent 0.05 of a core, as for a known token,
+  and `writes_and_commits_go_on_during_a_flood_of_handshakes_at_any_role`. That one only prints verdicts, since a busy machine can bring one. In one run with a load average of 146 there was none, and a write and a commit took 0.22 s at most.
+
+## Cost
+
+A node accepts at most half as many TLS connections a second as before, and with `--threads` still has half of one thread for them. The embedded registry has a new call, so the protocol changed.
+
+## What failed on the way
+
+The first fix counted CPU time. On a busy machine a thread gets less than half a core, so the bound never applied, and the test found other work waiting behind all 2,000 handshakes. Steps are now timed by the clock.
+
+## Attempt to break it
+
+None yet.

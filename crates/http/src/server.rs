@@ -77,7 +77,7 @@ async fn converse(
     connection: Arc<Connection>,
 ) {
     let socket = match guard {
-        Some(guard) => env.timeout(PATIENCE, guard.accept(socket)).await,
+        Some(guard) => env.timeout(PATIENCE, env.pace_handshake(socket.peer, guard.accept(socket))).await,
         None => Some(Ok(socket)),
     };
     let Some(Ok(Socket { reader, writer, .. })) = socket else { return };

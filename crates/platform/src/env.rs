@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use futures::future::{BoxFuture, Either, select};
 
 use crate::confine::confine;
+use crate::handshakes::Handshakes;
 use crate::{Caller, Listener, Mailbox, MailboxFor, Shield, Socket, Task, Vitals};
 
 /// As good as for ever. A span may come from a caller, and one that overflowed the clock would stop the node.
@@ -49,11 +50,17 @@ pub struct Env {
     platform: Arc<dyn Platform>,
     vitals: Arc<Vitals>,
     shield: Option<Arc<dyn Shield>>,
+    pub(crate) handshakes: Arc<Handshakes>,
 }
 
 impl Env {
     pub fn new(platform: impl Platform) -> Self {
-        Self { platform: Arc::new(platform), vitals: Arc::default(), shield: None }
+        Self {
+            platform: Arc::new(platform),
+            vitals: Arc::default(),
+            shield: None,
+            handshakes: Arc::default(),
+        }
     }
 
     /// The same machine, with every socket that it connects or admits behind `shield`, if there is one.
@@ -159,9 +166,9 @@ impl Env {
     pub async fn admit(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
         match &self.shield {
             Some(shield) => {
-                let damper = socket.damper.clone();
-                let (socket, caller) = shield.accept(socket).await?;
-                Ok((Socket { damper, ..socket }, caller))
+                let (damper, peer) = (socket.damper.clone(), socket.peer);
+                let (socket, caller) = self.pace_handshake(peer, shield.accept(socket)).await?;
+                Ok((Socket { damper, peer, ..socket }, caller))
             }
             None => Ok((socket, Caller::Anyone)),
         }

@@ -14,6 +14,7 @@ mod buffer;
 mod confine;
 mod disk;
 mod env;
+mod handshakes;
 mod lull;
 mod net;
 mod real;

@@ -1,7 +1,7 @@
 //! Ordered byte streams between nodes, and datagrams.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use anabranch_model::Address;
 use async_trait::async_trait;
@@ -14,6 +14,8 @@ pub struct Socket {
     pub reader: Box<dyn AsyncRead + Send + Unpin>,
     pub writer: Box<dyn AsyncWrite + Send + Unpin>,
     pub damper: Damper,
+    /// Known only if it was accepted on a real network.
+    pub peer: Option<IpAddr>,
 }
 
 impl Socket {
@@ -21,7 +23,7 @@ impl Socket {
         reader: impl AsyncRead + Send + Unpin + 'static,
         writer: impl AsyncWrite + Send + Unpin + 'static,
     ) -> Self {
-        Self { reader: Box::new(reader), writer: Box::new(writer), damper: Damper::default() }
+        Self { reader: Box::new(reader), writer: Box::new(writer), damper: Damper::default(), peer: None }
     }
 }
 

@@ -134,7 +134,8 @@ impl Listener for TcpListener {
     }
 
     async fn accept(&mut self) -> io::Result<Socket> {
-        Ok(accepted::socket(tuned(TcpListener::accept(self).await?.0)?))
+        let (stream, peer) = TcpListener::accept(self).await?;
+        Ok(Socket { peer: Some(peer.ip()), ..accepted::socket(tuned(stream)?) })
     }
 }
 

@@ -111,7 +111,7 @@ async fn a_close_is_seen_in_a_lull_and_a_dropped_socket_leaves_it() {
 
 #[tokio::test]
 async fn a_damper_that_is_kept_does_not_keep_its_socket_open() {
-    let Pair { env, server: Socket { reader, writer, damper }, mut client, lull } = Pair::lulled().await;
+    let Pair { env, server: Socket { reader, writer, damper, .. }, mut client, lull } = Pair::lulled().await;
     drop((reader, writer));
     assert_eq!(Arc::strong_count(&lull), 1);
     let end = env.timeout(Duration::from_secs(60), client.reader.read_u8()).await;

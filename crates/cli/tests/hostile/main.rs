@@ -5,6 +5,7 @@ mod controller;
 mod files;
 mod gateway;
 mod groups;
+mod handshakes;
 mod hosts;
 #[allow(dead_code, reason = "it is the security tests' own")]
 #[path = "../security/raw.rs"]
