@@ -63,3 +63,8 @@ These have not been checked by anyone else yet. No seed or limit has changed.
 - The storms give any replayed number another key, where they gave it only to a flushed one among the last eight. An event that got two keys before it was saved may appear under either, once, and is left out of the check that
   an author's events for a key are in order. A refusal as too old is excused only for a number that has had two keys.
 - The planted bug `open-marks-not-asked-for` is replaced by `used-numbers-ignored`, since an opening no longer goes by the marks of a stream of several segments.
+## Write permits and streams' names (bug 36)
+
+Not checked by anyone else yet. Tests that build a shadow's append or an `Enlisted` give it an empty permit, so the controller is asked as before. Those that build `Order::Create` give it no name.
+`a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaited` filled a head with appends on the assumption that each takes 10 bytes. With the permit the head no longer fitted a frame.
+It now divides by an append's encoded size, so the head is still as large as a frame allows, and the assertions are the same.

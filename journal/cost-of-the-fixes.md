@@ -53,6 +53,8 @@ Some things take longer:
 - Replacing a leader can take some seconds more ([27](bugs/27-stuck-claimant.md), [30](bugs/30-moves-restart-a-wait.md), [78](bugs/78-sound-leader-deposed.md)). A container that has been moved several times without being served waits up to 25 s for its next move ([29](bugs/29-slow-registry.md)).
 - `node wait` lasts until a verdict on a sick node is lifted, which is 5 to 40 s after the node is well ([19](bugs/19-whole-when-it-is-not.md)). After a broken link is mended, it or a drain may take up to 80 s more ([26](bugs/26-parted-hosts.md)).
 - On a full log, containers stay away from their preferred hosts ([23](bugs/23-reserve.md)), and the status page and the metrics list no streams, groups or transactions if that log is the controller's ([64](bugs/64-status-page-reserve.md)).
+- A node accepts at most half as many TLS connections a second as before ([57](bugs/57-unknown-tokens-cost-much.md)).
+- With security, an append to a transaction is about 10 bytes longer, and a host's first check of a segment whose container is silent takes 100 ms more. The protocol and both kinds of log changed ([36](bugs/36-secure-appends-need-the-controller.md), [83](bugs/83-voucher-for-other-keys.md)).
 
 ## Formats and protocols
 

@@ -14,7 +14,7 @@ Calls about events name segments and transactions, not streams, and a relay gath
 
 None but the third was built. Its look-ups are of facts that never change, so the cache needs no invalidation. A miss holds up that
 connection's later calls, which keeps them in order, and fails while no controller leads. Not measured: with 80 hosts and
-5,000 transactions a minute, it could be 5,000 look-ups a second, though none needs a log write.
+5,000 transactions a minute, it could be 5,000 look-ups a second, though none needs a log write. [Bug 36](bugs/36-secure-appends-need-the-controller.md) has since taken the controller out of these look-ups.
 
 The plan was to check the controller's calls at the host too. Groups ruled that out: a name can be deleted and taken again, and two
 clients can race to create one. So the host puts the principal in the call's body, which those calls did not use, and the

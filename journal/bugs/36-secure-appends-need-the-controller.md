@@ -1,19 +1,38 @@
 # Bug 36: with security, appends do not go on without the controller
 
-This bug is **open**. No fix has been tried yet.
-
 ## How it showed
 
 With every controller down, terminals that turned to a host which had not met their segment before were not acknowledged until a controller was back.
 
 ## Cause
 
-To check rights, a host asks the controller which stream a segment is in, and keeps the answer only in memory.
+To check rights, a host asked the controller which stream a segment is in, and whose a transaction is. It kept the answers only in memory.
 
 ## Fix
 
-To try: put the stream's name in the order that creates a segment, and have a host ask the segment's container.
+- The order that creates a segment carries the stream's name, and the container keeps it. A host asks the segment's container, and the controller only if that fails or takes 100 ms
+  ([host/access/directory](../../crates/host/src/access/directory.rs)). Subscriptions and named writers' calls are checked in the same way.
+- Whoever begins or joins a transaction gets a *write permit*, a keyed hash of the transaction and the client, which goes with each append. A host checks it with the vouchers' key, and asks the controller only if it is wrong.
+- An append whose rights cannot be checked fails alone, and the rest of its call goes on. Once a container or the controller has been silent, calls no longer wait for it, and it is tried in the background.
+- A detour's holder need not know the segment, so a detour names the segment's own container, which is asked in the same way. If neither that nor the controller answers, the detour waits.
 
 ## Tests
 
-Expected to fail: `appends_go_on_without_a_controller_at_hosts_that_have_not_yet_been_asked_about_the_stream` in `cargo test -p anabranch-sim --test containers`, and `with_security_appends_go_on_through_another_host_without_the_controller` in `cargo test -p anabranch-cli --test hostile -- --test-threads 1`.
+- `cargo test -p anabranch-sim --test containers checked_appends`: the first case, transactions and detours, another client with a copied permit, and a silent container beside sound ones.
+- With real processes: `with_security_appends_go_on_through_another_host_without_the_controller` in `cargo test -p anabranch-cli --test hostile -- --test-threads 1`.
+
+## Cost
+
+The protocol, the controller's log and containers' logs changed. Each append to a transaction is 1 byte longer, or about 10 with security, and a detour's 1 or 2 more. A container keeps the name of each stream that it has segments of.
+A host makes one lookup for each container that it relays a stream to, where it made one for the stream, and none for each transaction.
+
+## What failed on the way
+
+The first design had one queue for a container's lookups and for their fallback to the controller. By reading, a caller that named a segment which did not exist could then have had a sound container counted as silent. Each now has its own.
+
+The second took a detour unchecked while the controller was silent, since the commit checks the right to the stream again. But rights belong to a token, and transactions to a client.
+So a token without that right could have put its events in a detour that another token of the same client then committed. The test now tries such a detour.
+
+## Attempt to break it
+
+None yet.

@@ -107,11 +107,19 @@ impl<'a> Scene<'a> {
         let writer = dice
             .pick(&[WriterId::Named(WriterName([1; 16]), WriterGeneration(0)), WriterId::Anonymous([1; 16])]);
         let source = match dice.below(5) {
-            0 | 1 => Source::Shadow { txn, participant, offset },
+            0 | 1 => Source::Shadow { txn, participant, offset, permit: Default::default() },
             2 => {
-                container = holder;
+                let home = std::mem::replace(&mut container, holder);
                 let part = ShadowPart(self.receipt.detours.len() as u32 + 1);
-                Source::Detour { txn, participant, part, keys: range, offset: Offset(0) }
+                Source::Detour {
+                    txn,
+                    participant,
+                    part,
+                    home,
+                    keys: range,
+                    offset: Offset(0),
+                    permit: Default::default(),
+                }
             }
             _ => Source::Writer(Sequenced {
                 writer,

@@ -87,7 +87,12 @@ fn append(
             writer: WriterId::Named(WriterName([1; 16]), Default::default()),
             ..sequenced
         }),
-        11 => Source::Shadow { txn: TxnId(1), participant: Participant(0), offset: Offset(0) },
+        11 => Source::Shadow {
+            txn: TxnId(1),
+            participant: Participant(0),
+            offset: Offset(0),
+            permit: Default::default(),
+        },
         _ => Source::Writer(sequenced),
     };
     Append { container, segment, bytes: bytes as u32, source, caller: Default::default() }

@@ -79,7 +79,7 @@ pub async fn run(
     let quotas = env.is_shielded().then(|| QuotaStore::follow(env, registry.clone()));
     let quota_table = quotas.as_ref().map(QuotaStore::watch);
     let forwarder = Arc::new(Forwarder::new(logs.registration()));
-    let access = quotas.map(|quotas| Access::new(env, &registry, forwarder.clone(), quotas));
+    let access = quotas.map(|quotas| Access::new(env, &registry, quotas));
     if let Some(access) = &access {
         access.catch_up().await?;
     }
@@ -111,6 +111,7 @@ pub async fn run(
         tickets,
         forwarder,
     });
+    access.iter().for_each(|access| access.attach(&host));
     let examined = Arc::downgrade(&host);
     env.vitals()
         .examine_with(move || examined.upgrade().map(|host| checkup(&host.host_report(), host.is_drained())));
@@ -190,6 +191,9 @@ impl Host {
                 None => responder
                     .fail(&Error::Invalid("the cluster has no security, so it has no tickets".into())),
             },
+            EventsCall::IdentifySegment(Inbound { request, responder, .. }) => {
+                responder.finish(self.identify_segment(request.container, request.segment));
+            }
             EventsCall::Pull(pull) => self.env.spawn(self.clone().answer_pull(pull)).detach(),
         }
     }

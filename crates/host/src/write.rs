@@ -13,6 +13,7 @@ use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::access::unchecked;
 use crate::host::Host;
 use crate::tuning::{PENDING_OVERHEAD_BYTES, SMALL_BYTES};
 
@@ -136,6 +137,7 @@ impl Host {
             append.caller = self.believe(append.caller);
             let pending = Pending { append, events, slot: Slot { answer: answer.clone(), index } };
             match self.container(append.container) {
+                _ if append.source == Source::Unchecked => pending.slot.fail(unchecked()),
                 Ok(container) => container.submit(pending, leisure),
                 Err(error) => match self.await_takeover(pending) {
                     Some(pending) if relaying == Relaying::Forbidden => pending.slot.fail(error),

@@ -9,7 +9,7 @@ use std::fmt;
 use std::hash::Hasher;
 use std::iter::Sum;
 
-use anabranch_model::{ContainerId, KeyRange, Offset, ShadowId};
+use anabranch_model::{ClientId, ContainerId, KeyRange, Offset, ShadowId, TxnId};
 use anabranch_platform::Env;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
@@ -22,6 +22,14 @@ impl Sum for Voucher {
     fn sum<I: Iterator<Item = Self>>(vouchers: I) -> Self {
         Self(vouchers.fold(0, |all, one| all ^ one.0))
     }
+}
+
+/// The controller's word that a client may write to a transaction, which hosts can check while no controller leads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WritePermit(u64);
+
+impl WritePermit {
+    pub const NONE: Self = Self(0);
 }
 
 /// The cluster has one. It is kept in the controller's log, and told only to hosts.
@@ -42,6 +50,14 @@ impl VoucherKey {
             hasher.write(&word.to_le_bytes());
         }
         Voucher(hasher.finish())
+    }
+
+    /// For one client, or with `None` for any administrator of the cluster. It hashes fewer words than a voucher does,
+    /// so neither can stand for the other.
+    pub fn permit(self, txn: TxnId, holder: Option<ClientId>) -> WritePermit {
+        let mut hasher = SipHasher24::new_with_keys(self.0, self.1);
+        [txn.0].into_iter().chain(holder.map(|it| it.0)).for_each(|word| hasher.write(&word.to_le_bytes()));
+        WritePermit(hasher.finish())
     }
 }
 

@@ -218,8 +218,12 @@ fn tiny_appends_that_are_held_for_an_object_leave_a_host_bounded() -> Result<()>
         let transaction = connect(&env, &rig.hosts()).await?.begin(AN_HOUR).await?;
         let key = (0..u32::MAX).map(u32::to_le_bytes).find(|key| range.contains(KeyHash::of(key))).unwrap();
         let body = Event::encode(&mut Default::default(), &key, &[], env.wall_clock())?.encoded().to_vec();
-        let source =
-            Source::Shadow { txn: transaction.id(), participant: Default::default(), offset: Offset(0) };
+        let source = Source::Shadow {
+            txn: transaction.id(),
+            participant: Default::default(),
+            offset: Offset(0),
+            permit: Default::default(),
+        };
         let appends =
             vec![Append { container, segment, bytes: body.len() as u32, source, caller: Default::default() }];
         let tiny = Request {
@@ -242,7 +246,12 @@ fn tiny_appends_that_are_held_for_an_object_leave_a_host_bounded() -> Result<()>
 fn a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaited() -> Result<()> {
     Rig::secure(async |rig| {
         let (scene, env, host) = (Scene::set(rig).await?, attacker(rig).await?, &rig.hosts()[0]);
-        let source = Source::Shadow { txn: scene.txn, participant: Default::default(), offset: Offset(0) };
+        let source = Source::Shadow {
+            txn: scene.txn,
+            participant: Default::default(),
+            offset: Offset(0),
+            permit: Default::default(),
+        };
         let tiny = Append {
             container: scene.segment.container,
             segment: scene.segment.id,
@@ -254,7 +263,7 @@ fn a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaite
             relayed: false,
             from_relay: false,
             leisure_ms: 0,
-            appends: vec![tiny; MAX_HEAD_BYTES / 10],
+            appends: vec![tiny; (MAX_HEAD_BYTES - 16) / anabranch_model::codec::encoded_bytes(&tiny)],
         });
         assert!(matches!(swelling.ask(&env, host).await?, Some(Error::Unavailable(_))));
         let mut socket =

@@ -4,8 +4,8 @@ use anabranch_client::{Client, Stream};
 use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, GetMarks, GetRoutes, GetTicket, Pull, Sequenced, ShadowRange, Source, Subscribe,
-    WatchRoutes, Write, WriterChange,
+    Append, ChangeWriter, GetMarks, GetRoutes, GetTicket, IdentifySegment, Pull, Sequenced, ShadowRange,
+    Source, Subscribe, WatchRoutes, Write, WriterChange,
 };
 use anabranch_wire::calls::tokens::{
     CreateToken, ExchangeRevocations, GetQuotas, ListTokens, RevokeToken, SetQuotas, TellHosts,
@@ -125,7 +125,15 @@ impl Scene {
         let (client, change) = (ClientId::default(), WriterChange::Forget { before: WriterGeneration(1) });
         let shadow = ShadowId { txn, origin: id, participant, part: ShadowPart(0) };
         let ranges = vec![ShadowRange { shadow, keys: range, from: start, to: Offset(1) }];
-        let detour = Source::Detour { txn, participant, part: ShadowPart(1), keys: range, offset: start };
+        let detour = Source::Detour {
+            txn,
+            participant,
+            part: ShadowPart(1),
+            home: container,
+            keys: range,
+            offset: start,
+            permit: Default::default(),
+        };
         let subscribe = |relayed| {
             Request::of(Subscribe {
                 relayed,
@@ -141,9 +149,13 @@ impl Scene {
         };
         vec![
             (self.write(Self::from_a_writer()), WRITERS),
-            (self.write(Source::Shadow { txn, participant, offset: start }), &[Writer, Root]),
+            (
+                self.write(Source::Shadow { txn, participant, offset: start, permit: Default::default() }),
+                &[Writer, Root],
+            ),
             (self.write(detour), &[Writer, Root]),
             (Request::of(Pull { no_relay: false, container, ranges, limit_bytes: 1 }), &[]),
+            (Request::of(IdentifySegment { container, segment: id }), &[]),
             (subscribe(false), READERS),
             (subscribe(true), READERS),
             (Request::of(GetMarks { relayed: false, container, name, segments: vec![id] }), WRITERS),

@@ -124,7 +124,7 @@ fn no_one_writes_into_a_transaction_yet_to_begin() -> Result<()> {
         let ask = async |source| scene.write(source).ask(&env, &rig.hosts()[0]).await;
         let (txn, participant) = (TxnId(scene.txn.0 + 1000), Participant(0));
         assert!(matches!(
-            ask(Source::Shadow { txn, participant, offset: Offset(0) }).await?,
+            ask(Source::Shadow { txn, participant, offset: Offset(0), permit: Default::default() }).await?,
             Some(Error::NotFound(_))
         ));
         Ok(())

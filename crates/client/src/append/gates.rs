@@ -197,8 +197,12 @@ mod tests {
     const APPEND_BYTES: u32 = MAX_APPEND_BYTES as u32 / 2;
 
     fn ticket(pass: Option<Pass>) -> Ticket {
-        let source =
-            Source::Shadow { txn: Default::default(), participant: Default::default(), offset: Offset(0) };
+        let source = Source::Shadow {
+            txn: Default::default(),
+            participant: Default::default(),
+            offset: Offset(0),
+            permit: Default::default(),
+        };
         Ticket {
             append: Append {
                 container: CONTAINER,

@@ -103,7 +103,7 @@ impl Lane {
 
     pub fn send(
         &mut self,
-        Enlisted { txn, participant }: Enlisted,
+        Enlisted { txn, participant, permit }: Enlisted,
         dose: Dose,
         leisure: Duration,
         parcels: &mut Vec<Parcel>,
@@ -122,8 +122,16 @@ impl Lane {
         for (index, bytes) in self.appends.iter().enumerate().take(wanted.end) {
             if index >= wanted.start {
                 let source = match part {
-                    ShadowPart(0) => Source::Shadow { txn, participant, offset },
-                    _ => Source::Detour { txn, participant, part, keys: self.segment.range, offset },
+                    ShadowPart(0) => Source::Shadow { txn, participant, offset, permit },
+                    _ => Source::Detour {
+                        txn,
+                        participant,
+                        part,
+                        home: self.segment.container,
+                        keys: self.segment.range,
+                        offset,
+                        permit,
+                    },
                 };
                 let append = Append {
                     container,

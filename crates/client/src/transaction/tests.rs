@@ -7,6 +7,7 @@ use anabranch_model::{
 use anabranch_wire::calls::control::Enlisted;
 use anabranch_wire::calls::events::{MAX_APPEND_BYTES, Outcome};
 use anabranch_wire::voucher::VoucherKey;
+use anabranch_wire::voucher::WritePermit;
 use bytes::Bytes;
 use fastrand::Rng;
 
@@ -25,7 +26,7 @@ const PACING: Pacing = Pacing {
     is_in_crowd: false,
 };
 
-const WHO: Enlisted = Enlisted { txn: TxnId(1), participant: Participant(0) };
+const WHO: Enlisted = Enlisted { txn: TxnId(1), participant: Participant(0), permit: WritePermit::NONE };
 
 /// The store's rules on shadows.
 struct Store {

@@ -8,12 +8,13 @@
 //! name: the call is refused or does nothing, unless it creates the thing, which is then the caller's.
 
 use anabranch_model::{
-    ClientName, Error, GroupName, Principal, Result, Right, StreamId, StreamName, TxnId, codec,
+    ClientId, ClientName, Error, GroupName, Principal, Result, Right, StreamId, StreamName, TxnId, codec,
 };
 use anabranch_wire::calls::control::{
     ControlCall, GetOwner, Identified, Identify, Membership, OnBehalfOf, Receipt,
 };
 use anabranch_wire::rpc::Inbound;
+use anabranch_wire::voucher::WritePermit;
 
 use super::Leader;
 use crate::state::{Bounds, State};
@@ -51,6 +52,14 @@ impl Leader {
             }
             _ => Ok(()),
         }
+    }
+
+    /// `None` for a node, which needs none, and for a caller that may not write to the transaction.
+    pub(super) fn permit(&self, txn: TxnId) -> Option<WritePermit> {
+        let (principal, state) = (&self.caller.as_ref()?.principal, self.state());
+        let is_owner = state.transactions.owner(txn)?.as_ref() == Some(&principal.client);
+        let holder = is_owner.then(|| ClientId::of(&principal.client));
+        (is_owner || principal.is_cluster_admin()).then_some(state.placement.voucher_key?.permit(txn, holder))
     }
 
     /// Whether a listing may show the caller what `shows` asks about.

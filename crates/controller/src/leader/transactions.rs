@@ -24,7 +24,8 @@ impl Leader {
 
     fn enlist(&mut self, admitted: Result<Option<Record>>, attempt: Attempt) -> Result<Enlisted> {
         self.enact(admitted)?;
-        Ok(self.state().transactions.enlisted(attempt).expect("an admitted attempt is enlisted"))
+        let enlisted = self.state().transactions.enlisted(attempt).expect("an admitted attempt is enlisted");
+        Ok(Enlisted { permit: self.permit(enlisted.txn).unwrap_or_default(), ..enlisted })
     }
 
     pub(super) fn renew(&mut self, Inbound { request, responder, .. }: Inbound<Renew>) {

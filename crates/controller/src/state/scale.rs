@@ -98,7 +98,9 @@ impl Stream {
 
 impl State {
     pub(super) fn plan_scale(&mut self, id: StreamId, request_id: Option<RequestId>, sites: &[Site]) {
-        let plan = Plan { request_id, successors: self.create_segments(id, sites), uncreated: sites.len() };
+        let name = self.streams.stream_mut(id).name.clone();
+        let plan =
+            Plan { request_id, successors: self.create_segments(id, &name, sites), uncreated: sites.len() };
         let stream = self.streams.stream_mut(id);
         assert!(stream.may_scale(), "a stream has one scale under way at most");
         stream.plan = Some(plan);

@@ -289,7 +289,7 @@ impl State {
     pub(super) fn create_stream(&mut self, request: CreateStream, sites: &[Site], owner: Owner) {
         let id = self.streams.last_stream.next();
         self.streams.last_stream = id;
-        let segments = self.create_segments(id, sites);
+        let segments = self.create_segments(id, &request.name, sites);
         self.streams.enrol(id, Epoch(0), &segments);
         let stream = Stream {
             name: request.name.clone(),
@@ -316,13 +316,20 @@ impl State {
         self.charge_stream(id);
     }
 
-    pub(super) fn create_segments(&mut self, stream: StreamId, sites: &[Site]) -> Vec<Segment> {
+    pub(super) fn create_segments(
+        &mut self,
+        stream: StreamId,
+        name: &StreamName,
+        sites: &[Site],
+    ) -> Vec<Segment> {
         self.placement.on_new_segments();
         let is_open = self.streams.get(stream).is_ok_and(|stream| stream.is_open);
+        let mut told = BTreeSet::new();
         let create = |&(range, container): &Site| {
             self.streams.last_segment = self.streams.last_segment.next();
             let segment = Segment { id: self.streams.last_segment, container, range };
-            self.queues.push(container, Order::Create { stream, segment, is_open });
+            let name = told.insert(container).then(|| name.clone());
+            self.queues.push(container, Order::Create { stream, name, segment, is_open });
             segment
         };
         sites.iter().map(create).collect()

@@ -302,7 +302,7 @@ impl State {
             self.groups.note_enlisted(&member, txn, attempt);
             transaction.members.push(member);
         }
-        self.transactions.attempts.insert(attempt, Enlisted { txn, participant });
+        self.transactions.attempts.insert(attempt, Enlisted { txn, participant, permit: Default::default() });
     }
 
     pub(super) fn charge_transaction(&mut self, txn: TxnId, bytes: u64) {

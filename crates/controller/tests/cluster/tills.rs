@@ -89,7 +89,7 @@ pub async fn one_event(cluster @ Cluster { client, .. }: &Cluster, stream: &Stre
     let &Segment { id: segment, container, .. } =
         stream.map().await.unwrap().segment_for(KeyHash::of(b"key"));
     let event = Event::encode(&mut Default::default(), b"key", b"payment", Timestamp(0)).unwrap();
-    let source = Source::Shadow { txn, participant, offset: Offset(0) };
+    let source = Source::Shadow { txn, participant, offset: Offset(0), permit: Default::default() };
     let append =
         Append { container, segment, bytes: ONE_EVENT_BYTES as u32, source, caller: Default::default() };
     let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends: vec![append] };

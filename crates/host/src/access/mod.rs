@@ -10,7 +10,8 @@ mod fair_lock;
 use std::sync::Arc;
 
 use anabranch_model::{
-    CallerId, ClientId, Error, Principal, Resource, Result, Right, Secret, SegmentId, TokenId, codec,
+    CallerId, ClientId, ContainerId, Error, Principal, Resource, Result, Right, Secret, SegmentId, TokenId,
+    codec,
 };
 use anabranch_platform::Env;
 use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
@@ -24,7 +25,7 @@ use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
 use async_trait::async_trait;
 
 use self::directory::Directory;
-use crate::forward::Forwarder;
+use crate::host::Host;
 use crate::tuning::MAX_EVENTS_CALL_BYTES;
 
 pub(crate) struct Access {
@@ -32,13 +33,18 @@ pub(crate) struct Access {
     registry: Registry,
     tokens: Tokens,
     quotas: QuotaStore,
-    directory: Directory,
+    directory: Arc<Directory>,
 }
 
 impl Access {
-    pub fn new(env: &Env, registry: &Registry, forwarder: Arc<Forwarder>, quotas: QuotaStore) -> Arc<Self> {
-        let (tokens, directory) = (Tokens::follow(env, registry.clone()), Directory::new(forwarder));
+    pub fn new(env: &Env, registry: &Registry, quotas: QuotaStore) -> Arc<Self> {
+        let (tokens, directory) = (Tokens::follow(env, registry.clone()), Directory::new(env));
         Arc::new(Self { env: env.clone(), registry: registry.clone(), tokens, quotas, directory })
+    }
+
+    /// The host is built after this, and is asked where containers are.
+    pub fn attach(&self, host: &Arc<Host>) {
+        self.directory.attach(host);
     }
 
     /// A revocation waits only for the hosts that have registered, so a host does this between registering and serving.
@@ -93,12 +99,15 @@ impl Access {
         caller: CallerId,
         principal: &Principal,
         right: Right,
+        container: Option<ContainerId>,
         segments: &[SegmentId],
     ) -> Result<()> {
         require_few(segments)?;
         for segment in segments {
-            principal
-                .require(right, &self.directory.stream(caller.client, Identify::Segment(*segment)).await?)?;
+            principal.require(
+                right,
+                &self.directory.stream(caller.client, container, Identify::Segment(*segment)).await?,
+            )?;
         }
         Ok(())
     }
@@ -108,7 +117,7 @@ impl Access {
         self.tokens.principal(token)
     }
 
-    /// Whether [`Access::screen_appends`] can judge these writers' appends without asking the controller.
+    /// Whether [`Access::screen_appends`] can judge these writers' appends without asking another node.
     pub fn knows_streams_of(&self, appends: &[Append]) -> bool {
         appends.iter().all(|append| self.directory.knows(Identify::Segment(append.segment)))
     }
@@ -122,16 +131,35 @@ impl Access {
     ) -> Result<()> {
         require_few(appends)?;
         for append in appends {
-            self.require(caller, principal, Right::Write, &[append.segment]).await?;
             append.caller = caller;
-            match &mut append.source {
-                Source::Writer(events) => events.writer = principal.own_writer(events.writer),
-                Source::Shadow { txn, .. } | Source::Detour { txn, .. } => {
-                    let is_own = principal.acts_for(self.directory.owner(*txn).await?.as_ref());
-                    principal.require_that(is_own, "may not use another client's transaction")?;
-                }
-                Source::Pulled { .. } => return Err(only_for_nodes()),
+            match self.screen_append(caller, principal, append).await {
+                Err(error) if !error.is_refusal() => append.source = Source::Unchecked,
+                screened => screened?,
             }
+        }
+        Ok(())
+    }
+
+    async fn screen_append(
+        &self,
+        caller: CallerId,
+        principal: &Principal,
+        append: &mut Append,
+    ) -> Result<()> {
+        let home = match append.source {
+            Source::Detour { home, .. } => home,
+            _ => append.container,
+        };
+        self.require(caller, principal, Right::Write, Some(home), &[append.segment]).await?;
+        match &mut append.source {
+            Source::Writer(events) => events.writer = principal.own_writer(events.writer),
+            &mut (Source::Shadow { txn, permit, .. } | Source::Detour { txn, permit, .. }) => {
+                let is_own = self.directory.is_genuine(permit, txn, Some(caller.client))
+                    || principal.is_cluster_admin() && self.directory.is_genuine(permit, txn, None)
+                    || principal.acts_for(self.directory.owner(txn).await?.as_ref());
+                principal.require_that(is_own, "may not use another client's transaction")?;
+            }
+            Source::Unchecked | Source::Pulled { .. } => return Err(only_for_nodes()),
         }
         Ok(())
     }
@@ -162,16 +190,19 @@ impl Gate for Access {
                 call.amend(&write);
             }
             Subscribe::METHOD => {
-                self.require(caller, principal, Right::Read, &[call.peek::<Subscribe>()?.segment]).await?;
+                let Subscribe { container, segment, .. } = call.peek()?;
+                self.require(caller, principal, Right::Read, Some(container), &[segment]).await?;
             }
             GetMarks::METHOD => {
                 let request: GetMarks = call.peek()?;
-                self.require(caller, principal, Right::Write, &request.segments).await?;
+                self.require(caller, principal, Right::Write, Some(request.container), &request.segments)
+                    .await?;
                 call.amend(&GetMarks { name: principal.own_writer_name(request.name), ..request });
             }
             ChangeWriter::METHOD => {
                 let request: ChangeWriter = call.peek()?;
-                self.require(caller, principal, Right::Write, &[request.segment]).await?;
+                self.require(caller, principal, Right::Write, Some(request.container), &[request.segment])
+                    .await?;
                 let name = principal.own_writer_name(request.name);
                 call.amend(&ChangeWriter { client: caller.client, name, ..request });
             }
@@ -180,7 +211,7 @@ impl Gate for Access {
             // The forwarder may answer this without the controller.
             GetMap::METHOD => {
                 let stream = Identify::Stream(call.peek::<GetMap>()?.stream);
-                principal.require_sight(&self.directory.stream(caller.client, stream).await?)?;
+                principal.require_sight(&self.directory.stream(caller.client, None, stream).await?)?;
             }
             method if method.service == ControlCall::NUMBER => {
                 let quotas = self.quotas.table().of(caller.client);
@@ -198,6 +229,12 @@ impl Gate for Access {
 fn require_few<T>(items: &[T]) -> Result<()> {
     let error = || Error::Invalid(format!("a call has {MAX_CALL_ITEMS} appends or segments at most"));
     (items.len() <= MAX_CALL_ITEMS).then_some(()).ok_or_else(error)
+}
+
+pub(crate) fn unchecked() -> Error {
+    Error::Unavailable(
+        "rights cannot be checked, since neither the container nor the controller answers".into(),
+    )
 }
 
 fn only_for_nodes() -> Error {

@@ -66,7 +66,7 @@ impl Lane {
                 (Kind::Shadow, Sender::Participant(txn, participant))
             }
             Source::Writer(_) if state.is_closed(stream) => (Kind::Unopened, Sender::Anyone),
-            Source::Writer(_) => (Kind::Writer, Sender::Anyone),
+            Source::Writer(_) | Source::Unchecked => (Kind::Writer, Sender::Anyone),
         };
         Self { group: Group { kind, stream }, sender }
     }
@@ -236,8 +236,12 @@ mod tests {
     }
 
     fn pending(bytes: u32) -> Pending {
-        let source =
-            Source::Shadow { txn: Default::default(), participant: Default::default(), offset: Offset(0) };
+        let source = Source::Shadow {
+            txn: Default::default(),
+            participant: Default::default(),
+            offset: Offset(0),
+            permit: Default::default(),
+        };
         let append = Append {
             container: ContainerId(0),
             segment: SegmentId(0),

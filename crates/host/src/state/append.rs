@@ -19,6 +19,7 @@ use anabranch_wire::voucher::Voucher;
 use super::marks::{MarkUpdate, Marks};
 use super::run::{Extent, ObjectNumber, Run, RunId};
 use super::{DETOURS, Limits, Record, SegmentState, Shadow, State};
+use crate::access::unchecked;
 
 /// So many take about as much memory as is allowed for a shadow.
 const EXTENTS_PER_WEIGHT: usize = 32;
@@ -37,6 +38,7 @@ impl State {
             Source::Detour { part, .. } if part.0 == 0 => {
                 Err(Error::Invalid("a detour cannot be part 0".into()))
             }
+            Source::Unchecked => Err(unchecked()),
             Source::Detour { keys, .. } => Ok((DETOURS, keys)),
             _ => self.segment(append.segment).map(|segment| (segment.stream, segment.range)),
         }
@@ -60,6 +62,7 @@ impl State {
                 }
                 verdict
             }
+            Source::Unchecked => return Err(unchecked()),
             _ if append.bytes == 0 => return Err(Error::Invalid("an append must not be empty".into())),
             Source::Writer(sequenced) => {
                 let count_events = || check_events(events, keys, saw);

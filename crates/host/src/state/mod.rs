@@ -23,8 +23,9 @@ use anabranch_ledger::{BodyPlace, Machine};
 use anabranch_model::formats::CONTAINER_LOG;
 use anabranch_model::{
     ClientId, Error, Offset, OrderNumber, Participant, Resource, Result, SegmentId, ShadowId, ShadowPart,
-    StreamId, Timestamp, TxnId, Usage, WriterName,
+    StreamId, StreamName, Timestamp, TxnId, Usage, WriterName,
 };
+use anabranch_wire::calls::control::Identified;
 use anabranch_wire::calls::events::{PieceId, WriterChange};
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
@@ -45,10 +46,14 @@ pub(crate) use self::tiering::{Plan, Tiered};
 /// hear of their real stream, or of its deletion: the sweep that follows their transaction's end drops them.
 pub(crate) const DETOURS: StreamId = StreamId(0);
 
+/// How many of a stream's latest segments are named along with one that a host asks about.
+const SIBLINGS_NAMED: usize = 64;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {
     segments: BTreeMap<SegmentId, SegmentState>,
     segments_by_stream: BTreeMap<StreamId, Vec<SegmentId>>,
+    stream_names: BTreeMap<StreamId, StreamName>,
     /// Segments are created in order, so a lower id that is not here has been deleted.
     newest_segment: Option<SegmentId>,
     shadows: BTreeMap<ShadowKey, Shadow>,
@@ -168,6 +173,17 @@ impl State {
         self.segments.get(&id).ok_or_else(|| match Some(id) > self.newest_segment {
             true => Error::Unavailable(format!("segment {id} has not been created yet")),
             false => Error::NotFound(format!("segment {id}, whose stream may have been deleted,")),
+        })
+    }
+
+    pub fn identify(&self, id: SegmentId) -> Result<Identified> {
+        let stream = self.segment(id)?.stream;
+        let name = self.stream_names.get(&stream).cloned();
+        let name =
+            name.ok_or_else(|| Error::Unavailable(format!("the name of stream {stream} is not known")))?;
+        Ok(Identified {
+            name,
+            segments: self.segments_of(stream).iter().rev().take(SIBLINGS_NAMED).copied().collect(),
         })
     }
 

@@ -34,12 +34,13 @@ impl State {
     pub(super) fn obey(&mut self, order: Order) {
         self.obeyed = self.obeyed.next();
         match order {
-            Order::Create { stream, segment, is_open } => {
+            Order::Create { stream, name, segment, is_open } => {
                 assert!(Some(segment.id) > self.newest_segment, "segments are created in order");
                 self.newest_segment = Some(segment.id);
                 self.segments.insert(segment.id, SegmentState::new(stream, segment));
                 self.segments_by_stream.entry(stream).or_default().push(segment.id);
                 self.shelves.entry(stream).or_default();
+                self.stream_names.extend(name.map(|name| (stream, name)));
                 if !is_open {
                     self.closed.entry(stream).or_default().insert(segment.id);
                 }
@@ -73,6 +74,7 @@ impl State {
     fn delete(&mut self, stream: StreamId) {
         self.cancel_steps(stream);
         self.closed.remove(&stream);
+        self.stream_names.remove(&stream);
         let first_of = |origin| ShadowKey { origin, ..ShadowKey::default() };
         for id in self.segments_by_stream.remove(&stream).unwrap_or_default() {
             let shadows = self.shadows.extract_if(first_of(id)..first_of(id.next()), |_, _| true);

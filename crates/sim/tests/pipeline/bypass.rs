@@ -158,7 +158,7 @@ fn events_in_an_object_are_neither_acknowledged_nor_vouched_for_until_the_log_ha
         let host = Peer::new(&env, address, PeerSettings { cluster: None, patience: AGES });
         let event = Event::encode(&mut BytesMut::new(), b"key", b"", env.wall_clock()).unwrap();
         let body = [event.encoded().clone()];
-        let source = Source::Shadow { txn, participant, offset: Offset(0) };
+        let source = Source::Shadow { txn, participant, offset: Offset(0), permit: Default::default() };
         let appends = vec![Append {
             container,
             segment,
@@ -166,7 +166,10 @@ fn events_in_an_object_are_neither_acknowledged_nor_vouched_for_until_the_log_ha
             source,
             caller: Default::default(),
         }];
-        let astray = Append { source: Source::Shadow { txn, participant, offset: Offset(1) }, ..appends[0] };
+        let astray = Append {
+            source: Source::Shadow { txn, participant, offset: Offset(1), permit: Default::default() },
+            ..appends[0]
+        };
         let question = Write { relayed: true, from_relay: false, leisure_ms: 0, appends: vec![astray] };
         let ask_for_voucher = async || match host.call_with(&question, &body).await.unwrap().0.outcomes[0] {
             Outcome::Shadow { mark, .. } => Ok(mark),

@@ -28,7 +28,12 @@ async fn crowded(world: &World, tuning: Tuning) -> (Rig, Vec<Stream>) {
         container: segment.container,
         segment: segment.id,
         bytes: event.len() as u32,
-        source: Source::Shadow { txn, participant: Participant(participant as u32), offset: Offset(0) },
+        source: Source::Shadow {
+            txn,
+            participant: Participant(participant as u32),
+            offset: Offset(0),
+            permit: Default::default(),
+        },
         caller: CallerId::default(),
     };
     let address = rig.client.routes().await.unwrap().hosts.remove(0).0;

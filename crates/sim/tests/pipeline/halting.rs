@@ -20,7 +20,7 @@ async fn owner_of(rig: &Rig, container: ContainerId) -> Peer {
 /// Has the controller order a segment whose id is lower than one that the container has, and so can never create.
 async fn create_out_of_order(rig: &Rig, beside: Segment) -> impl Future<Output = ()> {
     let segment = Segment { id: SegmentId(u64::MAX / 2), ..beside };
-    let order = Order::Create { stream: rig.stream.id(), segment, is_open: true };
+    let order = Order::Create { name: None, stream: rig.stream.id(), segment, is_open: true };
     slip_in(&owner_of(rig, beside.container).await, beside.container, &order).await.unwrap();
     let creation = rig.client.create_stream("late", 24, Default::default());
     creation.map(|answer| panic!("the creation was answered: {:?}", answer.err()))

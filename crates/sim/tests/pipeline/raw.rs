@@ -38,10 +38,11 @@ impl Part {
     }
 
     pub fn append(self, txn: TxnId, offset: Offset, events: &Bytes) -> Append {
-        let (participant, Segment { id: segment, range: keys, .. }) = (Participant(0), self.origin);
+        let (participant, Segment { id: segment, range: keys, container: home }) =
+            (Participant(0), self.origin);
         let source = match self.number {
-            ShadowPart(0) => Source::Shadow { txn, participant, offset },
-            part => Source::Detour { txn, participant, part, keys, offset },
+            ShadowPart(0) => Source::Shadow { txn, participant, offset, permit: Default::default() },
+            part => Source::Detour { txn, participant, part, home, keys, offset, permit: Default::default() },
         };
         let bytes = events.len() as u32;
         Append { container: self.holder, segment, bytes, source, caller: Default::default() }

@@ -50,7 +50,8 @@ impl Unruly {
         leisure_ms: u16,
     ) -> impl Future<Output = Option<(Offset, Voucher)>> + use<> {
         let (offset, end) = (self.offset(events.start), self.offset(events.end));
-        let source = Source::Shadow { txn: self.txn, participant: Participant(0), offset };
+        let source =
+            Source::Shadow { txn: self.txn, participant: Participant(0), offset, permit: Default::default() };
         let append = Append {
             container: to.container,
             segment: to.id,

@@ -128,8 +128,15 @@ fn the_first_part_of_a_shadow_cannot_be_written_as_a_detour_with_other_keys() {
         let rig = Rig::start(&world, Tuning { hosts: 1, ..Tuning::default() }, 2).await;
         let (transaction, all) = (RawTransaction::begin(&rig).await, rig.segments().await);
         let (txn, participant, events) = (transaction.txn, Participant(0), transaction.draft(all[1], KEYS));
-        let source =
-            Source::Detour { txn, participant, part: ShadowPart(0), keys: KeyRange::ALL, offset: Offset(0) };
+        let source = Source::Detour {
+            txn,
+            participant,
+            part: ShadowPart(0),
+            home: all[0].container,
+            keys: KeyRange::ALL,
+            offset: Offset(0),
+            permit: Default::default(),
+        };
         let appends = vec![Append { source, ..Part::first(all[0]).append(txn, Offset(0), &events) }];
         let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends };
         let (written, _) =

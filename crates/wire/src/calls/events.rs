@@ -9,10 +9,11 @@ use anabranch_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::calls::control::Identified;
 use crate::encryption::IssuedTicket;
 pub use crate::routes::Routes;
 use crate::used_numbers::{Gaps, Series, UsedNumbers};
-use crate::voucher::Voucher;
+use crate::voucher::{Voucher, WritePermit};
 
 crate::service! {
     EventsCall = 4 {
@@ -24,6 +25,7 @@ crate::service! {
         6: Pull -> Vec<Pulled>,
         7: GetTicket -> IssuedTicket,
         8: WatchRoutes -> RouteRefresh,
+        9: IdentifySegment -> Identified,
     }
 }
 
@@ -65,13 +67,31 @@ pub enum Source {
     /// Outside any transaction.
     Writer(Sequenced),
     /// To a shadow of the segment, which must be `offset` long so far. A sealed segment's shadows still grow.
-    Shadow { txn: TxnId, participant: Participant, offset: Offset },
+    Shadow { txn: TxnId, participant: Participant, offset: Offset, permit: WritePermit },
     /// The same, to a later part of the shadow, which may be in any container. That one need not know the segment, so
-    /// it checks the events against `keys`, and its voucher says so.
-    Detour { txn: TxnId, participant: Participant, part: ShadowPart, keys: KeyRange, offset: Offset },
+    /// it checks the events against `keys`, and its voucher says so. All the appends to one part must have the same `keys`.
+    Detour {
+        txn: TxnId,
+        participant: Participant,
+        part: ShadowPart,
+        /// The segment's own container, which can say what stream it is in when the caller's rights are checked.
+        home: ContainerId,
+        keys: KeyRange,
+        offset: Offset,
+        permit: WritePermit,
+    },
+    /// The first host could not find out whether the caller may make this append. It fails, and the call's others go on.
+    Unchecked,
     /// The segment's events among bytes `from..to` of a piece that its container has pulled. No call can hold this.
     #[serde(skip)]
     Pulled { piece: PieceId, from: Offset, to: Offset },
+}
+
+/// Only for hosts, which ask a container's owner which stream a segment is in, so that they can check a client's rights.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IdentifySegment {
+    pub container: ContainerId,
+    pub segment: SegmentId,
 }
 
 /// A piece of a merge order that must be pulled from `holder`.
@@ -87,9 +107,9 @@ impl Append {
     /// The shadow that it adds to, if any, and at what offset.
     pub fn shadow(&self) -> Option<(ShadowId, Offset)> {
         let (txn, participant, part, offset) = match self.source {
-            Source::Shadow { txn, participant, offset } => (txn, participant, ShadowPart(0), offset),
+            Source::Shadow { txn, participant, offset, .. } => (txn, participant, ShadowPart(0), offset),
             Source::Detour { txn, participant, part, offset, .. } => (txn, participant, part, offset),
-            Source::Writer(_) | Source::Pulled { .. } => return None,
+            Source::Writer(_) | Source::Unchecked | Source::Pulled { .. } => return None,
         };
         Some((ShadowId { txn, origin: self.segment, participant, part }, offset))
     }

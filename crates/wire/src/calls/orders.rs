@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anabranch_model::{
     Address, BootId, ClientId, CommitNumber, ContainerId, Latencies, NodeName, Offset, OrderNumber,
-    OwnerEpoch, Segment, SegmentId, ShadowId, StreamId, TxnId, Usage,
+    OwnerEpoch, Segment, SegmentId, ShadowId, StreamId, StreamName, TxnId, Usage,
 };
 use serde::{Deserialize, Serialize};
 
@@ -194,8 +194,9 @@ pub struct Obey {
 /// *complete* once each of its segments has done it, after all that came before it there. Others are complete at once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
-    /// A container is given its segments in the order of their ids.
-    Create { stream: StreamId, segment: Segment, is_open: bool },
+    /// A container is given its segments in the order of their ids. The stream's name comes with the first that it gets in
+    /// each epoch, so that rights can be checked without the controller.
+    Create { stream: StreamId, name: Option<StreamName>, segment: Segment, is_open: bool },
     /// Lets writers append to the stream's segments outside transactions, for ever.
     Open { stream: StreamId },
     /// Ends writers' appends to it. Its shadows stay open. The result is its length.

@@ -334,7 +334,7 @@ impl Story {
 
 /// A receipt, with the voucher that the hosts would have given for it.
 fn vouched(who: Enlisted, shadows: &[(Segment, u64)], advances: &[Advance]) -> (Receipt, Voucher) {
-    let (Enlisted { txn, participant }, part) = (who, ShadowPart(0));
+    let (Enlisted { txn, participant, .. }, part) = (who, ShadowPart(0));
     let vouch = |&(Segment { id: origin, container, range }, length): &_| {
         let shadow = ShadowId { txn, origin, participant, part };
         VoucherKey::default().vouch(shadow, container, range, Offset(length))

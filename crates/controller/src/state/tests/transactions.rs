@@ -138,10 +138,7 @@ fn members_share_a_round_until_it_closes_and_a_delayed_begin_joins_nothing() {
     let first = story.begin_as(Some(&ann), Some(7)).unwrap();
     let delayed =
         Begin { attempt: Attempt(story.attempts), timeout: TIMEOUT, member: Some(ann), round: Some(7) };
-    assert_eq!(
-        story.begin_as(Some(&bob), Some(7)),
-        Ok(Enlisted { txn: first.txn, participant: Participant(1) })
-    );
+    assert_eq!(story.begin_as(Some(&bob), Some(7)), Ok(Enlisted { participant: Participant(1), ..first }));
     assert_ne!(story.begin_as(Some(&bob), Some(8)).unwrap().txn, first.txn);
 
     story.enact(story.state.transactions.admit_abort(first.txn)).unwrap();

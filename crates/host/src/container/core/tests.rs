@@ -68,7 +68,7 @@ fn a_tiering_record_frees_the_log_while_the_orders_after_it_wait_for_room() {
     World::run(0, async |world| {
         let (_cluster, mut core) = start(&world).await;
         core.propose(
-            Record::Order(Order::Create { stream: STREAM, segment: SEGMENT, is_open: true }),
+            Record::Order(Order::Create { name: None, stream: STREAM, segment: SEGMENT, is_open: true }),
             Urgency::Control,
         );
         let shadow =

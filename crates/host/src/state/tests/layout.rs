@@ -12,7 +12,12 @@ use super::marks::numbered;
 use super::{Bench, STREAM, event};
 
 pub fn to_shadow(txn: u64, offset: usize) -> Source {
-    Source::Shadow { txn: TxnId(txn), participant: Participant(0), offset: Offset(offset as u64) }
+    Source::Shadow {
+        txn: TxnId(txn),
+        participant: Participant(0),
+        offset: Offset(offset as u64),
+        permit: Default::default(),
+    }
 }
 
 pub fn merge(txn: u64, segment: u64, length: usize) -> Order {

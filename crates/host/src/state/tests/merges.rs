@@ -78,7 +78,7 @@ fn shadow_that_waits_to_be_merged_is_beyond_late_appends_and_sweeps() {
 fn stream_opens_only_when_the_merges_before_the_opening_are_done() {
     let (mut bench, pulled) = (Bench::default(), event(b"pulled"));
     let segment = Segment { id: SegmentId(1), container: ContainerId(0), range: KeyRange::ALL };
-    bench.order(Order::Create { stream: STREAM, segment, is_open: false });
+    bench.order(Order::Create { name: None, stream: STREAM, segment, is_open: false });
     bench.order(merge_of_detour(1, 1, pulled.len()));
     bench.order(Order::Open { stream: STREAM });
     assert!(bench.state.is_closed(STREAM));
@@ -102,7 +102,7 @@ fn deletion_cancels_what_waits_and_frees_what_was_pulled() {
 fn deletion_does_not_look_at_what_other_streams_hold() {
     let (mut bench, doomed) = (Bench::with_segments(1), StreamId(2));
     let segment = Segment { id: SegmentId(2), container: ContainerId(0), range: KeyRange::ALL };
-    bench.order(Order::Create { stream: doomed, segment, is_open: true });
+    bench.order(Order::Create { name: None, stream: doomed, segment, is_open: true });
     for segment in [1, 2] {
         bench.append(segment, to_shadow(9, 0), &event(b"hidden")).unwrap();
         bench.append(segment, numbered(1, 0, 1..=1, 1), &event(b"plain")).unwrap();

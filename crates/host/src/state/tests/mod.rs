@@ -43,6 +43,7 @@ impl Bench {
         let mut bench = Self::default();
         for id in (1..=count).map(SegmentId) {
             bench.order(Order::Create {
+                name: None,
                 stream: STREAM,
                 segment: Segment { id, container: ContainerId(0), range: KeyRange::ALL },
                 is_open: true,

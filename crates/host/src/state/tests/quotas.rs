@@ -30,7 +30,12 @@ impl Bench {
 
     fn take_one_more(&mut self, resource: Resource) -> Result<()> {
         let number = self.bodies.len() as u64;
-        let shadow = Source::Shadow { txn: TxnId(number), participant: Participant(0), offset: Offset(0) };
+        let shadow = Source::Shadow {
+            txn: TxnId(number),
+            participant: Participant(0),
+            offset: Offset(0),
+            permit: Default::default(),
+        };
         match resource {
             Resource::Shadows => self.append(1, shadow, &event(b"hidden")).map(drop),
             _ => self.open(WriterName(u128::from(number).to_le_bytes())).map(drop),
@@ -109,7 +114,7 @@ fn a_shadow_in_many_small_parts_counts_as_many() {
         let offset = Offset(part * event.len() as u64);
         bench.by(HOSTILE).append(
             1,
-            Source::Shadow { txn: TxnId(1), participant: Participant(0), offset },
+            Source::Shadow { txn: TxnId(1), participant: Participant(0), offset, permit: Default::default() },
             &event,
         )
     };

@@ -13,7 +13,7 @@ pub enum Identify {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identified {
     pub name: StreamName,
-    /// Those of its latest epoch, which the host is likely to be asked about next.
+    /// Some of its latest, which the host is likely to be asked about next.
     pub segments: Vec<SegmentId>,
 }
 

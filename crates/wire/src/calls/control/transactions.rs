@@ -9,7 +9,7 @@ use anabranch_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{Attempt, Membership, RequestId};
-use crate::voucher::Voucher;
+use crate::voucher::{Voucher, WritePermit};
 
 /// Begins a transaction, and joins it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub struct JoinTxn {
 pub struct Enlisted {
     pub txn: TxnId,
     pub participant: Participant,
+    /// Goes with each append. Only the bearer of a token gets one.
+    pub permit: WritePermit,
 }
 
 /// Makes the transaction time out `timeout` from now, unless this or a later request has renewed it.
