@@ -39,7 +39,14 @@ impl State {
                 Err(Error::Invalid("a detour cannot be part 0".into()))
             }
             Source::Unchecked => Err(unchecked()),
-            Source::Detour { keys, .. } => Ok((DETOURS, keys)),
+            Source::Detour { keys, .. } => {
+                match append.shadow().and_then(|(it, _)| self.detour_keys.get(&it.into())) {
+                    Some(first) if *first != keys => {
+                        Err(Error::Invalid("a detour keeps the keys that it was begun with".into()))
+                    }
+                    _ => Ok((DETOURS, keys)),
+                }
+            }
             _ => self.segment(append.segment).map(|segment| (segment.stream, segment.range)),
         }
     }
@@ -185,7 +192,11 @@ impl State {
         if length != offset {
             return Verdict { record: None, outcome: shadow_outcome(length, sealed) };
         }
-        let record = Record::Shadow { shadow, client: append.caller.client };
+        let client = append.caller.client;
+        let record = match append.source {
+            Source::Detour { keys, .. } if length == Offset(0) => Record::Detour { shadow, client, keys },
+            _ => Record::Shadow { shadow, client },
+        };
         Verdict { record: Some(record), outcome: shadow_outcome(length + append.bytes.into(), sealed) }
     }
 

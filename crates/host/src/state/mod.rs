@@ -22,8 +22,8 @@ use std::sync::Arc;
 use anabranch_ledger::{BodyPlace, Machine};
 use anabranch_model::formats::CONTAINER_LOG;
 use anabranch_model::{
-    ClientId, Error, Offset, OrderNumber, Participant, Resource, Result, SegmentId, ShadowId, ShadowPart,
-    StreamId, StreamName, Timestamp, TxnId, Usage, WriterName,
+    ClientId, Error, KeyRange, Offset, OrderNumber, Participant, Resource, Result, SegmentId, ShadowId,
+    ShadowPart, StreamId, StreamName, Timestamp, TxnId, Usage, WriterName,
 };
 use anabranch_wire::calls::control::Identified;
 use anabranch_wire::calls::events::{PieceId, WriterChange};
@@ -58,6 +58,8 @@ pub(crate) struct State {
     newest_segment: Option<SegmentId>,
     shadows: BTreeMap<ShadowKey, Shadow>,
     shadows_held: Holdings,
+    /// The keys that each detour was begun with. Its vouchers speak for all its events, so these never change.
+    detour_keys: BTreeMap<ShadowKey, KeyRange>,
     open_transactions: Arc<OpenTransactions>,
     runs: Runs,
     shelves: BTreeMap<StreamId, Shelf>,
@@ -117,6 +119,12 @@ pub(crate) enum Record {
         shadow: ShadowId,
         client: ClientId,
     },
+    /// The same, for the first events of a detour.
+    Detour {
+        shadow: ShadowId,
+        client: ClientId,
+        keys: KeyRange,
+    },
     /// The body is a piece's next events, perhaps none, which brings it to this offset of its shadow.
     Pulled {
         piece: PieceId,
@@ -154,6 +162,10 @@ impl Machine for State {
         match record {
             Record::Append { segment, mark } => self.append(segment, &mark, body),
             Record::Shadow { shadow, client } => self.append_to_shadow(shadow, client, body),
+            Record::Detour { shadow, client, keys } => {
+                self.detour_keys.insert(shadow.into(), keys);
+                self.append_to_shadow(shadow, client, body);
+            }
             Record::Pulled { piece, through } => self.append_pulled(piece, through, body),
             Record::Bypassed { shadow, client, extent } => self.append_bypassed(shadow, client, extent),
             Record::Order(order) => self.obey(order),

@@ -67,6 +67,7 @@ impl State {
     fn sweep(&mut self, open: Arc<OpenTransactions>) {
         let ended = self.shadows.extract_if(.., |shadow, _| open.has_ended(shadow.txn));
         ended.for_each(|(_, shadow)| shadow.discard(&mut self.runs, &mut self.shadows_held));
+        self.detour_keys.retain(|detour, _| !open.has_ended(detour.txn));
         self.open_transactions = open;
     }
 

@@ -187,3 +187,23 @@ fn vouchers_outlive_their_hosts_and_the_leader() {
         assert_eq!(rig.audit().await, 3 * KEYS);
     });
 }
+
+/// A voucher speaks for all of a detour's events, so no later append may name other keys than they were checked against.
+#[test]
+fn a_detour_gets_no_voucher_for_other_keys_than_it_was_begun_with() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning { hosts: 1, ..Tuning::default() }, 2).await;
+        let (transaction, all) = (RawTransaction::begin(&rig).await, rig.segments().await);
+        let honest = Part::first(all[0]).then(all[0].container);
+        let wide = Part { origin: Segment { range: KeyRange::ALL, ..all[0] }, ..honest };
+        let (length, _) = transaction.send(wide, Offset(0), &transaction.draft(all[1], KEYS)).await.unwrap();
+        for offset in [Offset(0), length] {
+            let events = transaction.draft(all[0], KEYS);
+            let appends = vec![honest.append(transaction.txn, offset, &events)];
+            let write = Write { relayed: false, from_relay: false, leisure_ms: 0, appends };
+            let (written, _) =
+                peer_at(&rig, &rig.deployment.hosts()[0]).call_with(&write, &[events]).await.unwrap();
+            assert!(matches!(written.outcomes[..], [Outcome::Failed(Error::Invalid(_))]), "{written:?}");
+        }
+    });
+}
