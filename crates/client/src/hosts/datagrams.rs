@@ -107,7 +107,7 @@ impl Hosts {
     async fn await_late_answer(self: &Arc<Self>, mut expected: Expected, sent: Instant) -> Option<Answer> {
         let Self { env, post, .. } = &**self;
         let enquiry = Datagram::Enquiry(expected.id).encode(&[]).expect("an enquiry is small");
-        let mut enquiries = Enquiries::new(sent);
+        let (mut enquiries, mut not_held) = (Enquiries::new(sent), expected.watch_not_held());
         loop {
             let (version, now, is_held) = (self.routes_version(), env.now(), expected.take_held());
             let step = {
@@ -129,16 +129,18 @@ impl Hosts {
                         .refresh_routes(&expected.host, Connect::Never)
                         .min(due)
                         .min(now + PROBE_INTERVAL);
-                    tokio::select! {
+                    let answer = tokio::select! {
                         biased;
-                        answer = expected.answer() => {
-                            if answer.is_none() {
-                                enquiries.refund(&mut self.state.lock().enquiry_budget);
-                            }
-                            return answer;
+                        answer = expected.answer() => answer,
+                        _ = &mut not_held => {
+                            env.timeout(enquiries.reordering_window(env.now()), expected.answer()).await.flatten()
                         }
-                        _ = self.pause_unless_moved(due - now, version) => {}
+                        _ = self.pause_unless_moved(due - now, version) => continue,
+                    };
+                    if answer.is_none() {
+                        enquiries.refund(&mut self.state.lock().enquiry_budget);
                     }
+                    return answer;
                 }
             }
         }

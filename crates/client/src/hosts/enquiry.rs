@@ -82,6 +82,12 @@ impl Enquiries {
         if self.is_refundable { Step::Ask } else { self.step(false, health, budget, now) }
     }
 
+    /// A host no longer holds a write that it has answered, and its word of that can overtake the answer. So the answer gets
+    /// half a round trip more.
+    pub fn reordering_window(&self, now: Instant) -> Duration {
+        (now - self.asked_at) / 2
+    }
+
     pub fn refund(&mut self, budget: &mut EnquiryBudget) {
         if std::mem::take(&mut self.is_refundable) {
             budget.earn(PROBE_INTERVAL);

@@ -22,6 +22,7 @@ struct Waiter {
     container: Option<ContainerId>,
     answer: oneshot::Sender<Answer>,
     is_held: bool,
+    not_held: Option<oneshot::Sender<()>>,
 }
 
 pub struct Post {
@@ -46,6 +47,13 @@ impl Expected {
         self.awaited.lock().get_mut(&self.id).is_some_and(|waiter| std::mem::take(&mut waiter.is_held))
     }
 
+    /// Gives word once the host has said that it does not hold the write. Its answer may still be on the way.
+    pub fn watch_not_held(&self) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.awaited.lock().entry(self.id).and_modify(|waiter| waiter.not_held = Some(sender));
+        receiver
+    }
+
     /// It may wait for ever. `None` means that no answer will come.
     pub async fn answer(&mut self) -> Option<Answer> {
         (&mut self.answer).await.ok()
@@ -63,7 +71,10 @@ impl Post {
         let (id, (sender, answer)) = (DatagramId(env.random()), oneshot::channel());
         let mut awaited = self.awaited.lock();
         (container.is_none() || awaited.len() < MAX_UNANSWERED_DATAGRAMS).then(|| {
-            awaited.insert(id, Waiter { host: host.clone(), container, answer: sender, is_held: false });
+            awaited.insert(
+                id,
+                Waiter { host: host.clone(), container, answer: sender, is_held: false, not_held: None },
+            );
             Expected { id, host: host.clone(), answer, awaited: self.awaited.clone() }
         })
     }
@@ -133,7 +144,10 @@ async fn hand_out_answers(mailbox: Arc<dyn Mailbox>, encryption: Encryption, awa
                 Some(Ok((Datagram::Held(id), _))) => {
                     _ = awaited.lock().entry(id).and_modify(|it| it.is_held = true)
                 }
-                Some(Ok((Datagram::NotHeld(id), _))) => drop(awaited.lock().remove(&id)),
+                Some(Ok((Datagram::NotHeld(id), _))) => {
+                    let watcher = awaited.lock().get_mut(&id).and_then(|it| it.not_held.take());
+                    watcher.map(|watcher| watcher.send(()));
+                }
                 _ => {}
             }
             // Anyone can send to this port, and must not be able to keep the application's thread here.
