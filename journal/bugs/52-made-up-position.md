@@ -13,12 +13,12 @@ The gateway accepts any number of places, and a reader's planning takes their sq
 - A reader plans in time that is linear in its places, and does not plan again when a leg ends that no other waits for.
 - A read counts against `http-readers` once for every 256 places, also when a scale adds them later.
 - A gateway's reader with many places pauses longer between tries. Otherwise places in a container that does not exist would each be tried ten times a second.
-- HTTP connections share a slice of a millisecond, after which the node sees to its own work (`http/src/turns.rs`).
+- HTTP connections share a slice of a millisecond, after which the node sees to its own work (`platform/src/time_slices.rs`).
 
 ## Tests
 
 `reads_from_a_position_of_thousands_of_places_do_not_get_a_host_replaced` in `cargo test -p anabranch-cli --test hostile`. These count work, and not time:
-`a_hundred_thousand_places_in_one_segment_are_planned_without_comparing_each_with_all` in `cargo test -p anabranch-client --lib`, `cargo test -p anabranch-http turns`, and in `cargo test -p anabranch-fuzz --test costs`,
+`a_hundred_thousand_places_in_one_segment_are_planned_without_comparing_each_with_all` in `cargo test -p anabranch-client --lib`, `cargo test -p anabranch-platform time_slices`, and in `cargo test -p anabranch-fuzz --test costs`,
 `a_position_of_thousands_of_places_counts_as_many_readers`, `places_in_a_container_that_does_not_exist_are_not_all_tried_ten_times_a_second` and `a_follower_whose_stream_outgrows_the_room_for_readers_is_told_to_try_again_and_misses_nothing`.
 
 ## Cost

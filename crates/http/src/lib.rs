@@ -14,7 +14,6 @@ mod origin;
 pub mod page;
 mod server;
 mod timeouts;
-mod turns;
 
 pub use axum::Router;
 pub use guard::Guard;

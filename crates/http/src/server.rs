@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_platform::{Backoff, Env, Listener, Socket};
+use anabranch_platform::{Backoff, Env, Listener, Socket, TimeSlices};
 use axum::http::{Request, StatusCode};
 use axum::{Extension, Router};
 use hyper::server::conn::http1;
@@ -16,7 +16,6 @@ use crate::Guard;
 use crate::connections::{Connection, Connections};
 use crate::failure::Failure;
 use crate::timeouts::{Clock, TimeoutWriter};
-use crate::turns::Turns;
 
 /// Also the most that a request's head may take, with the positions in its address.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -41,7 +40,7 @@ pub async fn serve(
         });
     let routes = guard.iter().fold(routes, |routes, guard| routes.layer(Extension(guard.clone())));
     let (connections, mut backoff) = (Arc::new(Connections::default()), Backoff::default());
-    let turns = Arc::new(Turns::default());
+    let slices = Arc::new(TimeSlices::default());
     loop {
         match listener.accept().await {
             Ok(socket) => {
@@ -49,12 +48,12 @@ pub async fn serve(
                 let connection = connections.admit(&env).await;
                 let conversation =
                     converse(env.clone(), socket, guard.clone(), routes.clone(), connection.clone());
-                let (clock, turns) = (env.clone(), turns.clone());
+                let mut time = slices.share(&env, None);
                 env.spawn(async move {
                     tokio::select! {
                         biased;
                         () = connection.evicted() => {}
-                        () = turns.share(&clock, conversation) => {}
+                        () = time.run(conversation) => {}
                     }
                 })
                 .detach();

@@ -22,6 +22,7 @@ mod real_disk;
 mod real_mailbox;
 mod shield;
 mod task;
+mod time_slices;
 mod vitals;
 
 pub use backoff::Backoff;
@@ -34,4 +35,5 @@ pub use net::{Listener, Mailbox, MailboxFor, Socket};
 pub use real_disk::RealDisk;
 pub use shield::{Caller, Shield};
 pub use task::Task;
+pub use time_slices::{TimeShare, TimeSlices};
 pub use vitals::{Checkup, Metric, Reading, Timing, Vitals};

@@ -180,7 +180,7 @@ impl Connection {
         tokio::select! {
             biased;
             broken = read => broken,
-            error = self.outbox.write_to(socket.writer, || ()) => Err(error.into()),
+            error = self.outbox.write_to(env, socket.writer, || ()) => Err(error.into()),
         }
     }
 

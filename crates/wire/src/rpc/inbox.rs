@@ -18,6 +18,8 @@ const MAX_READ_BYTES: usize = 256 << 10;
 const KEPT_BYTES: usize = 16 << 10;
 /// A buffer this small is part of what any connection costs.
 const UNCOUNTED_BYTES: usize = 8 << 10;
+/// A client's frame may keep a buffer that is so many times its size.
+const MOST_KEPT_FACTOR: usize = 4;
 
 /// Why a connection ended.
 #[derive(Debug)]
@@ -71,10 +73,22 @@ impl Inbox {
     pub async fn next(&mut self, heard: impl Fn()) -> Result<Frame, Broken> {
         loop {
             match Frame::decode(&mut self.buffer)? {
-                Decoded::Frame(frame) => return Ok(frame),
+                Decoded::Frame(frame) => return Ok(self.detach(frame)),
                 Decoded::Incomplete { missing_bytes } => self.fill(missing_bytes).await?,
             }
             heard();
+        }
+    }
+
+    /// A call is charged for its own bytes, so it must not keep a much larger buffer for as long as it waits.
+    fn detach(&self, frame: Frame) -> Frame {
+        if self.seat.is_none() || self.buffer_bytes <= UNCOUNTED_BYTES.max(MOST_KEPT_FACTOR * frame.bytes()) {
+            return frame;
+        }
+        Frame {
+            head: Bytes::copy_from_slice(&frame.head),
+            body: Bytes::copy_from_slice(&frame.body),
+            ..frame
         }
     }
 

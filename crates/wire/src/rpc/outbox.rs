@@ -1,13 +1,18 @@
 //! Frames waiting for a socket. All that is queued while the thread is busy leaves in one system call.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use anabranch_model::{Error, Result, codec};
 use anabranch_platform::Env;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -26,6 +31,9 @@ const MAX_KEPT_BYTES: usize = 16 << 10;
 /// A connection that has charged replies among this much, and sends nothing for this long, is given up.
 const JAMMED_BYTES: usize = 256 << 10;
 const JAMMED_FOR: Duration = Duration::from_secs(5);
+/// A part may be a slice of a far larger buffer, and only its own bytes are charged. So a client that has not taken
+/// its replies in this time is sent copies, until it has caught up.
+const SHARED_FOR: Duration = Duration::from_millis(250);
 
 /// What a frame says ahead of its body.
 pub(super) trait Head {
@@ -65,6 +73,7 @@ struct Queue {
     sent_bytes: u64,
     /// Each ends when so many bytes have been sent.
     charges: VecDeque<(u64, Charge)>,
+    is_behind: bool,
     closed: bool,
 }
 
@@ -118,7 +127,8 @@ impl Outbox {
                 queue.gathered.put_slice(part);
             } else {
                 queue.cut();
-                queue.parts.push_back(part.clone());
+                let part = if queue.is_behind { Bytes::copy_from_slice(part) } else { part.clone() };
+                queue.parts.push_back(part);
             }
         }
         let frame_bytes = HEADER_BYTES + head_bytes + body_bytes;
@@ -189,26 +199,44 @@ impl Outbox {
     }
 
     /// Writes whatever is queued, calling `wrote` as it goes, until the socket fails.
-    pub async fn write_to(&self, mut writer: impl AsyncWrite + Unpin, wrote: impl Fn()) -> io::Error {
+    pub async fn write_to(
+        &self,
+        env: &Env,
+        mut writer: impl AsyncWrite + Unpin,
+        wrote: impl Fn(),
+    ) -> io::Error {
         let mut parts = VecDeque::new();
-        let mut bytes_since_yield = 0;
+        let (mut bytes_since_yield, mut alarm) = (0, None);
         loop {
             if parts.is_empty() {
                 let mut queue = self.queue.lock();
                 queue.cut();
                 std::mem::swap(&mut parts, &mut queue.parts);
+                (queue.is_behind, alarm) = (false, None);
             }
             if parts.is_empty() {
                 bytes_since_yield = 0;
-                if let Err(error) = writer.flush().await {
+                let flushed = match self.unless_late(env, &mut alarm, writer.flush()).await {
+                    Some(flushed) => flushed,
+                    None => {
+                        self.copy_unsent(&mut parts);
+                        writer.flush().await
+                    }
+                };
+                if let Err(error) = flushed {
                     return error;
                 }
+                self.queue.lock().is_behind = false;
                 self.filled.notified().await;
                 continue;
             }
-            let written = match write_some(&mut writer, &mut parts).await {
-                Ok(written) => written,
-                Err(error) => return error,
+            let written = match self.unless_late(env, &mut alarm, write_some(&mut writer, &mut parts)).await {
+                Some(Ok(written)) => written,
+                Some(Err(error)) => return error,
+                None => {
+                    self.copy_unsent(&mut parts);
+                    continue;
+                }
             };
             self.note_written(written);
             wrote();
@@ -218,6 +246,32 @@ impl Outbox {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    /// Gives `None` when a client falls behind. The `alarm` is set at the first wait for what is being written.
+    async fn unless_late<T>(
+        &self,
+        env: &Env,
+        alarm: &mut Option<BoxFuture<'static, ()>>,
+        write: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut write = pin!(write);
+        poll_fn(|cx| match write.as_mut().poll(cx) {
+            Poll::Pending if self.seat.is_some() && !self.queue.lock().is_behind => {
+                alarm.get_or_insert_with(|| env.sleep(SHARED_FOR)).poll_unpin(cx).map(|()| None)
+            }
+            polled => polled.map(Some),
+        })
+        .await
+    }
+
+    fn copy_unsent(&self, being_written: &mut VecDeque<Bytes>) {
+        let mut queue = self.queue.lock();
+        queue.is_behind = true;
+        being_written
+            .iter_mut()
+            .chain(&mut queue.parts)
+            .for_each(|part| *part = Bytes::copy_from_slice(part));
     }
 
     fn note_written(&self, bytes: usize) {

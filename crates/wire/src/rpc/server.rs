@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{BootId, CallerId, ClientId, ClusterId, Error, Principal, Secret};
-use anabranch_platform::{Backoff, Caller, Env, Listener, Socket};
+use anabranch_platform::{Backoff, Caller, Env, Listener, Socket, TimeSlices};
 use futures::future::OptionFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
 
 use super::branch::branch;
 use super::crowd::{Crowd, Seat};
-use super::frame::{Header, Kind};
+use super::frame::{CallId, Header, Kind};
 use super::hello::{Denial, Hello};
 use super::inbox::{Broken, Inbox};
 use super::session::Session;
@@ -35,6 +35,7 @@ pub struct Server {
     handlers: BTreeMap<u8, Box<dyn Fn(Unparsed) + Send + Sync>>,
     gate: Option<Arc<dyn Gate>>,
     crowd: Arc<Crowd>,
+    slices: Arc<TimeSlices>,
 }
 
 /// A node has neither of these, and a caller without security has no token.
@@ -62,6 +63,7 @@ impl Server {
             handlers: BTreeMap::new(),
             gate: None,
             crowd: Arc::default(),
+            slices: Arc::default(),
         }
     }
 
@@ -259,7 +261,7 @@ impl Server {
             biased;
             () = branch(dismissed) => {}
             () = branch(read) => {}
-            _ = branch(session.outbox.write_to(socket.writer, || session.note_wrote())) => {}
+            _ = branch(session.outbox.write_to(&self.env, socket.writer, || session.note_wrote())) => {}
         }
         session.close();
     }
@@ -317,38 +319,50 @@ impl Server {
         guest: Option<&Guest>,
         inbox: &mut Inbox,
     ) -> Result<Infallible, Broken> {
+        // Without security a client cannot be told from a node, whose calls must not wait in line.
+        let mut time = guest.map(|guest| self.slices.share(&self.env, Some(guest.id.client)));
         let mut last_id = 0;
         loop {
-            session.room_for_request().await;
-            let frame = inbox.next(|| session.note_bytes()).await?;
-            session.note_frame();
-            let Header { kind, method, id, credit_bytes, .. } = frame.header;
-            match kind {
-                Kind::Request if id <= last_id => {
-                    return Err(Error::Malformed(format!("call {id} follows call {last_id}")).into());
-                }
-                Kind::Request => {
-                    last_id = id;
-                    let mut call = Unparsed::new(session, frame);
-                    session.note_heard();
-                    match (self.screen(session, guest, &mut call).await, self.handlers.get(&method.service)) {
-                        (Ok(()), Some(handle)) => handle(call),
-                        (Ok(()), None) => call.turn_away_as_unserved(),
-                        (Err(error), _) => call.fail(&error),
-                    }
-                }
-                Kind::Credit => session.add_credit(id, credit_bytes.into()),
-                Kind::Cancel => session.cancel(id),
-                Kind::Reply
-                | Kind::End
-                | Kind::Failure
-                | Kind::Heartbeat
-                | Kind::Goodbye
-                | Kind::Unserved => {
-                    return Err(Error::Malformed(format!("a {kind:?} frame from a caller")).into());
-                }
+            let take = self.take_frame(session, guest, inbox, &mut last_id);
+            match &mut time {
+                Some(time) => time.run(take).await?,
+                None => take.await?,
             }
         }
+    }
+
+    async fn take_frame(
+        &self,
+        session: &Arc<Session>,
+        guest: Option<&Guest>,
+        inbox: &mut Inbox,
+        last_id: &mut CallId,
+    ) -> Result<(), Broken> {
+        session.room_for_request().await;
+        let frame = inbox.next(|| session.note_bytes()).await?;
+        session.note_frame();
+        let Header { kind, method, id, credit_bytes, .. } = frame.header;
+        match kind {
+            Kind::Request if id <= *last_id => {
+                return Err(Error::Malformed(format!("call {id} follows call {last_id}")).into());
+            }
+            Kind::Request => {
+                *last_id = id;
+                let mut call = Unparsed::new(session, frame);
+                session.note_heard();
+                match (self.screen(session, guest, &mut call).await, self.handlers.get(&method.service)) {
+                    (Ok(()), Some(handle)) => handle(call),
+                    (Ok(()), None) => call.turn_away_as_unserved(),
+                    (Err(error), _) => call.fail(&error),
+                }
+            }
+            Kind::Credit => session.add_credit(id, credit_bytes.into()),
+            Kind::Cancel => session.cancel(id),
+            Kind::Reply | Kind::End | Kind::Failure | Kind::Heartbeat | Kind::Goodbye | Kind::Unserved => {
+                return Err(Error::Malformed(format!("a {kind:?} frame from a caller")).into());
+            }
+        }
+        Ok(())
     }
 
     async fn screen(

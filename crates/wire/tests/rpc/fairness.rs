@@ -2,9 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use anabranch_model::{Address, CallerId, ClientId, Error, ErrorKind, Principal, Result, Secret};
-use anabranch_platform::{Caller, Shield, Socket};
+use anabranch_platform::{Caller, Env, Shield, Socket};
 use anabranch_wire::rpc::{Gate, Inbound, PROTOCOL_VERSION, Peer, Server, ServerLimits, Unparsed};
 use anabranch_world::World;
 use async_trait::async_trait;
@@ -202,5 +204,49 @@ fn a_slow_answer_to_a_call_without_a_body_is_waited_for_by_a_node_as_by_a_client
             call.responder.reply(&1);
             assert_eq!(reply.await, Ok(1));
         });
+    }
+}
+
+#[test]
+fn replies_that_a_client_does_not_take_let_go_of_the_larger_buffers_that_they_are_part_of() {
+    Fixture::run(1, async |fixture| {
+        fixture
+            .world
+            .set_conditions(anabranch_world::Conditions { buffer_bytes: 4096, ..Default::default() });
+        let env = fixture.world.env();
+        let mut socket = env.with_shield(Some(GREEDY)).connect(&fixture.address).await.unwrap();
+        socket.writer.write_all(&hello(PROTOCOL_VERSION, CLUSTER)).await.unwrap();
+        for id in 1..=3 {
+            socket.writer.write_all(&frame(REQUEST, id, &[7], 0)).await.unwrap();
+            let buffer = Bytes::from(vec![0; 2 << 20]);
+            fixture.asked.recv().await.unwrap().responder.reply_with(&0, &[buffer.slice(..10_000)]);
+            env.sleep(PATIENCE).await;
+            assert!(buffer.is_unique(), "reply {id} keeps its buffer");
+        }
+    });
+}
+
+/// The clock is real, since a simulated one stands still while a call is handled. What is checked is a count.
+#[tokio::test]
+async fn a_server_does_its_other_work_between_a_clients_calls_that_each_take_a_millisecond() {
+    let (env, handled) = (Env::real().with_shield(Some(NODE)), Arc::new(AtomicUsize::new(0)));
+    let (clock, count) = (env.clone(), handled.clone());
+    let server = Server::new(&env, Some(CLUSTER)).with_gate(Arc::new(OpenGate { quota: 1 }));
+    let server = server.serve(move |_: TestCall| {
+        let end = clock.now() + Duration::from_millis(1);
+        while clock.now() < end {}
+        count.fetch_add(1, Relaxed);
+    });
+    let listener = env.listen(&"127.0.0.1:0".parse().unwrap()).await.unwrap();
+    let (address, _server) = (listener.address(), env.spawn(server.run(listener)));
+
+    let mut socket = env.with_shield(Some(GREEDY)).connect(&address).await.unwrap();
+    let calls = (1..=100).flat_map(|id| frame(REQUEST, id, &[7], 0));
+    let flood = Vec::from_iter(hello(PROTOCOL_VERSION, CLUSTER).into_iter().chain(calls));
+    socket.writer.write_all(&flood).await.unwrap();
+    while let before @ ..100 = handled.load(Relaxed) {
+        tokio::task::yield_now().await;
+        let in_a_row = handled.load(Relaxed) - before;
+        assert!(in_a_row <= 2, "{in_a_row} calls were handled in a row");
     }
 }
