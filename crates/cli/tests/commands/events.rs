@@ -113,6 +113,20 @@ fn a_follower_gets_new_events_and_ends_quietly_when_its_pipe_is_closed() {
 }
 
 #[test]
+fn a_noted_position_does_not_pass_events_that_could_not_be_printed() {
+    let shell = Shell::with_streams(&["s"]);
+    shell.pipe(numbers(0..3), "write s");
+    let (reader, closed) = std::io::pipe().unwrap();
+    drop(reader);
+    let full = std::fs::File::create("/dev/full").unwrap();
+    for (output, code) in [(std::process::Stdio::from(closed), 0), (full.into(), 1)] {
+        let ended = shell.command("read s --position-file p").stdout(output).output().unwrap();
+        assert_eq!(ended.status.code(), Some(code));
+    }
+    assert_eq!(shell.run("read s --position-file p"), "0\n1\n2");
+}
+
+#[test]
 fn an_oversized_event_stops_the_writing_and_keeps_what_came_before() {
     let shell = Shell::with_streams(&["s"]);
     let input = format!("before\n{}\nafter\n", "x".repeat(MAX_PAYLOAD_BYTES + 1));
