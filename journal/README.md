@@ -25,6 +25,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
 - [writer-generations](writer-generations.md): forgetting a named writer, when any call may come late.
 - [sharing-a-container](sharing-a-container.md): why each token has its own stamps, and how clients share a container's room.
+- [cheap-requests](cheap-requests.md): what each call can make a host hold, and what bounds it.
+- [suspected-interfaces](suspected-interfaces.md): suspicions about the HTTP API and the command, and what became of them.
 - [one-record-scales](one-record-scales.md): why a scale seals in one record, and how commits and scales avoid starving each other.
 - [unsealed-shadows](unsealed-shadows.md): why a transaction may go on writing beside a sealed segment.
 - [carrying-or-duplicate-epochs](carrying-or-duplicate-epochs.md): two ways to commit across a scale, both built and measured.

@@ -36,6 +36,6 @@ Nothing.
 ## Attempt to break it
 
 An independent review only read the fix for lingering readers, and found nothing. All that outlives a delivery holds offsets, and no bytes.
-A subscription does still hold its next delivery while it pauses to spread a burst of commits. That was not measured.
+A subscription does still hold its next delivery while it pauses to spread a burst of commits. That is [bug 86](86-deliveries-uncounted.md).
 
 No attempt has yet been made on the fix for followers.

@@ -33,7 +33,11 @@ pub fn request(target: &str, body: &[u8]) -> Vec<u8> {
 
 impl Gateway {
     pub async fn start(world: &World) -> Self {
-        let deployment = Deployment::start(world, Tuning { hosts: 2, ..Tuning::default() }).await;
+        Self::start_with(world, Tuning::default()).await
+    }
+
+    pub async fn start_with(world: &World, tuning: Tuning) -> Self {
+        let deployment = Deployment::start(world, Tuning { hosts: 2, ..tuning }).await;
         let (client, address) = (deployment.client().await, world.node("gateway").address(PORT));
         let (host, own) = (deployment.host_addresses().remove(0), address.clone());
         deployment.cluster.add("gateway", move |env, registry| {

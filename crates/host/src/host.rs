@@ -35,6 +35,7 @@ use crate::state::State;
 use crate::tenancy::Tenancies;
 use crate::tickets::Tickets;
 use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
+use crate::unsent::Unsent;
 
 pub(crate) struct Host {
     pub env: Env,
@@ -46,6 +47,7 @@ pub(crate) struct Host {
     pub tenancies: Mutex<Tenancies>,
     pub routes: RouteTable,
     pub relay: Relay,
+    pub unsent: Unsent,
     pub datagrams: Option<Arc<Datagrams>>,
     /// Only a secure host has them.
     pub tickets: Option<Tickets>,
@@ -105,6 +107,7 @@ pub async fn run(
         logs,
         peers,
         datagrams: Datagrams::open(env, &listener.address(), cluster),
+        unsent: Unsent::new(settings.unsent_bytes()),
         settings,
         tenancies: Mutex::default(),
         routes: RouteTable::default(),

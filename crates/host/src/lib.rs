@@ -27,6 +27,7 @@ mod successor;
 mod tenancy;
 mod tickets;
 mod tuning;
+mod unsent;
 mod write;
 
 pub use host::run;

@@ -91,6 +91,11 @@ impl Settings {
         self.memory_bytes / 32
     }
 
+    /// For deliveries that are not yet queued for their readers. Beyond it they are small, and are not held back.
+    pub(crate) fn unsent_bytes(&self) -> u64 {
+        (self.memory_bytes / 8).max(64 << 20)
+    }
+
     /// For the tickets of one master key. Each has a replay window here, which takes about 100 bytes.
     pub(crate) fn max_tickets(&self) -> u64 {
         (self.memory_bytes / 2048).max(4096)

@@ -97,10 +97,14 @@ impl Host {
             if next < length {
                 let limit_bytes = responder.credit_bytes().clamp(SMALL_BYTES, STEP_BYTES);
                 let unread = next..until.map_or(length, |until| until.min(length));
+                let charge = self.unsent.charge(limit_bytes.min(unread.end - unread.start));
+                let limit_bytes = if charge.is_some() { limit_bytes } else { SMALL_BYTES };
                 let is_in_turn = request.linger_ms > 0 || !follower.is_at_tail(length - next);
                 let keys = by_key.then_some(keys);
                 let haul = Haul::gather(container, segment, unread, keys, limit_bytes, is_in_turn).await?;
-                if let Some(burst) = &mut burst {
+                drop(charge);
+                let bytes = haul.selection.parts.iter().map(|part| part.len() as u64).sum();
+                if let Some((burst, _charge)) = burst.as_mut().zip(self.unsent.charge(bytes)) {
                     self.spread(burst, &haul, length).await;
                 }
                 (selection, next) = (haul.selection, haul.range.end);

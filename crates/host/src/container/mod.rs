@@ -19,6 +19,7 @@ mod object;
 mod object_check;
 mod pieces;
 mod read;
+mod reader_lines;
 mod select;
 mod tails;
 mod throttle;
@@ -119,7 +120,8 @@ pub(crate) struct Container {
     unreadable: Mutex<unreadable::Unreadable>,
     fetches: Fetches,
     block_fetches: Semaphore,
-    cold_reads: Semaphore,
+    cold_reads: Arc<Semaphore>,
+    cold_readers: reader_lines::ReaderLines,
 }
 
 impl Container {
@@ -161,7 +163,8 @@ impl Container {
             may_put: SetOnce::new(),
             unreadable: Mutex::default(),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
-            cold_reads: Semaphore::new(BLOCK_FETCHES),
+            cold_reads: Arc::new(Semaphore::new(BLOCK_FETCHES)),
+            cold_readers: Default::default(),
             tiering_turns: Turns::new(&env),
             env,
             settings,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anabranch_ledger::Urgency;
 use anabranch_model::{CommitNumber, Error, Offset, Result, Segment, SegmentId, ShadowId, StreamId, codec};
 use bytes::Bytes;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::Container;
 use super::cache::BlockId;
@@ -31,6 +32,9 @@ pub(crate) struct Chunk {
     /// It is the first of an extent, and so begins with an event, unless the read began here.
     pub leads_extent: bool,
 }
+
+/// Leave to fetch blocks. It lasts until they have come, or readers that left at once could start any number of fetches.
+type ColdTurn = Arc<OwnedSemaphorePermit>;
 
 impl Container {
     /// Whether a segment has neither bytes past `offset` nor successors, or is not here at all.
@@ -127,8 +131,8 @@ impl Container {
         let located = self.open_pages(*stream, located.clone()).await?;
         let (lacks_entries, lacks_blocks) = self.cache.lock().lacks(*stream, &located);
         // Readers of the log must all be waiting at once, to share its reads.
-        let mut turn = if lacks_blocks { Some(self.cold_reads.acquire().await) } else { None };
-        if self.prefetch(*stream, &located) && !ahead.is_empty() {
+        let mut turn = if lacks_blocks { Some(self.cold_turn(origin, *stream).await) } else { None };
+        if self.prefetch(*stream, &located, turn.as_ref()) && !ahead.is_empty() {
             self.env.spawn(self.clone().read_ahead(origin, ahead)).detach();
         }
         for Located { mut offset, bytes, commit, whereabouts } in located {
@@ -155,6 +159,15 @@ impl Container {
         Ok(())
     }
 
+    async fn cold_turn(&self, origin: Origin, stream: StreamId) -> ColdTurn {
+        let turn = self.cold_reads.clone().acquire_owned();
+        let turn = match origin {
+            Origin::Segment(_) => self.cold_readers.wait(stream, turn).await,
+            Origin::Shadow(_) => turn.await,
+        };
+        Arc::new(turn.expect("it is never closed"))
+    }
+
     async fn read_ahead(self: Arc<Self>, origin: Origin, range: Range<Offset>) -> Result<()> {
         // Every segment may have a reader, and what each fetches must stay in the cache until it is used.
         let segments =
@@ -162,12 +175,12 @@ impl Container {
         let share_bytes = self.cache.lock().fetched_budget_bytes() / 2 / (segments as u64).max(1);
         let end = range.end.min(range.start + share_bytes.min(MAX_READ_AHEAD_BYTES));
         let (stream, located) = self.locate(origin, &(range.start..end))?;
-        self.prefetch(stream, &self.open_pages(stream, located).await?);
+        self.prefetch(stream, &self.open_pages(stream, located).await?, None);
         Ok(())
     }
 
     /// Starts fetching the blocks that the cache lacks, all at once. Gives whether there were any.
-    fn prefetch(self: &Arc<Self>, stream: StreamId, located: &[Located]) -> bool {
+    fn prefetch(self: &Arc<Self>, stream: StreamId, located: &[Located], turn: Option<&ColdTurn>) -> bool {
         let mut missed = false;
         for located in located {
             let Whereabouts::Object { object, at } = located.whereabouts else { continue };
@@ -176,9 +189,12 @@ impl Container {
                 if cache.block(id).is_none() {
                     missed = true;
                     let (block, this) = (cache.block_to_fetch(id, BLOCK_BYTES, self.env.now()), self.clone());
-                    self.env
-                        .spawn(async move { drop(block.get_or_try_init(|| this.fetch_block(id)).await) })
-                        .detach();
+                    let turn = turn.cloned();
+                    let fetch = async move {
+                        block.get_or_try_init(|| this.fetch_block(id)).await.ok();
+                        drop(turn);
+                    };
+                    self.env.spawn(fetch).detach();
                 }
             }
         }

@@ -37,7 +37,13 @@ impl Container {
         by_key: bool,
     ) -> Result<Events> {
         if let bytes @ SMALL_BYTES.. = limit_bytes.min(range.end - range.start) {
-            self.turns.wait(bytes).await;
+            match origin {
+                Origin::Segment(id) => {
+                    let stream = self.serving()?.state().segment(id)?.stream;
+                    self.turns.wait_to_read(stream, bytes).await;
+                }
+                Origin::Shadow(_) => self.turns.wait(bytes).await,
+            }
         }
         self.read_events_out_of_turn(origin, range, limit_bytes, by_key).await
     }

@@ -4,19 +4,26 @@
 //! So backlogged readers, tiering and pulls work in small steps, and take turns: one step, then a look at every
 //! socket. They still get all of the thread's idle time.
 
+use anabranch_model::StreamId;
 use anabranch_platform::Env;
 use tokio::sync::Mutex;
 
+use super::reader_lines::ReaderLines;
 use crate::tuning::{LEAST_BULK_BYTES_PER_S, LONGEST_TURN_BYTES, STEP_BYTES};
 
 pub(crate) struct Turns {
     env: Env,
     left_bytes: Mutex<u64>,
+    readers: ReaderLines,
 }
 
 impl Turns {
     pub fn new(env: &Env) -> Self {
-        Self { env: env.clone(), left_bytes: Mutex::new(0) }
+        Self { env: env.clone(), left_bytes: Mutex::new(0), readers: ReaderLines::default() }
+    }
+
+    pub async fn wait_to_read(&self, stream: StreamId, bytes: u64) {
+        self.readers.wait(stream, self.wait(bytes)).await;
     }
 
     /// Small steps share a turn, or a busy host would get less done the smaller they were.

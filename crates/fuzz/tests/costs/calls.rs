@@ -1,0 +1,188 @@
+//! Calls to a host, of kinds that no client library would make.
+
+use std::time::Duration;
+
+use anabranch_client::{ReadOptions, Stream};
+use anabranch_fuzz::gateway::Gateway;
+use anabranch_model::{KeyHash, KeyRange, Offset, Segment};
+use anabranch_sim::pipeline::Tuning;
+use anabranch_wire::calls::events::{GetRoutes, Subscribe, Ticks, WatchRoutes};
+use anabranch_wire::rpc::{Peer, PeerSettings};
+use anabranch_world::World;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt};
+
+use crate::allocator::growth_mib;
+use crate::http::{MIB, SECOND, fill};
+
+async fn owner_of(gateway: &Gateway, stream: &Stream) -> Peer {
+    let (container, routes) =
+        (stream.known_map().segments[0].container, gateway.client.routes().await.unwrap());
+    let (owner, _) = routes.hosts.into_iter().find(|(_, has)| has.contains(&container)).unwrap();
+    Peer::new(&gateway.deployment.world().env(), owner, PeerSettings { cluster: None, patience: 60 * SECOND })
+}
+
+fn subscription(stream: &Stream, range: KeyRange) -> Subscribe {
+    let Segment { id: segment, container, .. } = stream.known_map().segments[0];
+    let (from, until, linger_ms, ticks) = (Offset(0), None, 0, None);
+    Subscribe { relayed: true, container, segment, range, from, until, linger_ms, ticks, preview: false }
+}
+
+#[test]
+fn a_small_call_that_waits_does_not_keep_the_buffer_of_the_large_frame_before_it() {
+    World::run(0, async |world| {
+        let gateway = Gateway::start(&world).await;
+        let host = owner_of(&gateway, &fill(&gateway, 1, 0, b"").await).await;
+        let (large, small) = ([Bytes::from(vec![1; 4 * MIB])], [Bytes::from_static(b"x")]);
+        let attack = async {
+            for _ in 0..50 {
+                let answered = host.call_with(&GetRoutes, &large);
+                drop(host.call_with(&WatchRoutes { known: u64::MAX, wait: true }, &small));
+                answered.await.unwrap();
+            }
+        };
+        assert!(growth_mib(attack).await < 32);
+    });
+}
+
+/// One event in 32 has the key, so each subscription has found some while it waits for its next turn.
+#[test]
+fn thousands_of_subscriptions_that_pick_out_keys_hold_little_while_they_search() {
+    World::run(0, async |world| {
+        let host = Tuning::default().host.within(500_000_000);
+        let gateway = Gateway::start_with(&world, Tuning { host, ..Tuning::default() }).await;
+        let stream = fill(&gateway, 1, 0, b"").await;
+        let mut writer = stream.writer();
+        for number in 0..2048 {
+            writer.write(if number % 32 == 0 { "wanted" } else { "other" }, [1; 1000]).await.unwrap();
+        }
+        writer.flush().await.unwrap();
+        let (host, hash) = (owner_of(&gateway, &stream).await, u64::from(KeyHash::of(b"wanted").0));
+        let search =
+            Subscribe { preview: true, ..subscription(&stream, KeyRange::new(hash, hash + 1).unwrap()) };
+        let attack = async {
+            for mut replies in Vec::from_iter((0..4000).map(|_| host.subscribe(&search, MIB as u32))) {
+                replies.next().await.unwrap().unwrap();
+            }
+        };
+        assert!(growth_mib(attack).await < 100);
+    });
+}
+
+#[test]
+fn a_reader_does_not_wait_for_each_of_another_streams_subscriptions() {
+    World::run(0, async |world| {
+        let gateway = Gateway::start(&world).await;
+        let crowded = fill(&gateway, 1, 8, &vec![1; 100_000]).await;
+        let other = gateway.client.create_stream("other", 2, Default::default()).await.unwrap();
+        let mut writer = other.writer();
+        for key in 0..20 {
+            writer.write([key], [1; 10_000]).await.unwrap();
+        }
+        writer.flush().await.unwrap();
+        let until = Some(other.tail().await.unwrap());
+
+        world.set_longest_poll(SECOND / 10_000);
+        let (host, search) = (owner_of(&gateway, &crowded).await, subscription(&crowded, KeyRange::ALL));
+        let mut crowd = Vec::from_iter(
+            (0..5000).map(|_| host.subscribe(&Subscribe { preview: true, ..search }, MIB as u32)),
+        );
+        host.call(&GetRoutes).await.unwrap();
+        let mut count_served = || crowd.iter_mut().filter_map(|it| it.next().now_or_never()?).count();
+        let served_before = count_served();
+        let mut reader = other.reader(ReadOptions { until, ..Default::default() }).await.unwrap();
+        while reader.next_batch().await.unwrap().is_some() {}
+        let served_meanwhile = count_served();
+        println!("{served_before} were served before the reader came, and {served_meanwhile} while it read");
+        assert!(served_before + served_meanwhile < 1000);
+    });
+}
+
+#[test]
+fn thousands_of_subscriptions_hold_little_while_they_spread_a_commit() {
+    World::run(0, async |world| {
+        let host = Tuning::default().host.within(500_000_000);
+        let gateway = Gateway::start_with(&world, Tuning { host, ..Tuning::default() }).await;
+        let stream = fill(&gateway, 1, 0, b"").await;
+        let mut transaction = gateway.client.begin(60 * SECOND).await.unwrap();
+        for number in 0..2048 {
+            let key = if number % 32 == 0 { "wanted" } else { "other" };
+            transaction.write(&stream, key, [1; 1000]).await.unwrap();
+        }
+        transaction.commit().await.unwrap();
+        let (host, hash) = (owner_of(&gateway, &stream).await, u64::from(KeyHash::of(b"wanted").0));
+        let search = Subscribe {
+            preview: true,
+            ticks: Some(Ticks { next_in_ms: 60_000, every_ms: 60_000 }),
+            ..subscription(&stream, KeyRange::new(hash, hash + 1).unwrap())
+        };
+        // They come a few at a time, so that each gets a whole delivery.
+        let attack = async {
+            let mut crowd = Vec::new();
+            for _ in 0..50 {
+                crowd.extend((0..100).map(|_| host.subscribe(&search, MIB as u32)));
+                world.sleep(SECOND / 200).await;
+            }
+        };
+        assert!(growth_mib(attack).await < 120);
+    });
+}
+
+const STORAGE_LATENCY: Duration = Duration::from_millis(50);
+const EVENT_BYTES: usize = 64 << 10;
+
+/// The stream `s` has 32 MiB, and `other` has one event. They are in one container, and only in storage, which is slow.
+async fn cold_streams(world: &World) -> (Gateway, Stream, Stream) {
+    let mut host = Tuning::default().host.within(100_000_000);
+    host.cache_for = SECOND;
+    let gateway = Gateway::start_with(world, Tuning { host, ..Tuning::default() }).await;
+    let stream = fill(&gateway, 1, 512, &[1; EVENT_BYTES]).await;
+    let other = gateway.client.create_stream("other", 16, Default::default()).await.unwrap();
+    let (map, container) = (other.known_map(), stream.known_map().segments[0].container);
+    let beside = map.segments.iter().find(|it| it.container == container).unwrap();
+    let key = (0..u32::MAX).map(u32::to_le_bytes).find(|key| beside.range.contains(KeyHash::of(key)));
+    let mut writer = other.writer();
+    writer.write(key.unwrap(), "cold").await.unwrap();
+    writer.flush().await.unwrap();
+    world.sleep(60 * SECOND).await;
+    let env = world.env();
+    gateway.deployment.shelf.spoil_reads(move |read| env.sleep(STORAGE_LATENCY).map(|()| read).boxed());
+    (gateway, stream, other)
+}
+
+/// Asks for a few bytes of each block in turn, and comes back to one only when the cache has dropped it.
+fn glance(stream: &Stream, number: u64) -> Subscribe {
+    let from = Offset(number % 120 * (256 << 10) + 1000);
+    Subscribe { from, until: Some(from + 8), preview: true, ..subscription(stream, KeyRange::ALL) }
+}
+
+#[test]
+fn reads_that_are_given_up_at_once_leave_no_backlog_of_fetches_from_storage() {
+    World::run(0, async |world| {
+        let (gateway, stream, _) = cold_streams(&world).await;
+        let host = owner_of(&gateway, &stream).await;
+        for first in (0..2000).step_by(20) {
+            let _given_up =
+                Vec::from_iter((first..first + 20).map(|it| host.subscribe(&glance(&stream, it), 1)));
+            host.call(&GetRoutes).await.unwrap();
+        }
+        let before = world.count("block_fetched");
+        world.sleep(10 * SECOND).await;
+        let backlog = world.count("block_fetched") - before;
+        assert!(before > 0 && backlog < 100, "{backlog} blocks were fetched for no one, after {before}");
+    });
+}
+
+#[test]
+fn a_read_from_storage_does_not_wait_for_each_of_another_streams() {
+    World::run(0, async |world| {
+        let (gateway, stream, other) = cold_streams(&world).await;
+        let host = owner_of(&gateway, &stream).await;
+        let _crowd = Vec::from_iter((0..5000).map(|it| host.subscribe(&glance(&stream, it), 1)));
+        host.call(&GetRoutes).await.unwrap();
+        let before = world.count("block_fetched");
+        other.reader(Default::default()).await.unwrap().next_event().await.unwrap().unwrap();
+        let meanwhile = world.count("block_fetched") - before;
+        assert!((1..200).contains(&meanwhile), "{meanwhile} blocks were fetched meanwhile");
+    });
+}
