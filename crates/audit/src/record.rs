@@ -224,6 +224,10 @@ pub enum Rule {
     SalvageKeepsTheBackup,
     /// W12 and W15.
     Generations,
+    /// W20.
+    Resume,
+    /// T14.
+    TimeoutsPause,
     /// W21.
     LargeEvents,
     /// T8, T9 and T19.
@@ -252,6 +256,14 @@ pub enum Rule {
     OthersAreUnharmed,
     /// O3 to O5.
     Drains,
+    /// X10.
+    Forgeries,
+    /// O8.
+    Placement,
+    /// O12.
+    StoredSize,
+    /// O14 and E10.
+    Signals,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

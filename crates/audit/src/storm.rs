@@ -261,7 +261,7 @@ impl Storm<'_> {
         }
     }
 
-    fn network(&self) -> Result<&Network> {
+    pub fn network(&self) -> Result<&Network> {
         self.cluster.network.as_ref().context("there are no network namespaces")
     }
 

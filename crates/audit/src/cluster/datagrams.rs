@@ -34,6 +34,7 @@ const TTL: usize = 8;
 const PROTOCOL: usize = 9;
 const DESTINATION: usize = 16;
 const UDP_CHECKSUM: usize = 26;
+const UDP_DATA: usize = 28;
 
 /// What befalls datagrams during one round of faults, and until there is progress again.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -55,6 +56,8 @@ impl Weather {
 #[derive(Default)]
 struct Shared {
     most_copies: u8,
+    /// Where changed copies may be sent in place of their own host. With none, no copy is changed.
+    hosts: Vec<Ipv4Addr>,
     seen: Datagrams,
 }
 
@@ -79,6 +82,11 @@ impl Tap {
 
     pub fn copy_up_to(&self, most_copies: u8) {
         self.shared.lock().most_copies = most_copies;
+    }
+
+    /// From now on each packet is also sent on at once with one bit changed, and unchanged to one of these hosts.
+    pub fn tamper(&self, hosts: Vec<Ipv4Addr>) {
+        self.shared.lock().hosts = hosts;
     }
 
     /// Copies that are still held are never sent.
@@ -116,7 +124,15 @@ fn echo(mut listener: &Socket, sender: &Socket, shared: &Weak<Mutex<Shared>>, mu
             let is_to_node = Network::is_node(destination(&copy));
             *if is_to_node { &mut shared.seen.to_nodes } else { &mut shared.seen.to_clients } += 1;
             shared.seen.readable += usize::from(EventId::is_any_in(packet));
-            for _ in 0..usize::from(rng.u8(..=shared.most_copies)).min(MOST_HELD - held.len()) {
+            if let Some(host) = rng.choice(&shared.hosts)
+                && copy.len() > UDP_DATA
+            {
+                let (mut changed, mut diverted) = (copy.clone(), copy.clone());
+                changed[rng.usize(UDP_DATA..copy.len())] ^= 1 << rng.u8(..8);
+                diverted[DESTINATION..DESTINATION + 4].copy_from_slice(&host.octets());
+                held.extend([changed, diverted].map(|packet| Reverse((now, packet))));
+            }
+            for _ in 0..usize::from(rng.u8(..=shared.most_copies)).min(MOST_HELD.saturating_sub(held.len())) {
                 let longest_ms = DELAYS_MS[rng.usize(..DELAYS_MS.len())];
                 held.push(Reverse((now + Duration::from_millis(rng.u64(..longest_ms)), copy.clone())));
             }

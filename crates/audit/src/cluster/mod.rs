@@ -4,13 +4,14 @@ mod clock;
 mod datagrams;
 mod disk;
 mod guests;
+mod launch;
 mod network;
 mod node;
 mod proxy;
 mod storage;
+mod volume;
 
 use std::fs::{self, File};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
@@ -25,6 +26,7 @@ pub use self::network::{End, Network, can_isolate, isolated};
 pub use self::node::{Node, Role};
 use self::proxy::Proxy;
 pub use self::storage::{Cover, ShortObjects};
+pub use self::volume::Volume;
 use crate::load::Access;
 use crate::record::{Fact, Recorder};
 
@@ -54,6 +56,8 @@ pub enum Setup {
     Usual,
     /// Hosts use a folder for long-term storage.
     Folder,
+    /// As `Folder`, and that and each log server's disk is a [`Volume`].
+    Volumes,
     /// Nothing is tiered, so no log is truncated, and its record in the registry stays as it is.
     NoTiering,
     /// As `NoTiering`, and log servers are given the flag that does nothing unless the registry is stale.
@@ -64,6 +68,8 @@ pub enum Setup {
     BelievesRestarted,
     /// Transactions' outcomes are forgotten after 5 s.
     ShortMemory,
+    /// The first two log servers are on one machine, and so on.
+    SharedMachines,
 }
 
 impl Setup {
@@ -126,6 +132,8 @@ pub struct Cluster {
     addresses: Vec<[String; 2]>,
     /// One before each etcd member, or none.
     pub proxies: Vec<Proxy>,
+    /// That of long-term storage and then the log servers', or none.
+    pub volumes: Vec<Volume>,
     _ports: Vec<Port>,
 }
 
@@ -155,10 +163,14 @@ impl Cluster {
             shape,
             addresses,
             proxies,
+            volumes: Vec::new(),
             _ports: ports,
         };
         fs::create_dir_all(&cluster.logs)?;
         fs::create_dir_all(cluster.storage())?;
+        if shape.setup == Setup::Volumes {
+            cluster.volumes.push(Volume::new(cluster.storage(), 4 << 30)?);
+        }
         for (role, index) in places {
             cluster.start_node(role, index)?;
         }
@@ -210,6 +222,14 @@ impl Cluster {
         let output = File::options().create(true).append(true).open(self.logs.join("operator.log"))?;
         let mut command = self.as_operator(words);
         command.stdout(output.try_clone()?).stderr(output);
+        Process::start(command)
+    }
+
+    /// An `anabranch` command that reads a file, and whose log goes to another.
+    pub fn feed(&self, words: &[&str], input: &Path, log: &Path) -> Result<Process> {
+        let (operator, mut command) = (self.as_operator(words), Command::new("sh"));
+        command.args(["-c", r#"exec "$@" < "$0""#]).arg(input);
+        command.arg(operator.get_program()).args(operator.get_args()).stderr(File::create(log)?);
         Process::start(command)
     }
 
@@ -314,7 +334,7 @@ impl Cluster {
     }
 
     /// Empty if the node does not answer.
-    fn metrics(&self, node: usize) -> Result<String> {
+    pub fn metrics(&self, node: usize) -> Result<String> {
         let mut curl = Command::new("curl");
         if let Some(certs) = &self.certs {
             let token = fs::read_to_string(self.folder.join(TOKEN_FILE))?;
@@ -323,110 +343,6 @@ impl Cluster {
         let [_, http] = &self.addresses[node];
         let url = format!("{}://{http}/metrics", self.shape.scheme());
         Ok(String::from_utf8(curl.args(["-s", "--noproxy", "*", "-m", "2", &url]).output()?.stdout)?)
-    }
-
-    fn start_node(&mut self, role: Role, index: usize) -> Result<()> {
-        let (node, name) = (self.nodes.len(), format!("{}-{index}", role.word()));
-        let (folder, log) = (self.folder.join(&name), self.logs.join(format!("{name}.log")));
-        let program = if role == Role::Etcd { Path::new("etcd") } else { &self.binary };
-        let mut command = self.command(node, program);
-        command.args(self.flags(node, role, index, &name).split(' ')).args(self.security_flags(role));
-        command.args(self.shape.setup.flag(role));
-
-        let disk_bytes = self.network.as_ref().map(|_| BUDGET_BYTES * 2);
-        let disk = (role == Role::LogServer).then(|| Disk::new(folder.clone(), disk_bytes)).transpose()?;
-        if role == Role::FileStore && self.shape.setup == Setup::Folder {
-            // No host uses it, and it must keep out of their folder.
-            command.arg("--data-dir").arg(self.aside(&name));
-        } else if matches!(role, Role::Etcd | Role::FileStore | Role::LogServer) {
-            command.arg("--data-dir").arg(disk.as_ref().map_or_else(|| folder.clone(), Disk::data));
-        }
-        let library = Clock::library().filter(|_| role != Role::Etcd);
-        let clock = library.map(|library| Clock::new(library, folder.with_extension("clock"))).transpose()?;
-        if let Some(clock) = &clock {
-            clock.govern(&mut command);
-        }
-        let output = File::options().create(true).append(true).open(&log)?;
-        // In a group of its own, so that a shell's job control leaves it alone while it is frozen.
-        command.process_group(0).stdout(output.try_clone()?).stderr(output);
-        let process = Process::start(command)?;
-        self.nodes.push(Node {
-            name,
-            role,
-            process,
-            state: node::State::Running,
-            log,
-            logged_before: 0,
-            disk,
-            clock,
-            may_stop: false,
-            occurrences: Default::default(),
-        });
-        Ok(())
-    }
-
-    fn command(&self, node: usize, program: &Path) -> Command {
-        self.network.as_ref().map_or_else(|| Command::new(program), |network| network.command(node, program))
-    }
-
-    fn flags(&self, node: usize, role: Role, index: usize, name: &str) -> String {
-        let [address, peer] = &self.addresses[node];
-        let etcd: Vec<_> = self.addresses_of(Role::Etcd).collect();
-        let reached_at = |member: usize| self.proxies.get(member).map_or(&etcd[member][0], |it| &it.address);
-        let registry = [0, 1, 2].map(|member| reached_at(member).as_str()).join(",");
-        let member = format!(
-            "{} --listen {address} --http {peer} --name {name} --machine machine-{index} \
-             --registry etcd://{registry}",
-            role.word()
-        );
-        let (Shape { copies, marks_for_s, containers, .. }, scheme) = (self.shape, self.shape.scheme());
-        match role {
-            Role::Etcd => {
-                let peers: Vec<_> = etcd
-                    .iter()
-                    .enumerate()
-                    .map(|(index, [_, peer])| format!("etcd-{index}={scheme}://{peer}"))
-                    .collect();
-                format!(
-                    "--name {name} --initial-cluster {} --pre-vote=true --auto-compaction-retention=10m \
-                     --listen-client-urls {scheme}://{address} --advertise-client-urls {scheme}://{address} \
-                     --listen-peer-urls {scheme}://{peer} --initial-advertise-peer-urls {scheme}://{peer}",
-                    peers.join(",")
-                )
-            }
-            Role::FileStore => format!("file-store --listen {address}"),
-            Role::LogServer => format!("{member} --budget {BUDGET_BYTES}"),
-            Role::Controller => format!("{member} --copies {copies}"),
-            Role::Host => {
-                let [store, _] = self.addresses_of(Role::FileStore).next().expect("there is a file store");
-                let storage = match self.shape.setup {
-                    Setup::Folder => self.storage().display().to_string(),
-                    _ => format!("file-store://{store}"),
-                };
-                let tiers = !matches!(self.shape.setup, Setup::NoTiering | Setup::AcceptsStaleRegistry);
-                let tier_after = if tiers { "2s" } else { "1h" };
-                format!(
-                    "{member} --copies {copies} --long-term {storage} --memory 256MB --tier-after {tier_after} \
-                     --marks-for {marks_for_s}s --containers {containers} --threads {containers}"
-                )
-            }
-        }
-    }
-
-    fn security_flags(&self, role: Role) -> Vec<String> {
-        if role != Role::Etcd {
-            return vec![self.certs_flag().unwrap_or("--insecure".into())];
-        }
-        let flags = |certs: &PathBuf, of: &str| {
-            let certs = certs.display();
-            [
-                format!("--{of}trusted-ca-file={certs}/ca.pem"),
-                format!("--{of}cert-file={certs}/node.pem"),
-                format!("--{of}key-file={certs}/node.key"),
-                format!("--{of}client-cert-auth"),
-            ]
-        };
-        self.certs.iter().flat_map(|certs| [flags(certs, ""), flags(certs, "peer-")]).flatten().collect()
     }
 
     fn addresses_of(&self, wanted: Role) -> impl Iterator<Item = &[String; 2]> {

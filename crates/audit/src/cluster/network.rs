@@ -98,6 +98,13 @@ impl Network {
         run(format_args!("nft {} {}", table(id), rules.join(" ")))
     }
 
+    /// Overwrites a byte in one of 200 TCP packets between clients and nodes. A virtual link checks no checksum.
+    pub fn change_packets(&self, id: usize) -> Result<()> {
+        let rule = "ip protocol tcp ip length > 100 numgen random mod 200 < 1 @th,560,8 set 85";
+        let rules = ["input", "output"].map(|hook| format!("add rule ip cut{id} on_{hook} {rule} ;"));
+        run(format_args!("nft {} {}", table(id), rules.join(" ")))
+    }
+
     pub fn mend(&self, id: usize) -> Result<()> {
         run(format_args!("nft delete table ip cut{id}"))
     }

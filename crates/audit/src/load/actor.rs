@@ -88,6 +88,16 @@ struct Pulse {
     /// When the actor began the latest thing that it completed.
     began: Time,
     last_error: Option<String>,
+    /// How many of its lives have failed since then with each error, less its numbers.
+    errors: BTreeMap<String, usize>,
+}
+
+impl Pulse {
+    fn fail(&mut self, error: String) {
+        let words = error.chars().filter(|it| it.is_alphabetic() || *it == ' ').take(50).collect();
+        *self.errors.entry(words).or_default() += 1;
+        self.last_error = Some(error);
+    }
 }
 
 impl Shared {
@@ -191,7 +201,8 @@ impl Shared {
     pub fn idle_since(&self, since: Time) -> Vec<String> {
         let pulses = self.pulses.lock();
         let idle = pulses.iter().filter(|(_, pulse)| pulse.began < since);
-        idle.map(|(name, pulse)| format!("{name} (last error: {:?})", pulse.last_error)).collect()
+        idle.map(|(name, it)| format!("{name} (last error: {:?}, of {:?})", it.last_error, it.errors))
+            .collect()
     }
 
     /// Says so if `last` has yet to get all that was written to `first`, which is at least `written` events.
@@ -269,6 +280,7 @@ impl Life {
         let mut pulses = self.shared.pulses.lock();
         let pulse = pulses.get_mut(&*self.name).expect("every actor has a pulse");
         pulse.began = pulse.began.max(began);
+        pulse.errors.clear();
     }
 
     pub fn one_in(&mut self, times: u32) -> bool {
@@ -344,7 +356,7 @@ pub fn start<A: Actor>(
             });
             let Some(result) = ended else { return };
             if let Err(error) = result {
-                shared.pulses.lock().entry(name.clone()).or_default().last_error = Some(error.to_string());
+                shared.pulses.lock().entry(name.clone()).or_default().fail(error.to_string());
                 thread::sleep(Duration::from_millis(100));
             }
         }

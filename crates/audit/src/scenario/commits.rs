@@ -138,6 +138,16 @@ pub fn lost_piece(rig: &mut Rig) -> Result<()> {
     objects.shorten_all_in(&rig.storm.cluster.storage());
     rig.must("the commits", try_join_all(open.iter_mut().map(|(_, transaction)| transaction.commit())))?;
     rig.pass_ms(5000)?;
+    rig.must("a commit and a cut of another stream, while those merges wait", async {
+        let client = rig.connect(None, None, Settings::default()).await?;
+        let (other, mut transaction) = (client.stream("filler").await?, client.begin(AMPLE_TIMEOUT).await?);
+        for key in 0..EVENTS {
+            transaction.write(&other, key.to_le_bytes(), "event").await?;
+        }
+        transaction.commit().await?;
+        transaction.wait_until_readable().await?;
+        other.tail().await
+    })?;
     let ((stream, given_up), (restored, _)) = (&open[0], &open[1]);
     let (txn, cluster) = (given_up.id().to_string(), &rig.storm.cluster);
     // Each command covers only the pieces that are known to be unreadable by then.

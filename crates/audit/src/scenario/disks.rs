@@ -1,9 +1,11 @@
-//! Log servers that come back with the wrong disk.
+//! Log servers that come back with the wrong disk, or without what they had not synced.
 
 use anyhow::{Result, ensure};
 
 use super::rig::Rig;
-use crate::cluster::{Cover, End, Role};
+use crate::chore::Step;
+use crate::cluster::{Cover, End, Role, Volume};
+use crate::record::Rule;
 use crate::schedule::Harm;
 use crate::storm::{disk, keep_copy};
 
@@ -72,5 +74,91 @@ pub fn empty_folders(rig: &mut Rig) -> Result<()> {
     rig.kill(&nodes)?;
     drop(covers);
     rig.start(&nodes)?;
+    rig.recover()
+}
+
+/// Every machine loses power at once, and so does long-term storage.
+pub fn power_cuts(rig: &mut Rig) -> Result<()> {
+    for _ in 0..8 {
+        let span_ms = rig.rng.u64(200..6000);
+        rig.pass_ms(span_ms)?;
+        rig.kill(&rig.everything())?;
+        rig.storm.cluster.volumes.iter().try_for_each(Volume::fail)?;
+        restore_power(rig, 0)?;
+    }
+    rig.recover()
+}
+
+/// For some seconds every write and sync fails on all the log servers, and every other time on long-term storage
+/// too. Then the power goes, so whatever was acknowledged meanwhile is lost.
+pub fn failing_disks(rig: &mut Rig) -> Result<()> {
+    let nodes = rig.all(&[Role::LogServer, Role::Host]);
+    for first in [1, 0, 1, 0] {
+        rig.pass_ms(3000)?;
+        rig.freeze(&nodes)?;
+        rig.note("disks fail");
+        rig.storm.cluster.volumes[first..].iter().try_for_each(Volume::fail)?;
+        rig.allow_to_stop(&nodes);
+        rig.storm.load.excuse_refused_reads(true);
+        rig.start(&nodes)?;
+        rig.pass_ms(4000)?;
+        rig.kill(&rig.everything())?;
+        restore_power(rig, first)?;
+        rig.storm.load.excuse_refused_reads(false);
+    }
+    rig.recover()
+}
+
+/// The volumes from `first` on have failed.
+fn restore_power(rig: &mut Rig, first: usize) -> Result<()> {
+    rig.storm.cluster.volumes[first..].iter().try_for_each(Volume::come_back)?;
+    rig.start(&rig.everything())?;
+    rig.progress()
+}
+
+/// Two log servers change places, so each has the address by which running owners know the other. Then the third goes
+/// down with every owner, while storage is out, so that the moved disks are needed.
+pub fn moved_disks(rig: &mut Rig) -> Result<()> {
+    for _ in 0..3 {
+        let [one, other, third] = rig.three(Role::LogServer);
+        rig.fail_storage()?;
+        rig.pass_ms(1000)?;
+        rig.kill(&[one, other])?;
+        rig.note("they change places");
+        rig.storm.cluster.swap_log_servers(one, other)?;
+        rig.mend_storage()?;
+        rig.progress()?;
+        rig.operate(&[Step::Wait])?;
+        rig.fail_storage()?;
+        rig.pass_ms(1000)?;
+        rig.inflict(&Harm::Wipe(third))?;
+        rig.restart(&rig.owners())?;
+        rig.start(&[third])?;
+        rig.mend_storage()?;
+        rig.progress()?;
+        rig.operate(&[Step::Wait])?;
+    }
+    rig.recover()
+}
+
+/// Each machine has two log servers. One after another loses both disks, while storage is out and every owner dies.
+pub fn lost_machines(rig: &mut Rig) -> Result<()> {
+    let servers = rig.all(&[Role::LogServer]);
+    for machine in 0..6 {
+        let lost = [0, 1].map(|second| servers[machine % 3 * 2 + second]);
+        rig.operate(&[Step::Wait])?;
+        for log in rig.must("the status", rig.client()?.status())?.logs {
+            let there = log.servers.iter().filter(|name| lost.contains(&rig.named(&name.to_string())));
+            let what = format!("whether {:?} are on different machines", log.servers);
+            rig.recorder().compare(Rule::Placement, &what, true, there.count() < 2);
+        }
+        rig.fail_storage()?;
+        rig.pass_ms(1500)?;
+        rig.kill(&[&rig.owners()[..], &lost].concat())?;
+        lost.iter().try_for_each(|&server| rig.inflict(&Harm::Wipe(server)))?;
+        rig.start(&rig.everything())?;
+        rig.mend_storage()?;
+        rig.progress()?;
+    }
     rig.recover()
 }

@@ -1,6 +1,7 @@
 //! Scripted faults that a storm would not combine, or would heal too soon. Each runs on a cluster of its own, so
 //! that one broken promise hides no other. The load, the record and the checker are those of a storm.
 
+mod commands;
 mod commits;
 mod disks;
 mod hostile;
@@ -15,6 +16,7 @@ mod storage;
 use std::collections::{BTreeMap, VecDeque};
 use std::env;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -23,7 +25,7 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 
 use self::rig::{Rig, Stalled};
-use crate::cluster::{self, Cluster, Setup, Shape};
+use crate::cluster::{self, Cluster, Setup, Shape, Volume};
 use crate::load::{Load, Mix};
 use crate::storm::Storm;
 use crate::{check, record};
@@ -69,6 +71,13 @@ enum Scenario {
     Doors,
     Revocation,
     HostileClient,
+    PowerCuts,
+    FailingDisks,
+    Commands,
+    MovedDisks,
+    LostMachines,
+    RestoredRegistry,
+    Tampering,
 }
 
 use Scenario::*;
@@ -85,7 +94,7 @@ impl Scenario {
 
     fn can_run_with(self, security: Security) -> bool {
         match self {
-            Doors | Revocation | HostileClient => security == Security::On,
+            Doors | Revocation | HostileClient | Tampering => security == Security::On,
             // The proxy must be able to tell a write from a read.
             HostCannotWriteRegistry | LeaderCannotWriteRegistry => security == Security::Off,
             _ => true,
@@ -95,12 +104,14 @@ impl Scenario {
     fn shape(self, is_secure: bool) -> Shape {
         let (hosts, log_servers, setup) = match self {
             UnmountedStorage | OldStorage | ShortReads | RestoredCopy | RunningCopy | SharedStorage
-            | LostPiece => (3, 3, Setup::Folder),
+            | LostPiece | Commands => (3, 3, Setup::Folder),
             // Two logs leave at least three servers idle.
             StaleRegistry | StaleTakeover => (1, 9, Setup::NoTiering),
             UnwitnessedStaleRegistry => (1, 6, Setup::NoTiering),
             AcceptedStaleRegistry => (3, 3, Setup::AcceptsStaleRegistry),
             NoController => (3, 3, Setup::NoTiering),
+            PowerCuts | FailingDisks => (3, 3, Setup::Volumes),
+            LostMachines => (3, 6, Setup::SharedMachines),
             ChangingLeaders => (3, 3, Setup::BelievesRestarted),
             LateAppends => (3, 3, Setup::ShortMemory),
             // With one host each, two clusters place their segments alike.
@@ -122,6 +133,7 @@ impl Scenario {
             UnwitnessedStaleRegistry | AcceptedStaleRegistry | LateAppends | LostRelay | LostPiece => {
                 Mix::Idle
             }
+            Commands => Mix::Idle,
             UsedNumbers => Mix::Renumbering,
             Contracts => Mix::Contracts,
             LongOutage => Mix::Crowded,
@@ -165,6 +177,13 @@ impl Scenario {
             HostCannotWriteRegistry => lasting::host_cannot_write_registry(rig),
             LeaderCannotWriteRegistry => lasting::leader_cannot_write_registry(rig),
             Drains => lasting::drains(rig),
+            PowerCuts => disks::power_cuts(rig),
+            FailingDisks => disks::failing_disks(rig),
+            Commands => commands::commands(rig),
+            MovedDisks => disks::moved_disks(rig),
+            LostMachines => disks::lost_machines(rig),
+            RestoredRegistry => restores::exact(rig),
+            Tampering => security::tampering(rig),
             Doors => security::doors(rig),
             Revocation => security::revocation(rig),
             HostileClient => hostile::client(rig),
@@ -222,6 +241,14 @@ impl Scenarios {
         let mut waiting: VecDeque<_> =
             self.security.iter().flat_map(|&security| chosen.iter().map(move |&it| (it, security))).collect();
         waiting.retain(|&(scenario, security)| scenario.can_run_with(security));
+        if !Volume::are_available() {
+            println!("NOT TESTED: power cuts and failing disks. They need loop devices and mkfs.ext4.");
+            waiting.retain(|(scenario, _)| scenario.shape(false).setup != Setup::Volumes);
+        }
+        if Command::new("etcdctl").arg("version").output().is_err() {
+            println!("NOT TESTED: a snapshot of the registry. It needs etcdctl.");
+            waiting.retain(|&(scenario, _)| scenario != RestoredRegistry);
+        }
         let (total, program) = (waiting.len(), env::current_exe()?);
         let (mut running, mut failed) = (Vec::<(Scenario, String, Process)>::new(), Vec::new());
         while !waiting.is_empty() || !running.is_empty() {

@@ -157,3 +157,20 @@ pub fn accepted(rig: &mut Rig) -> Result<()> {
     put_the_newest_back(rig, covers)?;
     old.must_read(rig)
 }
+
+/// The runbook's way to move etcd, three times, with clients waiting.
+pub fn exact(rig: &mut Rig) -> Result<()> {
+    for _ in 0..3 {
+        rig.pass_ms(3000)?;
+        rig.kill(&rig.all(&[Role::Host, Role::Controller, Role::LogServer]))?;
+        // A write that a dead node had sent may still be on its way through etcd.
+        rig.pass_ms(1000)?;
+        rig.note("etcd is restored from a snapshot");
+        rig.storm.cluster.restore_etcd_from_snapshot()?;
+        rig.start(&rig.all(&[Role::Etcd, Role::LogServer]))?;
+        rig.pass_ms(3000)?;
+        rig.start(&rig.everything())?;
+        rig.progress()?;
+    }
+    rig.recover()
+}

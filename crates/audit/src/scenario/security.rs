@@ -9,9 +9,9 @@ use anyhow::Result;
 
 use super::probe::{A_WHILE, Tags, within, write};
 use super::rig::Rig;
-use crate::cluster::{End, Role};
+use crate::cluster::{End, Network, Role, Tap, Weather};
 use crate::load::STALLED_AFTER;
-use crate::record::Rule;
+use crate::record::{Fact, Rule};
 use crate::schedule::Harm;
 
 const AMPLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -176,5 +176,37 @@ pub fn revocation(rig: &mut Rig) -> Result<()> {
     recorder.compare(Rule::Revocation, what, [false; 3], [writes, reads, deletes]);
     rig.storm.heal(1, &only_that_host)?;
     rig.mend()?;
+    rig.recover()
+}
+
+/// Someone between clients and hosts changes, diverts and repeats datagrams, and then changes connections' bytes too.
+/// Half of the true datagrams are lost, so that a false one often comes first.
+pub fn tampering(rig: &mut Rig) -> Result<()> {
+    let (hosts, tap) = (rig.all(&[Role::Host]), Tap::start(rig.rng.u64(..))?);
+    rig.note("datagrams are changed, diverted and repeated");
+    tap.tamper(hosts.iter().copied().map(Network::ip).collect());
+    tap.copy_up_to(2);
+    for (host, percent) in rig.three(Role::Host).into_iter().zip([10, 50, 10]) {
+        let weather = Weather { writes_lost_percent: percent, answers_lost_percent: percent, most_copies: 2 };
+        rig.storm.network()?.lose_datagrams(weather)?;
+        rig.pass_ms(8000)?;
+        rig.progress()?;
+        rig.restart(&[host])?;
+    }
+    rig.note("bytes of connections are changed");
+    rig.storm.network()?.change_packets(1)?;
+    rig.pass_ms(15_000)?;
+    rig.storm.network()?.mend(1)?;
+    rig.progress()?;
+    let nodes = &rig.storm.cluster.nodes;
+    let are_counted = ["datagram_forged", "datagram_replayed"]
+        .map(|what| hosts.iter().any(|&host| nodes[host].occurrences.get(what) > Some(&0)));
+    rig.recorder().compare(
+        Rule::Forgeries,
+        "whether forgeries and replays are counted",
+        [true; 2],
+        are_counted,
+    );
+    rig.recorder().add(Fact::Tapped { is_secure: true, seen: tap.stop()? });
     rig.recover()
 }
