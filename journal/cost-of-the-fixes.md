@@ -56,6 +56,8 @@ Some things take longer:
 - On a full log, containers stay away from their preferred hosts ([23](bugs/23-reserve.md)), and the status page and the metrics list no streams, groups or transactions if that log is the controller's ([64](bugs/64-status-page-reserve.md)).
 - A node accepts at most half as many TLS connections a second as before ([57](bugs/57-unknown-tokens-cost-much.md)).
 - With security, an append to a transaction is about 10 bytes longer, and a host's first check of a segment whose container is silent takes 100 ms more. The protocol and both kinds of log changed ([36](bugs/36-secure-appends-need-the-controller.md), [83](bugs/83-voucher-for-other-keys.md)).
+- A client that works in another's group is refused new members, and commits that add places to its position, once the owner holds half of its limit. The controller's log changed ([90](bugs/90-one-client-uses-up-anothers-room.md)).
+- A lost datagram is sent again half a round trip later than before ([91](bugs/91-overtaken-answer.md)).
 
 ## Formats and protocols
 

@@ -79,7 +79,7 @@ pub struct Limits {
     pub waiting_call_bytes: u64,
     /// Kept for one stream's retention. An age of more than this many intervals is enforced more coarsely.
     pub retention_cuts: usize,
-    /// Of one stream.
+    /// Of one stream, for one client.
     pub cuts_under_way: usize,
     pub open_transactions: usize,
     /// In one transaction.

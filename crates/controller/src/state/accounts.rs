@@ -46,6 +46,16 @@ pub enum Purpose {
     Start,
     /// A receipt or a group's progress, which may use all of a limit.
     Continue,
+    /// Anything that another client adds to the owner's group. It gets half of a limit, since the owner needs the same
+    /// limit for streams to which that client has no right.
+    Guest,
+}
+
+impl Purpose {
+    /// As it is if `asker` wants it in a group of `owner`'s.
+    pub(super) fn in_group(self, owner: &Owner, asker: &Owner) -> Self {
+        if owner.is_some() && asker.is_some() && owner != asker { Self::Guest } else { self }
+    }
 }
 
 impl Bill {
@@ -110,9 +120,12 @@ impl Accounts {
     ) -> Result<()> {
         let held = self.by_owner.get(owner).map_or(0, |usage| usage.get(resource));
         let is_bytes = matches!(resource, Resource::MetadataBytes | Resource::TransactionBytes);
-        let keeps_headroom = is_bytes && purpose == Purpose::Start;
-        let exceeds =
-            |limit| more > 0 && held + more > if keeps_headroom { three_quarters(limit) } else { limit };
+        let usable = |limit| match purpose {
+            Purpose::Guest => limit / 2,
+            Purpose::Start if is_bytes => three_quarters(limit),
+            Purpose::Start | Purpose::Continue => limit,
+        };
+        let exceeds = |limit| more > 0 && held + more > usable(limit);
         let quota = owner.as_ref().map(|client| bounds.quota(client, resource));
         if let Some(limit) = quota.filter(|&limit| exceeds(limit)) {
             return Err(Error::OverQuota { resource, limit });

@@ -10,7 +10,7 @@ use rangemap::RangeSet;
 use super::accounts::Purpose;
 use super::groups::FRAGMENT_BYTES;
 use super::position::{MAX_STEPS, Spots, moves_forward, span, spots_of, spots_within, to_spots};
-use super::{Bounds, State};
+use super::{Bounds, Owner, State};
 
 /// Why a transaction's advances cannot be committed.
 pub enum Conflict {
@@ -60,6 +60,7 @@ impl State {
     pub(super) fn require_room_to_advance<'a>(
         &self,
         advances: impl Iterator<Item = &'a Advance>,
+        committer: &Owner,
         bounds: &Bounds,
     ) -> Result<()> {
         let mut moved = BTreeMap::<_, Spots>::new();
@@ -79,7 +80,8 @@ impl State {
             *added.entry(&group.bill.owner).or_default() += after.saturating_sub(before) as u64;
         }
         added.into_iter().try_for_each(|(owner, places)| {
-            self.accounts.require(owner, (MetadataBytes, FRAGMENT_BYTES * places), Purpose::Continue, bounds)
+            let purpose = Purpose::Continue.in_group(owner, committer);
+            self.accounts.require(owner, (MetadataBytes, FRAGMENT_BYTES * places), purpose, bounds)
         })
     }
 

@@ -173,7 +173,7 @@ impl State {
             return Err(obstacle);
         }
         // Like any refusal of a commit, these must be logged, or a late copy of the request could still succeed.
-        if self.require_room_to_advance(advances(), bounds).is_err() {
+        if self.require_room_to_advance(advances(), &self.transactions.bill(txn).owner, bounds).is_err() {
             return abort(AbortReason::OverQuota(MetadataBytes));
         }
         let more = (TransactionBytes, PIECE_BYTES * more_pieces as u64);

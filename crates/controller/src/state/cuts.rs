@@ -50,11 +50,26 @@ impl Cuts {
     }
 }
 
+impl Stream {
+    fn too_many_cuts(&self) -> Error {
+        let count: usize = self.cuts_under_way.values().sum();
+        Error::Unavailable(format!("{count} cuts of {} are under way", self.name))
+    }
+
+    fn end_cut(&mut self, owner: &Owner) {
+        let count = self.cuts_under_way.get_mut(owner).expect("a pending cut is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.cuts_under_way.remove(owner);
+        }
+    }
+}
+
 impl State {
     /// The streams must be published.
     pub fn admit_cut(&self, streams: &[StreamId], bounds: &Bounds) -> Result<Record> {
-        self.require_cuttable(streams, &bounds.limits)?;
         let owner = bounds.client();
+        self.require_cuttable(streams, &owner, &bounds.limits)?;
         let bytes = self.cut_bytes(streams, &owner);
         self.accounts.require(&owner, (TransactionBytes, bytes), Purpose::Start, bounds)?;
         self.require_share_for_cut(streams, &owner, bytes, bounds)?;
@@ -74,18 +89,22 @@ impl State {
             (self.cuts.bytes.get(owner).unwrap_or(&0), self.cuts.bytes.values().sum::<u64>());
         let fits = own_bytes + bytes <= bounds.most(owner, TransactionBytes) / CUTS_SHARE
             && all_bytes + bytes <= bounds.limits.total(TransactionBytes) / CUTS_SHARE;
-        match streams.iter().filter_map(|&id| self.streams.get(id).ok()).find(|it| it.cuts_under_way > 0) {
-            Some(Stream { name, cuts_under_way, .. }) if !fits => {
-                Err(Error::Unavailable(format!("{cuts_under_way} cuts of {name} are under way")))
-            }
+        match streams
+            .iter()
+            .filter_map(|&id| self.streams.get(id).ok())
+            .find(|it| !it.cuts_under_way.is_empty())
+        {
+            Some(stream) if !fits => Err(stream.too_many_cuts()),
             _ => Ok(()),
         }
     }
 
-    /// Retention frees room, so no quota holds it up. A stream has only one such cut under way.
+    /// Retention frees room, so no quota holds it up. Nor does another client's cut, which may wait for another stream.
     pub fn admit_retention_cut(&self, stream: &Stream, bounds: &Bounds) -> Option<Record> {
-        let is_due = stream.has_retention() && stream.is_published() && stream.cuts_under_way == 0;
-        (is_due && self.require_cuttable(&[stream.id()], &bounds.limits).is_ok())
+        let is_due = stream.has_retention()
+            && stream.is_published()
+            && !stream.cuts_under_way.contains_key(stream.owner());
+        (is_due && self.require_cuttable(&[stream.id()], stream.owner(), &bounds.limits).is_ok())
             .then(|| self.cut_record(&[stream.id()], stream.owner().clone(), bounds))
     }
 
@@ -108,14 +127,14 @@ impl State {
         bytes_of(owner) + positions.sum::<u64>()
     }
 
-    fn require_cuttable(&self, streams: &[StreamId], limits: &Limits) -> Result<()> {
+    fn require_cuttable(&self, streams: &[StreamId], owner: &Owner, limits: &Limits) -> Result<()> {
         if streams.is_empty() || streams.iter().collect::<BTreeSet<_>>().len() < streams.len() {
             return Err(Error::Invalid("a cut is of one or more streams, each named once".into()));
         }
         for &stream in streams {
-            let Stream { name, latest, cuts_under_way, .. } = self.streams.get(stream)?;
-            if *cuts_under_way >= limits.cuts_under_way {
-                return Err(Error::Unavailable(format!("{cuts_under_way} cuts of {name} are under way")));
+            let found @ Stream { latest, cuts_under_way, .. } = self.streams.get(stream)?;
+            if *cuts_under_way.get(owner).unwrap_or(&0) >= limits.cuts_under_way {
+                return Err(found.too_many_cuts());
             }
             self.queues.require_room(
                 Some(stream),
@@ -134,7 +153,7 @@ impl State {
         for (index, &id) in streams.iter().enumerate() {
             let stream = self.streams.stream_mut(id);
             assert!(stream.is_published(), "a predecessor could still grow behind this cut");
-            stream.cuts_under_way += 1;
+            *stream.cuts_under_way.entry(cut.bill.owner.clone()).or_default() += 1;
             let mut places = Vec::new();
             for &segment in &stream.latest.segments {
                 cut.unmeasured.entry(segment.container).or_default().push((index, places.len()));
@@ -179,7 +198,7 @@ impl State {
         let mut positions = Vec::new();
         for (position, opening) in cut.positions {
             if let Some(stream) = self.streams.find_mut(position.stream) {
-                stream.cuts_under_way -= 1;
+                stream.end_cut(&cut.bill.owner);
                 stream.note_milestone(opening.advanced_to(&position, self.clock.uptime), cut.retention_cuts);
                 self.charge_stream(position.stream);
             }

@@ -266,7 +266,7 @@ impl State {
         // A worker that restarts under a new name must get back in, so a member may use the headroom.
         let purpose = if groups > 0 { Purpose::Start } else { Purpose::Continue };
         for more in [(Resource::Groups, groups), (Resource::Members, members), (MetadataBytes, bytes)] {
-            self.accounts.require(&owner, more, purpose, bounds)?;
+            self.accounts.require(&owner, more, purpose.in_group(&owner, &bounds.client()), bounds)?;
         }
         let is_administrator =
             bounds.caller.is_none_or(|it| it.principal.require(Right::Admin, &stream.name).is_ok());
@@ -288,7 +288,8 @@ impl State {
         let (group, added) = (&self.groups.groups[&request.member.group], 2 * request.ranges.len());
         if group.held_ranges + added > USUAL_RANGES * group.members.len() {
             let more = (MetadataBytes, FRAGMENT_BYTES * added as u64);
-            self.accounts.require(&group.bill.owner, more, Purpose::Continue, bounds)?;
+            let purpose = Purpose::Continue.in_group(&group.bill.owner, &bounds.client());
+            self.accounts.require(&group.bill.owner, more, purpose, bounds)?;
         }
         Ok(Some(Record::Release(request.member, request.ranges)))
     }

@@ -65,7 +65,8 @@ pub struct Stream {
     pub segments: Vec<SegmentId>,
     /// Where those are.
     pub containers: BTreeSet<ContainerId>,
-    pub cuts_under_way: usize,
+    /// For each owner that has any.
+    pub(super) cuts_under_way: BTreeMap<Owner, usize>,
     /// Writers may append to it outside transactions.
     pub is_open: bool,
     /// How many of its queued merges have pieces to pull.
@@ -301,7 +302,7 @@ impl State {
             epochs: vec![self.clock.wall],
             segments: segments.iter().map(|segment| segment.id).collect(),
             containers: segments.iter().map(|segment| segment.container).collect(),
-            cuts_under_way: 0,
+            cuts_under_way: BTreeMap::new(),
             is_open: false,
             pulling: 0,
             awaiting_publication: BTreeSet::new(),

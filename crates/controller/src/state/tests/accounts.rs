@@ -297,3 +297,69 @@ fn ten_minutes_of_a_large_pipeline_fit_one_clients_default_quotas() {
     story.assert_all_is_charged();
     println!("{:?} for {} bytes", story.usage("fraud-pipeline"), codec::encoded_bytes(&story.state));
 }
+
+#[test]
+fn one_readers_cuts_keep_no_other_client_from_cutting_the_stream() {
+    let mut story = Story::default();
+    story.limits.cuts_under_way = 8;
+    let stream = story.create("payments", 2);
+    story.call_as("mallory", &[]);
+    while let Ok(cut) = story.state.admit_cut(&[stream], &story.bounds()) {
+        story.apply(cut);
+    }
+    story.call_as("ann", &[]);
+    story.begin_cut(&[stream]);
+    story.obey_all();
+    assert_eq!(story.cuts().len(), story.limits.cuts_under_way + 1);
+    assert!(story.stream(stream).cuts_under_way.is_empty());
+}
+
+#[test]
+fn a_readers_cut_that_waits_for_another_stream_does_not_hold_up_retention() {
+    let mut story = Story::default();
+    story.call_as("ann", &[]);
+    let (stream, stuck) = (story.create("payments", 1), story.create("stuck", 2));
+    let retention = Retention { age: Some(TIMEOUT), bytes: None };
+    story.apply(Record::ConfigureStream(stream, StreamSettings { retention, autoscale: None }));
+    story.call_as("mallory", &[]);
+    story.begin_cut(&[stream, stuck]);
+    story.obey(CONTAINERS[0]);
+    story.caller = None;
+    let admit = |story: &Story| story.state.admit_retention_cut(story.stream(stream), &story.bounds());
+    story.apply(admit(&story).expect("retention was held up"));
+    assert!(admit(&story).is_none(), "it has one cut at a time");
+}
+
+#[test]
+fn another_clients_members_leave_a_groups_owner_half_of_its_quota() {
+    let mut story = Story::default();
+    story.limits.all_members = 16;
+    let stream = story.create("payments", 1);
+    let joins = ["ann", "mallory", "ann"].into_iter().zip([0..1, 1..100, 100..200]).map(|(client, names)| {
+        story.call_as(client, &[]);
+        let join = |name: &u32| {
+            let request = story.join_request(stream, &name.to_string());
+            story.send_join(&request).is_ok()
+        };
+        names.take_while(join).count()
+    });
+    assert_eq!(Vec::from_iter(joins), [1, 5, 6]);
+}
+
+#[test]
+fn another_clients_fragments_leave_a_groups_owner_half_of_its_quota() {
+    let mut story = Story::default();
+    story.limits.metadata_bytes = 20_000;
+    let stream = story.create("payments", 1);
+    story.call_as("ann", &[]);
+    let member = story.member(stream, "worker");
+    for (client, fits) in [("mallory", false), ("ann", true)] {
+        story.call_as(client, &[]);
+        let ranges = KeyRange::ALL.divide(100).step_by(2).collect();
+        let release = Release { member: member.clone(), version: story.share(&member).version, ranges };
+        assert_eq!(story.state.admit_release(release, &story.bounds()).is_ok(), fits, "{client}");
+        let (writer, from) = (story.begin(), story.share(&member).position);
+        let advance = Advance { member: member.clone(), to: in_pieces(&from, 100), from };
+        assert_eq!(story.commit(writer, &[], &[advance]).is_ok(), fits, "{client}");
+    }
+}
