@@ -160,6 +160,31 @@ fn a_client_with_a_token_that_stalls_or_idles_after_huge_frames_leaves_a_host_bo
     })
 }
 
+/// Each has sent enough at once to touch all of any buffer that it keeps.
+#[test]
+fn an_idle_tls_connection_takes_no_more_memory_than_the_bound_on_connections_allows_for() -> Result<()> {
+    const CONNECTIONS: usize = 2000;
+    Rig::secure(async |rig| {
+        let (env, host) = (attacker(rig).await?, rig.cluster.node(Role::Host, 0));
+        let resident_kib = || -> Result<usize> {
+            let status = fs::read_to_string(format!("/proc/{}/status", host.process.id()))?;
+            let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
+            Ok(field.context("the node has ended")?.trim().parse()?)
+        };
+        let call = Request { body: vec![1; 64 << 10], ..Request::of(GetRoutes) }.frame(1, 0);
+        let (before_kib, mut idle) = (resident_kib()?, Vec::new());
+        while idle.len() < CONNECTIONS {
+            let mut socket = raw::open(&env, &host.address, &call).await?;
+            raw::read(&mut socket, raw::hello().len() + 32).await?;
+            idle.push(socket);
+        }
+        let each_kib = resident_kib()?.saturating_sub(before_kib) / CONNECTIONS;
+        println!("each connection takes {each_kib} KiB");
+        assert!(each_kib < 32);
+        Ok(())
+    })
+}
+
 #[test]
 fn readers_that_never_read_leave_owners_and_relays_bounded_and_serving() -> Result<()> {
     Rig::secure(async |rig| {
