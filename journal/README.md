@@ -95,3 +95,4 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [older-limits](older-limits.md): which of the limits that were known at 52adcb5 turned out to be bugs, and why the others are not.
 - [changed-tests](changed-tests.md): older tests that those fixes changed, and how each change was checked.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what those fixes cost in speed and availability, and which formats they changed.
+- [suspected-security](suspected-security.md): security holes that were only suspected, and what became of each.
