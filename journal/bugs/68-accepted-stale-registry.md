@@ -27,7 +27,10 @@ The flag only excused the checks. Each log went back to its last takeover before
 The last two matter only when a log has gone back unnoticed. A commit waits for no host, so one that is decided before the container's first
 answer is still acknowledged. That is part of [bug 73](73-no-witness.md), which also tells how a leader knows which of the orders in its log may have been sent.
 
-A log that has been truncated since the backup still cannot be replayed. If it is the controller's, nothing can be salvaged.
+A log that has been truncated since the backup cannot go back. So its first takeover in a read-only cluster finds it again from what the servers hold (`ledger/rediscover.rs`). It lines the ledgers up from the newest
+backwards, replays from the last whole snapshot, and writes that to the registry. Such a log loses nothing. The takeover waits until every log server has answered or is declared lost, since the log may have moved to any.
+
+`txn give-up` works in a read-only cluster. The leader sends it to each container outside the queue of orders, which may be out of step. `salvage` says where events were given up, and goes on after them.
 
 ## Tests
 
@@ -38,16 +41,23 @@ A log that has been truncated since the backup still cannot be replayed. If it i
 All of them fail without the fix. The scripts that first showed the bug were run again on etcd. Every write, commit and creation was refused,
 `node wait` never ended, and a reader got the same events before and after two takeovers and a restart without the flag.
 
+`cargo test -p anabranch-sim --test log_hazards truncated_since_backup::` has truncated logs, with rolls and takeovers since the backup. The tests of `operators salvage::` also give up a piece.
+
 ## Cost
 
 A cluster that accepts a stale registry can no longer be used, but only copied. A new leader's first order to each container waits for one round
 trip. Each log's owner keeps one more watch on the registry. The registry has a new record, and `Stored` and `Status` changed.
+Every takeover reads that record once more, beside its claim. A container's log has a new record for giving up.
 
 ## What failed on the way
+
+The first `txn give-up` in a salvage took effect and was then reported as refused, since its repeat found no piece left. The log now keeps its request id.
 
 At first only a new leader asked the containers. A container whose log went back under the same leader was then noticed only at its next order.
 
 ## Attempt to break it
+
+The salvage of truncated logs, and giving up in a salvage, have not been attacked yet.
 
 An independent review tried to make a sound cluster read-only, and could not. It froze leaders and hosts under commits, with orders in flight, and woke them after they had been replaced,
 with and without their links to the log servers, on 124 seeds. Deposed leaders do hear of orders that they never sent (136 times in the first 20 seeds), and none acted on that. Eight seeds are kept as

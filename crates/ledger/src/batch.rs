@@ -48,8 +48,15 @@ pub(crate) fn heads(
 
 /// A head that is malformed is left for the [`Assembler`] to refuse.
 pub(crate) fn begins_snapshot(head: &[u8]) -> bool {
-    let label = head.get(1..).map(|mut rest| codec::decode_next(&mut rest));
-    matches!(label, Some(Ok(Label { contents: Contents::Snapshot, is_first: true, .. })))
+    matches!(label_of(head), Some(Label { contents: Contents::Snapshot, is_first: true, .. }))
+}
+
+pub(crate) fn ends_snapshot(head: &[u8]) -> bool {
+    matches!(label_of(head), Some(Label { contents: Contents::Snapshot, is_last: true, .. }))
+}
+
+fn label_of(head: &[u8]) -> Option<Label> {
+    codec::decode_next(&mut head.get(1..)?).ok()
 }
 
 /// Puts batches together again.

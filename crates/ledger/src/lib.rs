@@ -20,6 +20,7 @@ mod preload;
 mod ranges;
 mod reach;
 mod read;
+mod rediscover;
 mod repair;
 mod replay;
 mod replicated;

@@ -9,6 +9,7 @@ use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord, Salvage};
 use anabranch_wire::calls::log_server::{LogStart, Room, Survey, Urgency};
 use bytes::Bytes;
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -69,8 +70,10 @@ impl Log {
         epoch: OwnerEpoch,
         waiting: &(dyn Fn(String) + Sync),
     ) -> Result<Self, Stopped> {
-        let mut ownership = Ownership::claim(client, id, epoch).await?;
-        let (answers, salvage) = takeover::open_next_ledger(client, id, &mut ownership, waiting).await?;
+        let (mut ownership, salvage) =
+            futures::try_join!(Ownership::claim(client, id, epoch), client.find_salvage().err_into())?;
+        let (answers, salvage) =
+            takeover::open_next_ledger(client, id, &mut ownership, salvage.is_some(), waiting).await?;
         let record = Arc::new(ownership.record().clone());
         let ledger: &Ledger = record.ledgers.last().expect("a ledger was just opened");
         let rooms = ledger.members.iter().map(|member| answers[&member.server].room).collect();

@@ -77,6 +77,12 @@ impl Ownership {
         self.ledgers_opened = LEDGERS_BEFORE_SALVAGE;
     }
 
+    /// Whether an earlier owner has already taken the log over in a read-only cluster.
+    pub fn has_been_salvaged(&self) -> bool {
+        let is_salvaged = |it: LedgerNumber| it > LedgerNumber::new(it.owner(), LEDGERS_BEFORE_SALVAGE);
+        self.record.ledgers.last().is_some_and(|open| is_salvaged(open.number))
+    }
+
     /// A number that no other owner can use. One that lost a roll to a takeover has left entries under its own.
     pub fn next_ledger_number(&mut self) -> LedgerNumber {
         self.ledgers_opened += 1;

@@ -21,6 +21,7 @@ use crate::lost_disk::lost_members;
 use crate::ownership::Ownership;
 use crate::ranges::missing;
 use crate::read::LedgerRead;
+use crate::rediscover::{Rediscovered, rediscover};
 use crate::selection::{choose, on_distinct_machines};
 use crate::settings::quorum;
 use crate::survey::Answers;
@@ -50,10 +51,17 @@ pub(crate) async fn open_next_ledger(
     client: &LogClient,
     log: LogId,
     ownership: &mut Ownership,
+    is_read_only: bool,
     waiting: &(dyn Fn(String) + Sync),
 ) -> Result<(Answers, Option<Salvage>), Stopped> {
     let record = ownership.record().clone();
     let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
+    if is_read_only
+        && !ownership.has_been_salvaged()
+        && let Some(found) = rediscover(client, log, &record, waiting).await?
+    {
+        return takeover.open_after(found, ownership).await;
+    }
     let (copies, began) = (client.settings.copies, client.env.now());
     let survey = takeover.survey(quorum(copies)).map(Ok);
     let ((first, stand_ins), answers) = futures::try_join!(takeover.settle(), survey)?;
@@ -96,6 +104,32 @@ struct Takeover<'a> {
 }
 
 impl Takeover<'_> {
+    /// Replaces the record's ledgers with those that were `found`, and opens the next.
+    async fn open_after(
+        &self,
+        found: Rediscovered,
+        ownership: &mut Ownership,
+    ) -> Result<(Answers, Option<Salvage>), Stopped> {
+        let Rediscovered { mut ledgers, checkpoint, end } = found;
+        // Ledgers' numbers must rise, so it takes an owner that is later than those which the registry has lost.
+        let lost = ledgers.last().expect("a snapshot was found in one").number.owner();
+        if lost > self.epoch {
+            ownership.update(|record| record.owner.epoch = lost).await?;
+            return Err(Stopped::Superseded(lost));
+        }
+        let ((members, answers), copies) = (self.choose_members(None).await, self.client.settings.copies);
+        ownership.avoid_lost_ledgers();
+        let number = ownership.next_ledger_number();
+        ledgers.push(Ledger { number, first: end, copies, members, stand_ins: Vec::new() });
+        let replace = |record: &mut LogRecord| {
+            (record.start, record.checkpoint, record.ledgers) = (ledgers[0].first, checkpoint, ledgers);
+        };
+        ownership.update(replace).await?;
+        tracing::warn!(log = %self.log, "the log was truncated after the registry's time, and has been found again");
+        self.client.env.count("log_rediscovered");
+        Ok((answers, self.client.find_salvage().await?))
+    }
+
     /// Gives the open ledger's end, once all before it is on a quorum, and the stand-ins that it took.
     async fn settle(&self) -> Result<(Lsn, Vec<NodeName>), Stopped> {
         let Some(ledger) = self.record.ledgers.last() else { return Ok((Lsn(0), Vec::new())) };

@@ -7,14 +7,14 @@
 use std::collections::BTreeMap;
 
 use anabranch_client::{ReadOptions, Start, StoredEvent, Stream};
-use anabranch_model::{Error, Offset, Place, Position, Segment, StreamName};
+use anabranch_model::{Error, Event, LOSS_MARKER, Offset, Place, Position, Segment, StreamName};
 use anabranch_wire::calls::events::Subscribe;
 use anyhow::{Context, Result};
 use clap::Args;
 
 use crate::connection::ClientArgs;
 use crate::event_format::FormatArgs;
-use crate::output::print;
+use crate::output::{note, print};
 
 #[derive(Args)]
 #[command(
@@ -77,9 +77,23 @@ async fn read_segment(
             Ok(Some(events)) => show(events)?,
             Ok(None) => break,
             Err(Error::Truncated { head, .. }) => reader = open(head).await?,
+            Err(error) if is_loss_marker(&error) => {
+                let offset = reader.position().places[0].offset;
+                note(format!(
+                    "events that were given up are missing at offset {offset} of segment {}",
+                    segment.id
+                ));
+                reader = open(offset + LOSS_MARKER.len() as u64).await?;
+            }
             Err(error) => return Err(error.into()),
         }
     }
     let places = reader.position().places.into_iter();
     Ok(places.map(|place| place.segment).filter(|next| next.id > segment.id).collect())
+}
+
+/// Whether a reader has stopped at the place of a piece that was given up, and not at other damage.
+fn is_loss_marker(error: &Error) -> bool {
+    let of_marker = Event::split_from(&mut LOSS_MARKER[..].into()).expect_err("a marker is no event");
+    matches!(error, Error::Damaged(why) if why.contains(&of_marker.to_string()))
 }

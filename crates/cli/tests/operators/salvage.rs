@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use anabranch_drills::Site;
 use anabranch_processes::Role;
+use anabranch_registry::Location;
+use anabranch_registry::records::Salvage;
+use anabranch_wire::calls::orders::ContainerReport;
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -167,4 +170,43 @@ fn a_cluster_in_which_one_container_has_gone_back_takes_nothing_more_and_is_copi
 #[test]
 fn a_cluster_whose_logs_have_all_gone_back_takes_nothing_more_and_is_copied_to_a_new_one() -> Result<()> {
     salvage(|role, _| matches!(role, Role::Host | Role::Controller))
+}
+
+/// The cluster delivers no orders, as when it has found its logs out of step.
+#[test]
+fn a_piece_can_be_given_up_in_a_read_only_cluster_and_the_commits_behind_it_are_salvaged() -> Result<()> {
+    let mut site = start()?;
+    let begin = |site: &Site, number| {
+        let txn = text(site, "", "txn begin")?.trim().to_owned();
+        text(site, &round(number), &format!("write committed --json --txn {txn}")).map(|_| txn)
+    };
+    text(&site, "", "stream create committed --segments 1")?;
+    let lost = begin(&site, 0)?;
+    text(&site, "", "stream scale committed 2")?;
+    wait_until_tiered(&site)?;
+    for (path, bytes) in site.objects()? {
+        fs::write(path, vec![0; bytes as usize])?;
+    }
+    site.restart(&[Role::Host])?;
+    site.wait_for_containers("the takeovers", |_| true)?;
+    text(&site, "", &format!("txn commit {lost}"))?;
+    text(&site, "", &format!("txn commit {}", begin(&site, 1)?))?;
+    let is_stuck = |all: &[ContainerReport]| all.iter().flat_map(|it| &it.unreadable).count() == 2;
+    site.wait_for_containers("unreadable pieces", is_stuck)?;
+    pass(&site, 2)?;
+
+    let registry = site.cluster.launcher.registry.parse::<Location>()?;
+    let salvage = Salvage { evidence: "a test".into(), may_deliver_orders: false };
+    site.run(async { salvage.declare(&registry.connect(&site.env)).await })?;
+    site.restart(&[Role::Host, Role::Controller])?;
+    site.wait_for_containers("unreadable pieces", is_stuck)?;
+    ensure!(text(&site, "", "salvage committed --json")?.is_empty());
+
+    text(&site, "", &format!("txn give-up {lost}"))?;
+    site.wait_for_containers("the merges", |all| all.iter().all(|it| it.unreadable.is_empty()))?;
+    let output = run(&site, "", "salvage committed --json")?;
+    let complaints = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success() && complaints.matches("given up").count() == 2, "{complaints}");
+    ensure!(counts(&String::from_utf8(output.stdout)?)?.into_iter().eq(ROUND_EVENTS..2 * ROUND_EVENTS));
+    Ok(())
 }

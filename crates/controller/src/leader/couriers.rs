@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, Lsn, OrderNumber};
 use anabranch_registry::records::Salvage;
-use anabranch_wire::calls::orders::{Assign, Obey, Obeyed};
+use anabranch_wire::calls::orders::{Assign, Obey, Obeyed, Order};
 use tokio::sync::watch;
 
 use super::journal::Journal;
@@ -156,6 +156,20 @@ impl Couriers {
                 courier.route.send_replace(new);
             }
         }
+    }
+
+    /// Delivers an order outside the container's queue. See [`Obey::UNNUMBERED`].
+    pub fn send_unnumbered(
+        &mut self,
+        container: ContainerId,
+        order: Order,
+    ) -> impl Future<Output = ()> + use<> {
+        let (env, route) =
+            (self.around.env.clone(), self.couriers.entry(container).or_default().route.subscribe());
+        let epoch = route.borrow().as_ref().map(|(_, epoch)| *epoch).unwrap_or_default();
+        let request =
+            Obey { container, epoch, first: Obey::UNNUMBERED, orders: vec![order], logged: Vec::new() };
+        async move { drop(insist(&env, route, &request).await) }
     }
 
     /// Cuts short the pause of calls that found the container still being taken over.

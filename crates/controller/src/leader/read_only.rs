@@ -1,7 +1,7 @@
 //! What a leader does in a cluster whose logs may have gone back by different amounts. See [`Salvage`].
 //!
 //! Its own log may then have forgotten ids that containers still use, so it hands out none, and queues no order. It
-//! places containers, and says which streams and segments it knows of.
+//! places containers, says which streams and segments it knows of, and passes on an operator's word to give up a piece.
 
 use anabranch_model::Result;
 use anabranch_registry::records::Salvage;
@@ -26,6 +26,7 @@ impl Leader {
                 | ControlCall::GetStatus(_)
                 | ControlCall::GetPending(_)
                 | ControlCall::GetUsage(_)
+                | ControlCall::GiveUpPieces(_)
                 | ControlCall::Identify(_),
                 _,
             ) => Ok(()),

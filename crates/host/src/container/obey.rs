@@ -31,8 +31,13 @@ impl Container {
     /// the call ends when its time is up, and its answer says how far it got.
     fn accept(&self, obey: Obey) -> impl Future<Output = Result<Obeyed>> + use<> {
         let (env, slice_ends) = (self.env.clone(), self.env.now() + self.settings.time_slice);
+        let is_unnumbered = self.is_read_only && obey.first == Obey::UNNUMBERED;
         self.merges_accepted.notify_one();
         self.durably(Urgency::Control, move |core| {
+            if let (true, [Order::GiveUp(pieces)]) = (is_unnumbered, &obey.orders[..]) {
+                core.propose(Record::GiveUp(pieces.clone()), Urgency::Control);
+                return Ok(core.state().results());
+            }
             if core.state().keeps_results_of(&obey.logged) {
                 core.propose(Record::Logged(obey.logged), Urgency::Control);
             }

@@ -152,6 +152,8 @@ pub(crate) enum Record {
         name: WriterName,
         change: WriterChange,
     },
+    /// As the order, but without a number.
+    GiveUp(Vec<(PieceId, Offset)>),
 }
 
 impl Machine for State {
@@ -170,6 +172,7 @@ impl Machine for State {
             Record::Bypassed { shadow, client, extent } => self.append_bypassed(shadow, client, extent),
             Record::Order(order) => self.obey(order),
             Record::Logged(logged) => self.lengths.retain(|(order, ..)| logged.binary_search(order).is_err()),
+            Record::GiveUp(pieces) => self.give_up(&pieces),
             Record::Tiered(tiered) => self.note_tiered(&tiered),
             Record::Expire(expiry) => self.marks.anonymous.expire(expiry),
             Record::CompactMarks { before } => self.marks.compact(before),

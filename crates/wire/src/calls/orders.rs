@@ -190,6 +190,12 @@ pub struct Obey {
     pub logged: Vec<OrderNumber>,
 }
 
+impl Obey {
+    /// As `first`, in a read-only cluster, where a container's orders may be out of step with the controller's. Only
+    /// [`Order::GiveUp`] is then carried out, and it takes no number. It names its pieces, so a repeat changes nothing.
+    pub const UNNUMBERED: OrderNumber = OrderNumber(0);
+}
+
 /// An order cannot be refused. A container *accepts* orders in sequence. A seal, merge, measurement or opening is
 /// *complete* once each of its segments has done it, after all that came before it there. Others are complete at once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

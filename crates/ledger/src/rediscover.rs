@@ -1,0 +1,156 @@
+//! Finds a log again from what its servers hold, when a stale registry names entries that have since been truncated.
+//!
+//! This is only for a cluster that is read-only. The log cannot go back to what its record says, so it goes forward to
+//! its newest state. A ledger's number tells its owner, and a later owner's entries replace an earlier one's, so the
+//! ledgers can be put in line from the newest backwards. The replay starts at the last whole snapshot. That is at or
+//! after the true checkpoint, so it meets nothing that a takeover had left out and a truncation has since uncovered.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use anabranch_model::{LedgerNumber, LogId, Lsn, NodeName, Result};
+use anabranch_registry::Marks;
+use anabranch_registry::records::{Ledger, LogRecord, LostDisk};
+use anabranch_wire::calls::log_server::{Parts, Survey};
+use rangemap::RangeSet;
+
+use crate::LogClient;
+use crate::batch::{begins_snapshot, ends_snapshot};
+use crate::read::LedgerRead;
+use crate::survey::Answers;
+
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+pub(crate) struct Rediscovered {
+    /// Oldest first, and never empty. The last is closed at `end`.
+    pub ledgers: Vec<Ledger>,
+    pub checkpoint: Lsn,
+    pub end: Lsn,
+}
+
+/// Consecutive entries of one ledger, each of which some server holds.
+type Stretch = (LedgerNumber, Range<Lsn>);
+
+/// Gives `None` if the servers still have the log from where `record` starts, or have no snapshot to start from.
+pub(crate) async fn rediscover(
+    client: &LogClient,
+    log: LogId,
+    record: &LogRecord,
+    waiting: &(dyn Fn(String) + Sync),
+) -> Result<Option<Rediscovered>> {
+    loop {
+        client.roster_known().await;
+        let answers = client.survey_all(Survey::of(log), usize::MAX).await;
+        let line = line_up(answers.values().flat_map(|holdings| holdings.held.iter().cloned()));
+        if line.first().is_some_and(|(_, entries)| entries.start <= record.start) {
+            return Ok(None);
+        }
+        match first_awaited(client, &answers).await? {
+            Some(server) => waiting(format!(
+                "log server {server}, which may have what is left of the log. Start it, or run `{}`",
+                LostDisk::COMMAND
+            )),
+            None if answers.is_empty() => waiting("log servers".into()),
+            None => match find_checkpoint(client, log, &line, &answers).await {
+                Ok(found) => return Ok(found),
+                Err(error) => waiting(error.to_string()),
+            },
+        }
+        client.env.sleep(RETRY_AFTER).await;
+    }
+}
+
+/// The log may have moved to any server, and what is settled here is settled for good.
+async fn first_awaited(client: &LogClient, answers: &Answers) -> Result<Option<NodeName>> {
+    let marks = Marks::read(&client.registry).await?;
+    for server in client.roster().keys().filter(|server| !answers.contains_key(server)) {
+        let declared = client.registry.get_patiently::<LostDisk>(server).await?;
+        if declared.is_none_or(|it| Some(it.value.mark) != marks.of(server).map(|mark| mark.number)) {
+            return Ok(Some(server.clone()));
+        }
+    }
+    Ok(None)
+}
+
+/// The log's newest entries, as far back as they have no gap. Ledgers' numbers rise along it.
+fn line_up(held: impl Iterator<Item = Stretch>) -> Vec<Stretch> {
+    let mut by_ledger = BTreeMap::<_, RangeSet<Lsn>>::new();
+    for (ledger, entries) in held.filter(|(_, entries)| !entries.is_empty()) {
+        by_ledger.entry(ledger).or_default().insert(entries);
+    }
+    let runs =
+        || by_ledger.iter().flat_map(|(&ledger, runs)| runs.iter().map(move |run| (ledger, run.clone())));
+    // One owner's ledgers agree where they overlap. The newest may be of a roll that a takeover cut short.
+    let rank = |(ledger, entries): &Stretch| (ledger.owner(), entries.end, Reverse(entries.start));
+    let mut line = Vec::from_iter(runs().max_by_key(rank));
+    while let Some(&(later, Range { start: end, .. })) = line.last()
+        && let Some(earlier) = runs()
+            .filter(|(ledger, run)| *ledger < later && run.start < end && end <= run.end)
+            .map(|(ledger, run)| (ledger, run.start..end))
+            .max_by_key(rank)
+    {
+        line.push(earlier);
+    }
+    line.reverse();
+    line
+}
+
+async fn find_checkpoint(
+    client: &LogClient,
+    log: LogId,
+    line: &[Stretch],
+    answers: &Answers,
+) -> Result<Option<Rediscovered>> {
+    let (mut ledgers, mut begun, mut checkpoint, mut next) = (Vec::new(), None, None, Lsn(0));
+    for &(number, Range { start, end }) in line {
+        let holders = answers.iter().filter(|(_, it)| it.held.iter().any(|(ledger, _)| *ledger == number));
+        let servers = Vec::from_iter(holders.map(|(server, _)| server.clone()));
+        let source = LedgerRead { client, log, ledger: number, servers };
+        next = start;
+        while next < end {
+            for entry in source.read(next..end, Parts::Heads, u64::MAX).await? {
+                begun = begins_snapshot(&entry.head).then_some(next).or(begun);
+                checkpoint = begun.filter(|_| ends_snapshot(&entry.head)).or(checkpoint);
+                next = next.next();
+            }
+        }
+        // Who its members were is lost with the registry, and matters only while a ledger is open.
+        let (copies, stand_ins) = (client.settings.copies, source.servers);
+        ledgers.push(Ledger { number, first: start, copies, members: Vec::new(), stand_ins });
+    }
+    Ok(checkpoint.map(|checkpoint| Rediscovered { ledgers, checkpoint, end: next }))
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::OwnerEpoch;
+
+    use super::*;
+
+    fn stretches<const N: usize>(all: [(u64, u32, Range<u64>); N]) -> Vec<Stretch> {
+        let stretch = |(owner, nth, it): (_, _, Range<_>)| {
+            (LedgerNumber::new(OwnerEpoch(owner), nth), Lsn(it.start)..Lsn(it.end))
+        };
+        all.map(stretch).into()
+    }
+
+    #[test]
+    fn a_later_owners_entries_replace_those_that_its_takeover_left_out() {
+        let held = stretches([(1, 1, 0..30), (2, 1, 10..25), (3, 1, 20..22), (3, 1, 21..24)]);
+        assert_eq!(line_up(held.into_iter()), stretches([(1, 1, 0..10), (2, 1, 10..20), (3, 1, 20..24)]));
+    }
+
+    #[test]
+    fn a_roll_that_was_cut_short_makes_no_gap() {
+        let held = stretches([(1, 1, 0..20), (1, 2, 10..12), (2, 1, 20..30), (2, 2, 25..26)]);
+        assert_eq!(line_up(held.into_iter()), stretches([(1, 1, 0..20), (2, 1, 20..30)]));
+    }
+
+    #[test]
+    fn what_lies_before_a_gap_is_left_out() {
+        let held = stretches([(1, 1, 0..5), (1, 1, 8..10), (1, 2, 10..20)]);
+        assert_eq!(line_up(held.into_iter()), stretches([(1, 1, 8..10), (1, 2, 10..20)]));
+    }
+}

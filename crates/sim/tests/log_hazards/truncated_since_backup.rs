@@ -1,0 +1,92 @@
+//! Only a stale registry is left, and every log has since been truncated far beyond what it says.
+
+use anabranch_client::{ReadOptions, Start, Stream};
+use anabranch_model::{Offset, Place, Position, Result};
+use anabranch_registry::Location;
+use anabranch_registry::records::Salvage;
+use anabranch_sim::Chance;
+use anabranch_wire::calls::events::Subscribe;
+use anabranch_world::World;
+
+use crate::rig::{AGES, Rig, SECOND, tiering_soon};
+
+const KEYS: u32 = 50;
+const ROUNDS: u32 = 40;
+
+/// Counts the events that `anabranch salvage` would print.
+async fn salvage(stream: &Stream) -> Result<u32> {
+    let mut events = 0;
+    for segment in stream.describe().await?.segments.into_iter().map(|it| it.segment) {
+        let at = |offset| Position {
+            cluster: None,
+            stream: stream.id(),
+            places: vec![Place { range: segment.range, segment, offset }],
+        };
+        let (from, until) = (Start::At(at(Offset(0))), Some(at(Subscribe::ALL_THAT_IS_LEFT)));
+        let mut reader = stream.reader(ReadOptions { from, until, ..ReadOptions::default() }).await?;
+        while let Some(batch) = reader.next_batch().await? {
+            events += batch.len() as u32;
+        }
+    }
+    Ok(events)
+}
+
+fn restore_after_truncations(seed: u64, has_takeovers: bool) {
+    World::run(seed, async |world| {
+        let (mut tuning, mut rng) = (tiering_soon(), world.rng());
+        (tuning.shape.file_bytes, tuning.shape.budget_bytes) = (32 << 10, 2 << 20);
+        tuning.shape.log_servers = rng.pick(&[3, 4]);
+        let rig = Rig::start(&world, tuning, 6).await;
+        let (deployment, cluster) = (&rig.deployment, &rig.deployment.cluster);
+        let mut processes = cluster.processes();
+        let registry = processes.remove(0);
+        processes.retain(|it| !it.node.name().starts_with("files"));
+        let mut backup = None;
+        for round in 0..ROUNDS {
+            deployment.finish("a write", rig.write(KEYS, 4000)).await;
+            deployment.finish("a commit", rig.commit(&mut rig.begin_filled(AGES, KEYS).await)).await;
+            world.sleep(SECOND).await;
+            if round == 3 {
+                backup = Some(cluster.registry_store.copy());
+            } else if has_takeovers && round % 4 == 0 {
+                let victim = rng.pick(&processes);
+                victim.crash();
+                world.sleep(3 * SECOND).await;
+                victim.start();
+            }
+        }
+        deployment.finish("a creation", rig.client.create_stream("later", 1, Default::default())).await;
+        // The last events are only in the logs.
+        deployment.finish("a write", rig.write(KEYS, 10)).await;
+
+        processes.iter().chain([&registry]).for_each(|process| process.crash());
+        cluster.registry_store.restore(&backup.unwrap());
+        registry.start();
+        let registry = Location::Embedded(registry.node.address(7400)).connect(&world.env());
+        Salvage { evidence: "a test".into(), may_deliver_orders: true }.declare(&registry).await.unwrap();
+        for _ in 0..2 {
+            // They start in any order, and far apart.
+            rng.shuffle(&mut processes);
+            for process in &processes {
+                process.start();
+                world.sleep(2 * SECOND).await;
+            }
+            world.sleep(20 * SECOND).await;
+            let events = deployment.finish("salvaging", salvage(&rig.stream)).await;
+            assert_eq!(events, (2 * ROUNDS + 1) * KEYS, "seed {seed}");
+            deployment.finish("opening a later stream", rig.client.stream("later")).await;
+            processes.iter().for_each(|process| process.crash());
+        }
+        assert_eq!(world.count("log_rediscovered"), 4, "seed {seed}");
+    });
+}
+
+#[test]
+fn logs_that_have_been_truncated_since_the_backup_are_salvaged_whole() {
+    (0..3).for_each(|seed| restore_after_truncations(seed, false));
+}
+
+#[test]
+fn logs_that_have_been_truncated_and_taken_over_since_the_backup_are_salvaged_whole() {
+    (0..10).for_each(|seed| restore_after_truncations(seed, true));
+}
