@@ -115,7 +115,7 @@ pub fn file_store_calls(dice: Dice) {
                     caller.call_with(piece, bytes.clone()).await;
                 }
                 6 => drop(caller.subscribe(Get { name, range: 10..50 }).await),
-                7 => drop(caller.subscribe(List { prefix: name }).await),
+                7 => drop(caller.subscribe(List { prefix: name, beside: None }).await),
                 8 => drop(caller.subscribe(Delete { name }).await),
                 _ => {
                     let conditions = Conditions { write_bytes_per_s: Some(1 << 20), ..Default::default() };

@@ -121,6 +121,18 @@ impl Badged {
         self.badge_in(place).await.map_err(|error| self.unavailable_if_missing(error))
     }
 
+    /// Only this shows that an object is missing. A mount can go and come back between any two calls.
+    async fn list_beside_badge(&self, place: usize, prefix: &str) -> Result<Listing> {
+        let mut badge = self.latest();
+        loop {
+            let listing = self.storage.list_beside(&self.object_of(badge, place), prefix).await;
+            let Err(missing @ Error::NotFound(_)) = listing else { return listing };
+            if std::mem::replace(&mut badge, self.require_badge_in(place).await?) == badge {
+                return Err(self.unavailable_if_missing(missing));
+            }
+        }
+    }
+
     fn unavailable_if_missing(&self, error: Error) -> Error {
         let Error::NotFound(what) = error else { return error };
         self.env.count("storage_not_recognized");
@@ -251,14 +263,12 @@ impl LongTerm for Badged {
         let place = self.storage.place_of(name);
         self.require_found(place)?;
         match self.storage.get(name, range.clone()).await {
-            Err(Error::NotFound(_)) => {
-                self.require_badge_in(place).await?;
-                // The storage may have come back only just now.
-                let read = self.storage.get(name, range).await;
-                if let Err(Error::NotFound(_)) = read {
-                    self.require_badge_in(place).await?;
+            Err(missing @ Error::NotFound(_)) => {
+                if !self.list_beside_badge(place, name).await?.contains_key(name) {
+                    return Err(missing);
                 }
-                read
+                // The storage has come back only just now, and may have gone again.
+                self.storage.get(name, range).await.map_err(|error| self.unavailable_if_missing(error))
             }
             read => read,
         }
@@ -266,11 +276,10 @@ impl LongTerm for Badged {
 
     async fn list(&self, prefix: &str) -> Result<Listing> {
         self.places().try_for_each(|place| self.require_found(place))?;
-        self.read_badge().await?;
-        let objects = self.storage.list(&self.full_name(prefix)).await?;
-        self.read_badge().await?;
+        let prefix = &self.full_name(prefix);
+        let objects = try_join_all(self.places().map(|place| self.list_beside_badge(place, prefix))).await?;
         let within = |(name, bytes): (String, u64)| Some((name.strip_prefix(&self.folder)?.into(), bytes));
-        Ok(objects.into_iter().filter_map(within).collect())
+        Ok(objects.into_iter().flatten().filter_map(within).collect())
     }
 
     /// Only garbage is deleted, so a deletion that reaches other storage does no harm. It must only not count as done.

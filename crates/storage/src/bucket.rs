@@ -115,8 +115,7 @@ impl LongTerm for Bucket {
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing> {
-        // Only whole folders can be listed.
-        let folder = prefix.rsplit_once('/').map(|(folder, _)| folder);
+        let folder = folder_of(prefix);
         folder.map_or(Ok(()), check_name)?;
         let objects = match self.root.clone() {
             Some(root) => {
@@ -133,11 +132,18 @@ impl LongTerm for Bucket {
                     .map_err(unavailable)?
             }
         };
-        let mut listing = Listing::new();
-        for (name, bytes) in objects.into_iter().filter(|(name, _)| name.starts_with(prefix)) {
-            *listing.entry(name).or_default() += bytes;
-        }
-        Ok(listing)
+        Ok(sizes(objects, prefix))
+    }
+
+    async fn list_beside(&self, witness: &str, prefix: &str) -> Result<Listing> {
+        let Some(root) = self.root.clone() else {
+            self.get(witness, 0..1).await?;
+            return self.list(prefix).await;
+        };
+        check_name(witness).and(folder_of(prefix).map_or(Ok(()), check_name))?;
+        let names = (witness.to_owned(), prefix.to_owned());
+        let listing = spawn_blocking(move || list_files_beside(&root, &names.0, &names.1));
+        listing.await.map_err(unavailable)?.map_err(unavailable)?.ok_or_else(|| missing(witness))
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
@@ -153,14 +159,43 @@ impl LongTerm for Bucket {
     }
 }
 
-/// Tells whether the witness was there. It holds open the last folder that both are in, since any above may be a mount point.
-fn put_file_beside(root: &Path, witness: &str, name: &str, parts: &[Bytes]) -> io::Result<bool> {
+/// Opens the last folder that both are in, since any above may be a mount point, and gives the length of its name.
+/// Gives `None` unless the witness is there.
+fn open_beside(root: &Path, witness: &str, name: &str) -> io::Result<Option<(OpenFolder, usize)>> {
     let folder_ends = name.match_indices('/').map(|(at, _)| at + 1);
     let shared = folder_ends.take_while(|&end| witness.starts_with(&name[..end])).last().unwrap_or(0);
     match partial_files::unless_gone(OpenFolder::open(&root.join(&name[..shared])))? {
-        Some(folder) if folder.has(&witness[shared..])? => folder.put(&name[shared..], parts).map(|()| true),
-        _ => Ok(false),
+        Some(folder) if folder.has(&witness[shared..])? => Ok(Some((folder, shared))),
+        _ => Ok(None),
     }
+}
+
+/// Tells whether the witness was there.
+fn put_file_beside(root: &Path, witness: &str, name: &str, parts: &[Bytes]) -> io::Result<bool> {
+    let Some((folder, shared)) = open_beside(root, witness, name)? else { return Ok(false) };
+    folder.put(&name[shared..], parts).map(|()| true)
+}
+
+fn list_files_beside(root: &Path, witness: &str, prefix: &str) -> io::Result<Option<Listing>> {
+    let Some((open, shared)) = open_beside(root, witness, prefix)? else { return Ok(None) };
+    let (above, within) = prefix.split_at(shared);
+    // Without /proc, the folder would seem empty.
+    fs::metadata(open.path())?;
+    let files = partial_files::files_under(&open.path(), Path::new(folder_of(within).unwrap_or_default()))?;
+    Ok(Some(sizes(files.into_iter().map(|(name, bytes)| (format!("{above}{name}"), bytes)), prefix)))
+}
+
+/// Only whole folders can be listed.
+fn folder_of(prefix: &str) -> Option<&str> {
+    prefix.rsplit_once('/').map(|(folder, _)| folder)
+}
+
+fn sizes(files: impl IntoIterator<Item = (String, u64)>, prefix: &str) -> Listing {
+    let mut listing = Listing::new();
+    for (name, bytes) in files.into_iter().filter(|(name, _)| name.starts_with(prefix)) {
+        *listing.entry(name).or_default() += bytes;
+    }
+    listing
 }
 
 fn sync_folders(folders: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<()> {

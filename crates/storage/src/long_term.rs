@@ -56,6 +56,13 @@ pub trait LongTerm: Send + Sync + 'static {
         self.list(prefix).await
     }
 
+    /// As [`LongTerm::list_place`] for the place of `witness`, but only from storage that has that object. Otherwise it
+    /// is `Error::NotFound`. As in [`LongTerm::put_beside`], no mount can come between the look and the listing.
+    async fn list_beside(&self, witness: &str, prefix: &str) -> Result<Listing> {
+        self.get(witness, 0..1).await?;
+        self.list_place(self.place_of(witness), prefix).await
+    }
+
     /// Succeeds also if there is no such object, and then removes anything that was left half-written under the name.
     async fn delete(&self, name: &str) -> Result<()>;
 

@@ -98,11 +98,14 @@ async fn an_object_is_put_beside_a_witness_only_if_that_is_there(store: &dyn Lon
     let put = || store.put_beside(witness, name, parts(&object, 1000), &[]);
     assert!(matches!(put().await, Err(Error::NotFound(_))));
     assert!(store.list("beside/").await.unwrap().is_empty());
+    assert!(matches!(store.list_beside(witness, "beside/").await, Err(Error::NotFound(_))));
     store.put(witness, vec![random(1)]).await.unwrap();
     try_join_all([put(), put(), put()]).await.unwrap();
     assert!(store.get(name, 0..u64::MAX).await.unwrap() == object);
     let listed = store.list_place(store.place_of(name), "beside/").await.unwrap();
     assert_eq!(listed, [(name.into(), object.len() as u64), (witness.clone(), 1)].into());
+    assert_eq!(store.list_beside(witness, "beside/").await.unwrap(), listed);
+    assert_eq!(store.list_beside(witness, name).await.unwrap(), [(name.into(), object.len() as u64)].into());
 }
 
 /// The folder and an empty one change places again and again, as they would if a mount kept going and coming back.
@@ -132,6 +135,14 @@ async fn every_put_beside_a_witness_is_in_the_witnesss_folder_however_often_that
             let name = format!("object-{}", stored.len());
             match store.put_beside("witness", &name, vec![random(9)], &[]).await {
                 Ok(()) => stored.push(name),
+                Err(_) => refused += 1,
+            }
+        }
+        let (mut listed, mut refused) = (0, 0);
+        while listed < 50 || refused < 50 {
+            match store.list_beside("witness", "object-").await {
+                Ok(listing) if stored.iter().all(|name| listing.contains_key(name)) => listed += 1,
+                Ok(listing) => panic!("a listing beside the witness lacks objects: {listing:?}"),
                 Err(_) => refused += 1,
             }
         }

@@ -221,7 +221,7 @@ async fn drafts_are_never_listed_and_leave_no_files() {
     let shelf = DiskShelf::open(folder.path()).unwrap();
     let mut draft = shelf.begin("a/b", 9).await.unwrap();
     draft.push(b"half");
-    assert!(shelf.list("").await.unwrap().is_empty());
+    assert!(shelf.list("", None).await.unwrap().unwrap().is_empty());
     drop(draft);
     assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
     assert!(DiskShelf::open(folder.path()).is_err(), "the folder is in use");

@@ -206,6 +206,32 @@ fn every_put_that_succeeds_is_in_the_storage_however_often_its_mount_goes_and_co
 }
 
 #[test]
+fn no_read_or_listing_misses_an_object_however_often_the_mount_goes_and_comes_back() {
+    Rig::run(async |rig| {
+        let (shelf, host) = (rig.start_store("a").await, rig.host("a", true).await);
+        rig.put(&host, "first").await.unwrap();
+        let env = rig.world.env();
+        let _flaps = rig.world.env().spawn(async move {
+            loop {
+                shelf.swap_for(BTreeMap::new());
+                env.sleep(Duration::from_micros(env.random() % 3000)).await;
+                shelf.swap_back();
+                env.sleep(Duration::from_micros(env.random() % 3000)).await;
+            }
+        });
+        let (mut answers, mut false_reads, mut false_listings) = (0, 0, 0);
+        for _ in 0..3000 {
+            let (read, listing) = (host.get("first", 0..9).await, host.list("first").await);
+            answers += usize::from(read.is_ok() && listing.is_ok());
+            false_reads += usize::from(matches!(read, Err(Error::NotFound(_))));
+            false_listings += usize::from(listing.is_ok_and(|it| it.is_empty()));
+        }
+        assert_eq!((false_reads, false_listings), (0, 0));
+        assert!((100..2900).contains(&answers), "{answers} were answered");
+    });
+}
+
+#[test]
 fn a_copy_is_taken_only_if_nothing_has_been_put_since_it_was_made() {
     Rig::run(async |rig| {
         let (shelf, first) = (rig.start_store("a").await, rig.host("a", true).await);

@@ -160,13 +160,19 @@ impl LongTerm for FileStore {
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing> {
-        let list = List { prefix: prefix.into() };
+        let list = List { prefix: prefix.into(), beside: None };
         let shares = try_join_all(self.instances.iter().map(|instance| instance.list(&list))).await?;
         Ok(shares.into_iter().flatten().collect())
     }
 
     async fn list_place(&self, place: usize, prefix: &str) -> Result<Listing> {
-        Ok(Listing::from_iter(self.instances[place].list(&List { prefix: prefix.into() }).await?))
+        let list = List { prefix: prefix.into(), beside: None };
+        Ok(Listing::from_iter(self.instances[place].list(&list).await?))
+    }
+
+    async fn list_beside(&self, witness: &str, prefix: &str) -> Result<Listing> {
+        let list = List { prefix: prefix.into(), beside: Some(witness.into()) };
+        Ok(Listing::from_iter(self.holder(witness).list(&list).await?))
     }
 
     async fn delete(&self, name: &str) -> Result<()> {

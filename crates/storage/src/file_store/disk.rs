@@ -114,15 +114,21 @@ impl Shelf for DiskShelf {
         spawn_blocking(read).await?
     }
 
-    async fn list(&self, prefix: &str) -> io::Result<Listing> {
-        let (folder, prefix) = (self.0.clone(), file_name(prefix));
+    async fn list(&self, prefix: &str, beside: Option<&str>) -> io::Result<Option<Listing>> {
+        let (folder, prefix, beside) = (self.0.clone(), file_name(prefix), beside.map(file_name));
         let list = move || {
-            let mut listing = Listing::new();
-            for name in file_names(&folder.path, &prefix)?.into_iter().filter(|name| !name.starts_with('.')) {
-                let found = unless_gone(fs::metadata(folder.path.join(&name)))?;
+            let open = OpenFolder::open(&folder.path)?;
+            if let Some(witness) = beside
+                && !open.has(&witness)?
+            {
+                return Ok(None);
+            }
+            let (path, mut listing) = (open.path(), Listing::new());
+            for name in file_names(&path, &prefix)?.into_iter().filter(|name| !name.starts_with('.')) {
+                let found = unless_gone(fs::metadata(path.join(&name)))?;
                 listing.extend(found.map(|found| (name.replace('+', "/"), found.len())));
             }
-            Ok(listing)
+            Ok(Some(listing))
         };
         spawn_blocking(list).await?
     }

@@ -87,11 +87,12 @@ impl Shelf for MemoryShelf {
         Ok(OptionFuture::from(harmed).await.unwrap_or(read))
     }
 
-    async fn list(&self, prefix: &str) -> io::Result<Listing> {
+    async fn list(&self, prefix: &str, beside: Option<&str>) -> io::Result<Option<Listing>> {
         let volume = self.served();
         let objects = volume.lock();
         let wanted = objects.iter().filter(|(name, _)| name.starts_with(prefix));
-        Ok(wanted.map(|(name, object)| (name.clone(), object.len() as u64)).collect())
+        let listing = wanted.map(|(name, object)| (name.clone(), object.len() as u64));
+        Ok(beside.is_none_or(|witness| objects.contains_key(witness)).then(|| listing.collect()))
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {

@@ -148,11 +148,14 @@ impl<S: Shelf> Instance<S> {
         })
     }
 
-    async fn list(&self, List { prefix }: List, caller: &Responder<List>) -> Result<()> {
+    async fn list(&self, List { prefix, beside }: List, caller: &Responder<List>) -> Result<()> {
+        let beside = beside.as_deref();
+        beside.map_or(Ok(()), check_name)?;
         self.gate.pass().await?;
         let objects = {
             let _turn = self.read_turns.acquire().await;
-            Vec::from_iter(self.shelf.list(&prefix).await.map_err(unavailable)?)
+            let listing = self.shelf.list(&prefix, beside).await.map_err(unavailable)?;
+            Vec::from_iter(listing.ok_or_else(|| missing(beside.unwrap_or_default()))?)
         };
         for objects in objects.chunks(NAMES_PER_REPLY) {
             if !caller.ready().await {

@@ -17,7 +17,8 @@ pub trait Shelf: Send + Sync + 'static {
     /// The range spans a block at most, and is cut short where the object ends.
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
 
-    async fn list(&self, prefix: &str) -> io::Result<Listing>;
+    /// Gives `None` unless the object `beside` is on the very disk that is listed.
+    async fn list(&self, prefix: &str, beside: Option<&str>) -> io::Result<Option<Listing>>;
 
     async fn remove(&self, name: &str) -> io::Result<()>;
 }

@@ -64,6 +64,8 @@ pub struct Get {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct List {
     pub prefix: String,
+    /// As [`Put::beside`].
+    pub beside: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
