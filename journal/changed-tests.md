@@ -68,3 +68,9 @@ These have not been checked by anyone else yet. No seed or limit has changed.
 Not checked by anyone else yet. Tests that build a shadow's append or an `Enlisted` give it an empty permit, so the controller is asked as before. Those that build `Order::Create` give it no name.
 `a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaited` filled a head with appends on the assumption that each takes 10 bytes. With the permit the head no longer fitted a frame.
 It now divides by an append's encoded size, so the head is still as large as a frame allows, and the assertions are the same.
+
+## Bug 73
+
+These have not been checked by anyone else yet. Tests that build a `Receipt` or an `Outcome::Shadow` give it an empty `obeyed`.
+In `unwitnessed.rs`, the second commit is now refused in the old scenario, so the test of case 3 and its control also run with the container frozen, where it is not.
+The helper requires that the cluster becomes read-only even if the commit is refused, and the control of case 1 goes on to put the newest registry back.

@@ -91,6 +91,7 @@ impl<'a> Scene<'a> {
                 shadows: Vec::new(),
                 detours: Vec::new(),
                 advances: Vec::new(),
+                obeyed: Vec::new(),
             },
             vouchers: BTreeMap::new(),
             calls: 0,

@@ -3,7 +3,7 @@
 //! An assignment only says who should try. Whether a container can write is settled by its log, so a stale
 //! assignment can cost nothing but time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anabranch_ledger::{Log, Preload, Replicated, Stopped, is_wait_for_proof};
-use anabranch_model::{Address, ContainerId, Error, LogId, OwnerEpoch, Result};
+use anabranch_model::{Address, BootId, ContainerId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::health::Reach;
 use anabranch_wire::calls::orders::{Appended, Assign, ContainerReport, HostReport, Phase, Report};
@@ -27,12 +27,23 @@ use crate::tuning::TIMER_GRAIN;
 #[derive(Default)]
 pub(crate) struct Tenancies {
     assigned: Assign,
+    /// The leader that last asked for reports, and the latest of the others.
+    leaders: BTreeSet<(OwnerEpoch, BootId)>,
     /// Where other hosts' containers are.
     routes: FxHashMap<ContainerId, Address>,
     own: BTreeMap<ContainerId, Tenancy>,
     successors: BTreeMap<ContainerId, Successor>,
     /// With whether they were started for a sick host.
     log_probes: Option<(bool, Task<Infallible>)>,
+}
+
+impl Tenancies {
+    /// Gives [`HostReport::former_leader`].
+    fn note_leader(&mut self, leader: (OwnerEpoch, BootId)) -> OwnerEpoch {
+        let former = self.leaders.iter().rfind(|known| **known != leader).copied();
+        self.leaders = former.into_iter().chain([leader]).collect();
+        former.map(|(epoch, _)| epoch).unwrap_or_default()
+    }
 }
 
 struct Tenancy {
@@ -266,9 +277,10 @@ impl Host {
 
     pub async fn report(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Report>) {
         let interval = Duration::from_millis(request.interval_ms.into()).max(TIMER_GRAIN);
+        let former_leader = self.tenancies.lock().note_leader((request.leader.0, request.leader.2));
         while responder.ready().await {
             let changed = self.surroundings.report_due.notified();
-            if let Err(error) = responder.push(&self.host_report(), &[]) {
+            if let Err(error) = responder.push(&HostReport { former_leader, ..self.host_report() }, &[]) {
                 return responder.fail(&error);
             }
             self.env.timeout(interval, changed).await;
@@ -307,6 +319,7 @@ impl Host {
             host: self.name.clone(),
             boot: self.boot,
             assigned: tenancies.assigned.version,
+            former_leader: OwnerEpoch::default(),
             containers: containers.collect(),
             ready_for: successors(Readiness::Ready).collect(),
             out_of_reach: successors(Readiness::OutOfReach).chain(out_of_reach).collect(),

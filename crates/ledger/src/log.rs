@@ -42,6 +42,7 @@ pub(crate) struct Shared {
     pub client: LogClient,
     pub id: LogId,
     pub epoch: OwnerEpoch,
+    predecessor: OwnerEpoch,
     pub salvage: Option<Salvage>,
     pub window: Mutex<Window>,
     /// Held across a write to the registry, so that there is one at a time.
@@ -72,6 +73,7 @@ impl Log {
     ) -> Result<Self, Stopped> {
         let (mut ownership, salvage) =
             futures::try_join!(Ownership::claim(client, id, epoch), client.find_salvage().err_into())?;
+        let predecessor = ownership.record().ledgers.last().map(|it| it.number.owner()).unwrap_or_default();
         let (answers, salvage) =
             takeover::open_next_ledger(client, id, &mut ownership, salvage.is_some(), waiting).await?;
         let record = Arc::new(ownership.record().clone());
@@ -89,6 +91,7 @@ impl Log {
             client: client.clone(),
             id,
             epoch,
+            predecessor,
             salvage,
             window: Mutex::new(window),
             ownership: ownership.into(),
@@ -105,6 +108,11 @@ impl Log {
         });
         let feeds = feed::start(&shared, ledger);
         Ok(Self { _tasks: client.env.spawn(shared.clone().run(feeds)), shared })
+    }
+
+    /// The last owner that completed a takeover before this one, as the registry has it, or 0.
+    pub fn predecessor(&self) -> OwnerEpoch {
+        self.shared.predecessor
     }
 
     /// Sends an entry at once. The caller bounds how much it has in flight, by [`Log::ready`] or by a rule of its own.

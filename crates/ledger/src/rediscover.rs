@@ -10,14 +10,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use anabranch_model::{LedgerNumber, LogId, Lsn, NodeName, Result};
-use anabranch_registry::Marks;
+use anabranch_model::{LedgerNumber, LogId, Lsn, Result};
 use anabranch_registry::records::{Ledger, LogRecord, LostDisk};
 use anabranch_wire::calls::log_server::{Parts, Survey};
 use rangemap::RangeSet;
 
 use crate::LogClient;
 use crate::batch::{begins_snapshot, ends_snapshot};
+use crate::lost_disk::not_declared_lost;
 use crate::read::LedgerRead;
 use crate::survey::Answers;
 
@@ -47,7 +47,9 @@ pub(crate) async fn rediscover(
         if line.first().is_some_and(|(_, entries)| entries.start <= record.start) {
             return Ok(None);
         }
-        match first_awaited(client, &answers).await? {
+        // The log may have moved to any server, and what is settled here is settled for good.
+        let silent = client.roster().keys().filter(|it| !answers.contains_key(*it)).cloned().collect();
+        match not_declared_lost(&client.registry, silent).await?.first() {
             Some(server) => waiting(format!(
                 "log server {server}, which may have what is left of the log. Start it, or run `{}`",
                 LostDisk::COMMAND
@@ -60,18 +62,6 @@ pub(crate) async fn rediscover(
         }
         client.env.sleep(RETRY_AFTER).await;
     }
-}
-
-/// The log may have moved to any server, and what is settled here is settled for good.
-async fn first_awaited(client: &LogClient, answers: &Answers) -> Result<Option<NodeName>> {
-    let marks = Marks::read(&client.registry).await?;
-    for server in client.roster().keys().filter(|server| !answers.contains_key(server)) {
-        let declared = client.registry.get_patiently::<LostDisk>(server).await?;
-        if declared.is_none_or(|it| Some(it.value.mark) != marks.of(server).map(|mark| mark.number)) {
-            return Ok(Some(server.clone()));
-        }
-    }
-    Ok(None)
 }
 
 /// The log's newest entries, as far back as they have no gap. Ledgers' numbers rise along it.

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
@@ -14,6 +15,7 @@ use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Survey, Tail, Urgency};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::OnceCell;
 
 use crate::absence::Evidence;
 use crate::copier::Copier;
@@ -26,6 +28,7 @@ use crate::selection::{choose, on_distinct_machines};
 use crate::settings::quorum;
 use crate::survey::Answers;
 use crate::vigil::Vigil;
+use crate::witnesses::await_witness;
 use crate::{LogClient, Stopped};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -55,7 +58,8 @@ pub(crate) async fn open_next_ledger(
     waiting: &(dyn Fn(String) + Sync),
 ) -> Result<(Answers, Option<Salvage>), Stopped> {
     let record = ownership.record().clone();
-    let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
+    let (epoch, (witnessed, lacks_witness)) = (record.owner.epoch, Default::default());
+    let takeover = Takeover { client, log, epoch, record: &record, waiting, witnessed, lacks_witness };
     if is_read_only
         && !ownership.has_been_salvaged()
         && let Some(found) = rediscover(client, log, &record, waiting).await?
@@ -101,6 +105,9 @@ struct Takeover<'a> {
     epoch: OwnerEpoch,
     record: &'a LogRecord,
     waiting: &'a (dyn Fn(String) + Sync),
+    /// See [`await_witness`].
+    witnessed: OnceCell<()>,
+    lacks_witness: AtomicBool,
 }
 
 impl Takeover<'_> {
@@ -173,7 +180,9 @@ impl Takeover<'_> {
 
             let believe = vigil.note_believable(evidence.believed_end().is_some());
             let Some(unsettled) = evidence.unsettled(believe) else {
-                (self.waiting)(want_of_proof(&evidence.describe()));
+                if !self.lacks_witness.load(Relaxed) {
+                    (self.waiting)(want_of_proof(&evidence.describe()));
+                }
                 continue;
             };
             match self.write_back(ledger, &evidence, unsettled.clone(), &mut failed_copies).await {
@@ -192,6 +201,23 @@ impl Takeover<'_> {
         lost_members(&self.client.registry, self.log, ledger).await
     }
 
+    fn has_restarted(&self, member: &Member) -> bool {
+        self.client.roster().get(&member.server).is_some_and(|now| now.identity != member.identity)
+    }
+
+    async fn find_witness(&self, ledger: &Ledger) -> Result<()> {
+        let waiting = |silent: Vec<NodeName>| {
+            self.lacks_witness.store(true, Relaxed);
+            let names = Vec::from_iter(silent.iter().map(NodeName::as_str)).join(", ");
+            (self.waiting)(want_of_proof(&format!(
+                "its servers have restarted, and it may have gone on with {names}, which have not answered"
+            )));
+        };
+        let found = await_witness(self.client, self.log, ledger, waiting).await;
+        self.lacks_witness.store(false, Relaxed);
+        found
+    }
+
     async fn fence(
         &self,
         ledger: &Ledger,
@@ -200,6 +226,13 @@ impl Takeover<'_> {
     ) -> Result<Result<Tail, Superseded>> {
         if let Some(delay) = delay {
             self.client.env.sleep(delay).await;
+        }
+        // A fence would leave a trace of a stale registry on the server, which would then refuse the right one.
+        // An operator who has set `believe_after` has chosen to go on without servers that stay away.
+        if self.client.settings.believe_after.is_none()
+            && ledger.members.iter().any(|it| it.server == *server && self.has_restarted(it))
+        {
+            self.witnessed.get_or_try_init(|| self.find_witness(ledger)).await?;
         }
         let fence = Fence { log: self.log, owner: self.epoch, ledger: ledger.number };
         let sent = self.client.env.now();

@@ -36,6 +36,8 @@ pub struct Booted {
     pub manifests: Manifests,
     pub noted: Noted,
     pub confirmed: ConfirmedMarks,
+    /// The number of the last mark that was on the disk before this boot.
+    pub earlier_mark: MarkNumber,
     pub mark_file: MarkFile,
 }
 
@@ -84,6 +86,7 @@ pub async fn boot(
     }
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
     let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, confirmed.own).await?;
+    let earlier_mark = confirmed.own;
     let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
     let mark_file = MarkFile::allocate(&*disk).await.map_err(disk_failed)?;
 
@@ -94,7 +97,7 @@ pub async fn boot(
     logs.into_iter().for_each(|(log, snapshot_bytes)| store.expect_snapshot(log, snapshot_bytes));
     register(registry, settings, identity).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
-    Ok(Booted { cluster, store, folder, manifests, noted, confirmed, mark_file })
+    Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file })
 }
 
 /// An owner's first ledger is in the registry before it has any entry. One that it rolls to need not be.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anabranch_model::{NodeName, Result};
 use anabranch_registry::{Marks, Registry};
-use anabranch_wire::calls::log_server::ConfirmedMarks;
+use anabranch_wire::calls::log_server::{ConfirmedMarks, MarkNumber};
 use tokio::sync::Notify;
 
 use crate::mark::{MarkFile, Noted, name_taken};
@@ -61,11 +61,19 @@ pub async fn require_current_registry(
     Ok(marks)
 }
 
-pub async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infallible> {
+/// A boot's `first` mark counts only in the total, and the `earlier` one stands for it. So a server that could not
+/// tell that a registry was stale, and has done nothing on it but start, still accepts the right one.
+pub async fn remember_marks(
+    shared: &Shared,
+    file: &MarkFile,
+    first: MarkNumber,
+    earlier: MarkNumber,
+) -> io::Result<Infallible> {
     let mut marks = shared.confirmed.subscribe();
     loop {
         let confirmed = *marks.borrow_and_update();
-        file.write(confirmed).await?;
+        let own = if confirmed.own == first { earlier } else { confirmed.own };
+        file.write(ConfirmedMarks { own, ..confirmed }).await?;
         marks.changed().await.expect("the server outlives its tasks");
     }
 }

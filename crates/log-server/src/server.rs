@@ -10,7 +10,7 @@ use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
 use anabranch_registry::records::LogRecord;
 use anabranch_registry::{KnownBoots, Registry};
-use anabranch_wire::calls::log_server::{ConfirmedMarks, Holdings, LogServerCall, Read, Survey};
+use anabranch_wire::calls::log_server::{ConfirmedMarks, Holdings, LogServerCall, MarkNumber, Read, Survey};
 use anabranch_wire::rpc::{Inbound, Server};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -53,6 +53,7 @@ pub struct LogServer {
     name: NodeName,
     manifests: Manifests,
     noted: Noted,
+    earlier_mark: MarkNumber,
     mark_file: MarkFile,
 }
 
@@ -67,7 +68,7 @@ impl LogServer {
         settings: Settings,
         waiting: &(dyn Fn() + Sync),
     ) -> Result<Self> {
-        let Booted { cluster, store, folder, manifests, noted, confirmed, mark_file } =
+        let Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file } =
             boot(env, disk, &registry, &settings, waiting).await?;
         let shared = Arc::new(Shared {
             env: env.clone(),
@@ -90,12 +91,12 @@ impl LogServer {
             let readings = vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes)];
             Some(Checkup { obstacles: Vec::new(), readings })
         });
-        Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted, mark_file })
+        Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted, earlier_mark, mark_file })
     }
 
     /// Serves until the disk fails, another process takes the server's name, or the registry proves stale.
     pub async fn serve(self, listener: Box<dyn Listener>) -> Error {
-        let Self { shared, registry, cluster, name, manifests, noted, mark_file } = self;
+        let Self { shared, registry, cluster, name, manifests, noted, earlier_mark, mark_file } = self;
         let env = shared.env.clone();
         let (serving, writing) = (shared.clone(), shared.clone());
         let server = Server::new(&env, Some(cluster))
@@ -104,13 +105,13 @@ impl LogServer {
             .serve(move |call| serving.handle(call));
         // In a task of its own, so that each batch does not also poll all that follows.
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
-        let stopping = Notify::new();
+        let (stopping, first_mark) = (Notify::new(), noted.mark.number);
         let mut marks = pin!(note_marks(&shared, &registry, &name, noted, &stopping));
         let failure = tokio::select! {
             biased;
             Err(error) = writes => error,
             Err(error) = writer::allocate_files(&shared) => error,
-            Err(error) = remember_marks(&shared, &mark_file) => error,
+            Err(error) = remember_marks(&shared, &mark_file, first_mark, earlier_mark) => error,
             Err(error) = &mut marks => return error,
             Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
             never = server.run(listener) => match never {},

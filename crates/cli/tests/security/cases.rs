@@ -177,6 +177,7 @@ impl Scene {
             shadows: Vec::new(),
             detours: Vec::new(),
             advances: Vec::new(),
+            obeyed: Vec::new(),
         };
         let writes = Receipt { shadows: vec![(self.segment.id, Offset(1))], ..empty.clone() };
         let detour = Detour { origin, part: ShadowPart(1), holder, length: Offset(1) };

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, EventHeader, Offset, Segment, SegmentId, ShadowPart};
+use anabranch_model::{ContainerId, EventHeader, Offset, OrderNumber, Segment, SegmentId, ShadowPart};
 use anabranch_wire::calls::control::Enlisted;
 use anabranch_wire::calls::events::{Append, Source};
 use anabranch_wire::voucher::Voucher;
@@ -26,11 +26,13 @@ pub struct Part {
     pub container: ContainerId,
     pub length: Offset,
     pub voucher: Voucher,
+    /// The container's last order, as it gave the voucher.
+    pub obeyed: OrderNumber,
 }
 
 impl Part {
     fn new(number: ShadowPart, container: ContainerId) -> Self {
-        Self { number, container, length: Offset(0), voucher: Voucher::default() }
+        Self { number, container, length: Offset(0), voucher: Voucher::default(), obeyed: OrderNumber(0) }
     }
 }
 
@@ -181,13 +183,19 @@ impl Lane {
     }
 
     /// Gives the bytes newly acknowledged. Appends are never joined, so a mark never splits one.
-    pub fn acknowledge_through(&mut self, mark: Offset, voucher: Voucher, now: Instant) -> usize {
+    pub fn acknowledge_through(
+        &mut self,
+        mark: Offset,
+        voucher: Voucher,
+        obeyed: OrderNumber,
+        now: Instant,
+    ) -> usize {
         let before = self.part.length;
         while let Some(end) = self.appends.front().map(|bytes| self.part.length + bytes.len() as u64)
             && end <= mark
         {
             self.appends.pop_front();
-            (self.part.length, self.part.voucher) = (end, voucher);
+            (self.part.length, self.part.voucher, self.part.obeyed) = (end, voucher, obeyed);
             self.stalled_since = (!self.appends.is_empty()).then_some(now);
             self.sent = self.sent.saturating_sub(1);
         }

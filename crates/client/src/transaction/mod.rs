@@ -228,11 +228,15 @@ impl Transaction {
         let thin = self.streams.values().filter(|pump| pump.look(Shadows::may_keep_map));
         thin.for_each(|pump| pump.atlas.renew());
         let advances = std::mem::take(&mut self.advances);
+        let mut obeyed = self.gather(|shadows| shadows.obeyed().collect());
+        obeyed.sort_unstable_by(|a, b| b.cmp(a));
+        obeyed.dedup_by_key(|(container, _)| *container);
         let receipt = Receipt {
             participant: self.who.participant,
             shadows: self.gather(|shadows| shadows.lengths().collect()),
             detours: self.gather(|shadows| shadows.detours().collect()),
             advances,
+            obeyed,
         };
         let voucher = self.streams.values().map(|pump| pump.look(Shadows::voucher)).sum();
         self.phase = Phase::Final(receipt.clone(), voucher);

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Epoch, Error, Event, Offset, SegmentId, ShadowPart, StreamMap};
+use anabranch_model::{
+    ContainerId, Epoch, Error, Event, Offset, OrderNumber, SegmentId, ShadowPart, StreamMap,
+};
 use anabranch_wire::calls::control::{Detour, Enlisted};
 use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Outcome};
 use anabranch_wire::voucher::Voucher;
@@ -115,6 +117,11 @@ impl Shadows {
     pub fn detours(&self) -> impl Iterator<Item = Detour> {
         let later = self.parts().filter(|(_, part)| part.number > ShadowPart(0) && part.length > Offset(0));
         later.map(|(origin, it)| Detour { origin, part: it.number, holder: it.container, length: it.length })
+    }
+
+    /// For [`Receipt::obeyed`](anabranch_wire::calls::control::Receipt::obeyed). A container may come more than once.
+    pub fn obeyed(&self) -> impl Iterator<Item = (ContainerId, OrderNumber)> {
+        self.parts().map(|(_, part)| (part.container, part.obeyed))
     }
 
     fn parts(&self) -> impl Iterator<Item = (SegmentId, Part)> {
@@ -372,8 +379,8 @@ impl Appender for Shadows {
         let was_cut = smaller_append_bytes(&outcome).is_some_and(|most_bytes| lane.cut_down(most_bytes));
         let current = was_cut || lane.is_current(ticket);
         match outcome {
-            Outcome::Shadow { mark, sealed, voucher, .. } => {
-                let stored_bytes = lane.acknowledge_through(mark, voucher, now);
+            Outcome::Shadow { mark, sealed, voucher, obeyed, .. } => {
+                let stored_bytes = lane.acknowledge_through(mark, voucher, obeyed, now);
                 self.outdated |= sealed && self.map.segments.iter().any(|known| known.id == segment);
                 self.acknowledge(now, stored_bytes);
                 if current && mark < offset + bytes.into() {

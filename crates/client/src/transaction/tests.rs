@@ -54,6 +54,7 @@ impl Store {
             sealed: !id.is_detour() && self.epochs.is_sealed(append.segment),
             throttled: false,
             voucher: VoucherKey::default().vouch(id, append.container, KeyRange::ALL, mark),
+            obeyed: Default::default(),
         }
     }
 

@@ -83,6 +83,7 @@ impl Leader {
         HostReport {
             host,
             boot,
+            former_leader,
             containers,
             ready_for,
             out_of_reach,
@@ -93,6 +94,7 @@ impl Leader {
             ..
         }: HostReport,
     ) {
+        self.check_former_leader(&host, former_leader);
         let is_new_boot = self.state().placement.boots.get(&host) != Some(&boot);
         if self.around.env.is_shielded() && is_new_boot && self.may_place() {
             self.propose(Record::Placement(PlacementChange::HostBooted(host.clone(), boot)));

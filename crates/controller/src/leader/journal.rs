@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_ledger::{BodyPlace, Machine, Replicated, Urgency};
 use anabranch_model::formats::CONTROLLER_LOG;
-use anabranch_model::{ContainerId, Error, Lsn, Result, codec};
+use anabranch_model::{ContainerId, Error, Lsn, OwnerEpoch, Result, codec};
 use anabranch_wire::rpc::{Call, Responder};
 
 use crate::policy::Pace;
@@ -84,6 +84,11 @@ impl Journal {
 
     pub fn state(&self) -> &State {
         self.replicated.state()
+    }
+
+    /// The last leader before this one that the log knows of.
+    pub fn predecessor(&self) -> OwnerEpoch {
+        self.replicated.log().predecessor()
     }
 
     /// Every entry before this is durable.

@@ -83,7 +83,7 @@ pub struct Surroundings {
 /// Each task that sends these waits for something between two of them, which bounds their queue.
 enum Event {
     Enrolled(Vec<HostRecord>),
-    Reported(HostReport),
+    Reported(Box<HostReport>),
     Observed(NodeName, Vec<LinkReport>),
     Broke(NodeName),
     /// The host has not answered since then.
@@ -317,7 +317,7 @@ impl Leader {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Enrolled(records) => self.enrol(records),
-            Event::Reported(report) => self.note_report(report),
+            Event::Reported(report) => self.note_report(*report),
             Event::Observed(host, links) => self.record_links(Component::Host(host), &links),
             Event::Broke(host) => self.hosts.roster.note_break(&host, self.now),
             Event::Missed(host, asked) => self.call_witnesses(host, asked),
@@ -326,12 +326,8 @@ impl Leader {
             Event::OutOfStep(evidence) => self.declare_out_of_step(evidence),
             Event::Obeyed(container, sortie, accepted, answer) => {
                 if let Err(evidence) = self.couriers.require_in_step(container, sortie, accepted, &answer) {
-                    // A leader that has been deposed unawares hears of its successor's orders, and is never confirmed.
                     self.around.env.count("answer_out_of_step");
-                    let events = self.events.clone();
-                    return self
-                        .journal
-                        .when_confirmed(move || drop(events.send(Event::OutOfStep(evidence))));
+                    return self.declare_out_of_step_once_confirmed(evidence);
                 }
                 let (progress, sent) =
                     self.couriers.note_obeyed(self.journal.state(), container, sortie, &answer);

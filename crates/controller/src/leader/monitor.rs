@@ -119,7 +119,7 @@ impl Monitor {
             if report.assigned < self.assign.borrow().version {
                 self.assign.mark_changed();
             }
-            self.events.send(Event::Reported(report)).ok();
+            self.events.send(Event::Reported(report.into())).ok();
             next = loop {
                 tokio::select! {
                     biased;

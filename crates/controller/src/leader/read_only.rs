@@ -3,11 +3,11 @@
 //! Its own log may then have forgotten ids that containers still use, so it hands out none, and queues no order. It
 //! places containers, says which streams and segments it knows of, and passes on an operator's word to give up a piece.
 
-use anabranch_model::Result;
+use anabranch_model::{NodeName, OwnerEpoch, Result};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::control::ControlCall;
 
-use super::Leader;
+use super::{Event, Leader};
 
 impl Leader {
     /// Cuts are refused since they are orders, and transactions' outcomes since the log may have lost them.
@@ -32,6 +32,21 @@ impl Leader {
             ) => Ok(()),
             (_, Some(_)) => Err(Salvage::refusal()),
         }
+    }
+
+    /// A leader asks for reports only once its ledger is in the registry, so a sound log knows of every such leader.
+    pub(super) fn check_former_leader(&mut self, host: &NodeName, former: OwnerEpoch) {
+        if former > self.journal.predecessor() && self.salvage.is_none() {
+            self.declare_out_of_step_once_confirmed(format!(
+                "host {host} has had a leader of epoch {former}, which the controller's log lacks"
+            ));
+        }
+    }
+
+    /// A leader that has been deposed unawares hears of its successor and of its orders, and is never confirmed.
+    pub(super) fn declare_out_of_step_once_confirmed(&mut self, evidence: String) {
+        let events = self.events.clone();
+        self.journal.when_confirmed(move || drop(events.send(Event::OutOfStep(evidence))));
     }
 
     /// Makes the cluster read-only for good. A later leader could not tell, once it had queued as many orders.

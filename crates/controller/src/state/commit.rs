@@ -71,6 +71,7 @@ impl State {
         if !transaction.has_joined(participant) {
             return Err(Error::Invalid(format!("transaction {txn} has no participant {participant}")));
         }
+        self.queues.require_sent(&std::mem::take(&mut receipt.obeyed))?;
         receipt.shadows.retain(|&(_, length)| length > Offset(0));
         receipt.shadows.shrink_to_fit();
         receipt.shadows.sort_unstable();

@@ -160,6 +160,19 @@ impl Queues {
         }
     }
 
+    /// Fails if a container is said to have accepted an order that no leader of this log has sent. The log has then gone
+    /// back, and a commit would never be merged. Only the container's own answer makes the cluster read-only for that.
+    pub fn require_sent(&self, obeyed: &[(ContainerId, OrderNumber)]) -> Result<()> {
+        let sent = |container| self.get(container).map(Queue::last_released).unwrap_or_default();
+        match obeyed.iter().find(|&&(container, order)| order > sent(container)) {
+            Some((container, order)) => Err(Error::Unavailable(format!(
+                "container {container} has accepted order {order}, which the controller's log lacks; see \"A stale \
+                 registry\" in the runbook"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// What a container's answer adds, if anything.
     ///
     /// A leader that has been deposed unawares may hear of its successor's orders, and not hear results that the

@@ -36,6 +36,7 @@ fn receipts_of_twice_the_log_servers_budget_stop_no_one_else_even_after_a_restar
                     shadows: Vec::new(),
                     detours: Vec::new(),
                     advances,
+                    obeyed: Vec::new(),
                 };
                 mallory
                     .call(&HandIn { txn: who.txn, receipt, voucher: Default::default() })
@@ -130,6 +131,7 @@ fn a_host_does_not_pass_on_a_call_that_would_take_long_to_decode() {
             shadows: vec![Default::default(); 3 << 20],
             detours: Vec::new(),
             advances: Vec::new(),
+            obeyed: Vec::new(),
         };
         let answer = cluster.peer(&world.node(HOSTS[0])).call(&HandIn {
             txn: TxnId(1),

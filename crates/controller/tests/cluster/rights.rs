@@ -26,8 +26,13 @@ fn a_receipt_for_a_member_that_is_yet_to_join_moves_no_position() {
         let member = Membership { group, member, generation: Generation(1) };
         let planted = mallory.begin().await.unwrap();
         let advances = vec![Advance { member: member.clone(), from: from.clone(), to }];
-        let receipt =
-            Receipt { participant: planted.participant, shadows: Vec::new(), detours: Vec::new(), advances };
+        let receipt = Receipt {
+            participant: planted.participant,
+            shadows: Vec::new(),
+            detours: Vec::new(),
+            advances,
+            obeyed: Vec::new(),
+        };
         mallory.call(&HandIn { txn: planted.txn, receipt, voucher: Default::default() }).await.ok();
 
         let victim = Caller::new(cluster, "scoring", &[(Read, "payments")]).await;

@@ -97,6 +97,7 @@ pub async fn one_event(cluster @ Cluster { client, .. }: &Cluster, stream: &Stre
     let (written, _) = owner.call_with(&write, &[event.encoded().to_vec().into()]).await.unwrap();
     let Outcome::Shadow { voucher, .. } = written.outcomes[0] else { panic!("{written:?}") };
     let shadows = vec![(segment, Offset(length))];
-    let receipt = Receipt { participant, shadows, detours: Vec::new(), advances: Vec::new() };
+    let receipt =
+        Receipt { participant, shadows, detours: Vec::new(), advances: Vec::new(), obeyed: Vec::new() };
     Commit { txn, receipt: Some(receipt), voucher, participants: None }
 }

@@ -247,7 +247,13 @@ impl State {
 
 /// The container adds what the state does not know.
 fn shadow_outcome(mark: Offset, sealed: bool) -> Outcome {
-    Outcome::Shadow { mark, sealed, throttled: false, voucher: Voucher::default() }
+    Outcome::Shadow {
+        mark,
+        sealed,
+        throttled: false,
+        voucher: Voucher::default(),
+        obeyed: Default::default(),
+    }
 }
 
 /// How many shadows this one counts as, after one more append. Its index stays in memory until it is merged.

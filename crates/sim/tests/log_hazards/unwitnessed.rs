@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anabranch_model::{LogId, Result, TxnId};
 use anabranch_registry::Location;
+use anabranch_registry::embedded::MemoryStore;
 use anabranch_registry::records::LogRecord;
 use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
@@ -12,8 +13,25 @@ use anabranch_world::World;
 use crate::rig::{AGES, Rig, SECOND};
 use crate::scene::{LOG, Scene, append, contents};
 
+/// The runbook's cure must work, though some servers have run on the stale registry.
+async fn put_back(scene: &Scene, newest: &MemoryStore) {
+    let (cluster, refusals) = (&scene.cluster, || scene.world.count("log_server_found_registry_stale"));
+    let refusals_before = refusals();
+    cluster.processes().iter().for_each(|process| process.crash());
+    cluster.registry_store.restore(newest);
+    cluster.processes()[0].start();
+    cluster.log_servers.iter().for_each(|server| server.start());
+    scene.world.sleep(5 * SECOND).await;
+    assert_eq!(refusals(), refusals_before, "the newest registry is refused");
+    assert_eq!(contents(&scene.own(&scene.client("successor").await, 2).await).await.len(), 11);
+}
+
 /// A ledger's servers all go down just before the backup, and are the first to start after the restore.
 fn restore_beside_servers_that_were_down(has_witness: bool) {
+    restore_beside_servers_that_were_away(false, has_witness);
+}
+
+fn restore_beside_servers_that_were_away(keep_running: bool, has_witness: bool) {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 6).await;
         let servers = &scene.cluster.log_servers;
@@ -25,34 +43,77 @@ fn restore_beside_servers_that_were_down(has_witness: bool) {
         let members = Vec::from_iter(record.ledgers.last().unwrap().servers().cloned());
         let (members, others): (Vec<_>, Vec<_>) = servers.iter().partition(|it| members.contains(&it.name()));
         let backup = scene.cluster.registry_store.copy();
-        members.iter().for_each(|server| server.crash());
+        if keep_running {
+            for other in ["registry", "owner"].map(|name| world.node(name)) {
+                members.iter().for_each(|server| world.cut(&server.node, &other));
+            }
+        } else {
+            members.iter().for_each(|server| server.crash());
+        }
         for _ in 0..10 {
             append(&log, "since the backup").await;
             world.sleep(SECOND).await;
         }
         drop(log);
 
-        scene.cluster.processes().iter().for_each(|process| process.crash());
+        let is_spared =
+            |it: &Process| keep_running && members.iter().any(|member| member.name() == it.name());
+        scene.cluster.processes().iter().filter(|it| !is_spared(it)).for_each(|process| process.crash());
         world.env().count("fault_registry_restored");
+        let newest = scene.cluster.registry_store.copy();
         scene.cluster.registry_store.restore(&backup);
         scene.cluster.processes()[0].start();
-        members.iter().for_each(|server| server.start());
+        match keep_running {
+            true => world.heal(),
+            false => members.iter().for_each(|server| server.start()),
+        }
         if has_witness {
             world.sleep(SECOND).await;
             others[0].start();
             world.sleep(5 * SECOND).await;
-            return assert!(world.count("log_server_found_registry_stale") > 0);
+            assert!(world.count("log_server_found_registry_stale") > 0);
+            return put_back(&scene, &newest).await;
         }
-        if let Ok(log) = scene.take_over(&scene.client("successor").await, 2, 60 * SECOND).await {
-            panic!("it went on, with {} of 11 acknowledged entries", contents(&log).await.len());
+        match scene.take_over(&scene.client("successor").await, 2, 60 * SECOND).await {
+            Ok(log) => panic!("it went on, with {} of 11 acknowledged entries", contents(&log).await.len()),
+            Err(why) => assert!(why.contains("may have gone on with"), "{why}"),
         }
+        put_back(&scene, &newest).await;
     });
 }
 
 #[test]
-#[should_panic(expected = "it went on, with 1 of 11 acknowledged entries")] // Known bug 73
 fn a_takeover_does_not_go_on_from_a_stale_registry_with_servers_that_were_down_since_the_backup() {
     restore_beside_servers_that_were_down(false);
+}
+
+#[test]
+#[should_panic(expected = "of 11 acknowledged entries")] // Known bug 73
+fn a_takeover_does_not_go_on_from_a_stale_registry_with_servers_that_were_cut_off_since_the_backup() {
+    restore_beside_servers_that_were_away(true, false);
+}
+
+/// The registry is sound, and the three servers that are not the ledger's do not return from a power cut.
+#[test]
+fn a_takeover_on_restarted_servers_waits_until_all_others_but_one_answer_or_are_declared_lost() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 6).await;
+        append(&scene.own(&scene.client("owner").await, 1).await, "before").await;
+        let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
+        let record = registry.get_patiently::<LogRecord>(&LOG).await.unwrap().unwrap().value;
+        let members = Vec::from_iter(record.ledgers.last().unwrap().servers().cloned());
+        let servers = scene.cluster.log_servers.iter();
+        servers.clone().for_each(|server| server.crash());
+        let (members, others): (Vec<_>, Vec<_>) = servers.partition(|it| members.contains(&it.name()));
+        members.iter().chain(&others[..1]).for_each(|server| server.start());
+
+        let successor = scene.client("successor").await;
+        let why = scene.take_over(&successor, 2, 60 * SECOND).await.err().unwrap();
+        let is_named = |server: &&Arc<Process>| why.contains(server.name().as_str());
+        assert!(others[1..].iter().all(is_named) && why.contains("node declare-lost"), "{why}");
+        scene.cluster.declare_lost(others[1]).await.unwrap();
+        assert_eq!(contents(&scene.own(&successor, 3).await).await.len(), 1);
+    });
 }
 
 /// So an operator who starts every log server before any owner is warned in time.
@@ -76,10 +137,30 @@ async fn restart(rig: &Rig, processes: &[Arc<Process>]) {
 /// The controller's log may lose one commit, which a container has merged. Another is then made, if it can be, while that
 /// container is out of the controllers' reach. Gives that one, and what becomes of it once they are in touch again.
 fn commit_before_the_first_answer(goes_back: bool, leader_changes: bool) -> Option<(Result<()>, usize)> {
+    commit_before_the_first_answer_with(Loss::Takeover, goes_back, leader_changes)
+}
+
+/// What the controller's log loses, with the first commit.
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    /// Every host is a witness of that.
+    Takeover,
+    Roll,
+    /// The usual sweeps went to every container, and so to the one that takes the second commit's events.
+    RollAndSweeps,
+}
+
+fn commit_before_the_first_answer_with(
+    loss: Loss,
+    goes_back: bool,
+    leader_changes: bool,
+) -> Option<(Result<()>, usize)> {
     World::run(0, async |world| {
         // A sweep goes to every container, so the others would give the loss away.
         let mut tuning = Tuning::default();
-        tuning.controller.sweep_interval = AGES;
+        if loss != Loss::RollAndSweeps {
+            tuning.controller.sweep_interval = AGES;
+        }
         let rig = Rig::start(&world, tuning, 1).await;
         let (controllers, owner) = (&rig.deployment.controllers, rig.segments().await[0].container);
         let owner = rig.owner_of(owner).await;
@@ -87,7 +168,10 @@ fn commit_before_the_first_answer(goes_back: bool, leader_changes: bool) -> Opti
         let record = async || registry.get_patiently::<LogRecord>(&LogId::Controller).await.unwrap().unwrap();
         world.sleep(5 * SECOND).await;
         let old = record().await.value;
-        restart(&rig, controllers).await;
+        match loss {
+            Loss::Takeover => restart(&rig, controllers).await,
+            _ => restart(&rig, &rig.deployment.cluster.log_servers[..1]).await,
+        }
         commit(&rig).await.unwrap();
         world.sleep(5 * SECOND).await;
 
@@ -100,14 +184,14 @@ fn commit_before_the_first_answer(goes_back: bool, leader_changes: bool) -> Opti
         controllers.iter().for_each(|controller| world.cut(&controller.node, &owner.node));
         rig.deployment.hosts().iter().for_each(|host| world.cut(&host.node, &world.node("registry")));
         restart(&rig, controllers).await;
-        let txn = world.env().timeout(60 * SECOND, commit(&rig)).await?.ok()?;
+        let txn = world.env().timeout(60 * SECOND, commit(&rig)).await.and_then(Result::ok);
         if leader_changes {
             restart(&rig, controllers).await;
         }
         world.heal();
         world.sleep(20 * SECOND).await;
         assert_eq!(world.count("logs_out_of_step") > 0, goes_back, "whether the cluster is read-only");
-        let merged = rig.await_merges(txn).await.map(drop);
+        let merged = rig.await_merges(txn?).await.map(drop);
         let mut reader = rig.stream.reader(Default::default()).await.unwrap();
         let mut events = 0;
         while let Some(Ok(Some(batch))) = world.env().timeout(10 * SECOND, reader.next_batch()).await {
@@ -118,7 +202,6 @@ fn commit_before_the_first_answer(goes_back: bool, leader_changes: bool) -> Opti
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged commit is lost")] // Known bug 73
 fn no_commit_is_lost_that_is_made_before_a_container_has_shown_the_controllers_log_to_be_old() {
     if let Some((merged, events)) = commit_before_the_first_answer(true, false) {
         assert_eq!(events, 2, "an acknowledged commit is lost: {merged:?}");
@@ -126,9 +209,26 @@ fn no_commit_is_lost_that_is_made_before_a_container_has_shown_the_controllers_l
 }
 
 #[test]
+fn no_commit_is_lost_whose_detour_goes_to_a_container_that_has_had_a_sweep_which_the_controllers_log_lacks() {
+    if let Some((merged, events)) = commit_before_the_first_answer_with(Loss::RollAndSweeps, true, false) {
+        assert_eq!(events, 2, "an acknowledged commit is lost: {merged:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged commit is lost")] // Known bug 73
+fn no_commit_is_lost_while_the_only_container_that_could_show_a_roll_to_be_lost_is_out_of_reach() {
+    if let Some((merged, events)) = commit_before_the_first_answer_with(Loss::Roll, true, false) {
+        assert_eq!(events, 2, "an acknowledged commit is lost: {merged:?}");
+    }
+}
+
+#[test]
 fn a_leader_does_not_count_as_merged_an_order_that_its_predecessor_never_sent() {
-    if let Some((Ok(()), events)) = commit_before_the_first_answer(true, true) {
-        assert_eq!(events, 2, "a commit that was never merged is called readable");
+    for loss in [Loss::Takeover, Loss::Roll] {
+        if let Some((Ok(()), events)) = commit_before_the_first_answer_with(loss, true, true) {
+            assert_eq!(events, 2, "a commit that was never merged is called readable");
+        }
     }
 }
 
@@ -136,5 +236,8 @@ fn a_leader_does_not_count_as_merged_an_order_that_its_predecessor_never_sent() 
 fn control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has_gone_back() {
     for leader_changes in [false, true] {
         assert_eq!(commit_before_the_first_answer(false, leader_changes), Some((Ok(()), 2)));
+        for loss in [Loss::Roll, Loss::RollAndSweeps] {
+            assert_eq!(commit_before_the_first_answer_with(loss, false, leader_changes), Some((Ok(()), 2)));
+        }
     }
 }

@@ -154,7 +154,13 @@ pub fn peer_at(rig: &Rig, host: &Process) -> Peer {
 }
 
 pub fn receipt_for(shadows: Vec<(SegmentId, Offset)>) -> Receipt {
-    Receipt { participant: Participant(0), shadows, detours: Vec::new(), advances: Vec::new() }
+    Receipt {
+        participant: Participant(0),
+        shadows,
+        detours: Vec::new(),
+        advances: Vec::new(),
+        obeyed: Vec::new(),
+    }
 }
 
 /// The keys of the history that belong in a segment.

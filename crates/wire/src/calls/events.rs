@@ -201,6 +201,8 @@ pub enum Outcome {
         throttled: bool,
         /// For `mark`.
         voucher: Voucher,
+        /// The last order that the container has accepted. The receipt passes it on to the controller.
+        obeyed: OrderNumber,
     },
     /// Not stored now. There is no mark, and the stamp is so old that a mark for it may have been dropped.
     Stale,

@@ -73,6 +73,8 @@ pub struct HostReport {
     pub boot: BootId,
     /// The version of the [`Assign`] that it follows, or 0.
     pub assigned: u64,
+    /// The latest leader that has asked it for reports, other than the one that asks now, or 0.
+    pub former_leader: OwnerEpoch,
     pub containers: Vec<ContainerReport>,
     /// Those of [`Assignment::successor_for`] that it has caught up with.
     pub ready_for: Vec<ContainerId>,

@@ -341,7 +341,16 @@ fn vouched(who: Enlisted, shadows: &[(Segment, u64)], advances: &[Advance]) -> (
     };
     let voucher = shadows.iter().filter(|(_, length)| *length > 0).map(vouch).sum();
     let shadows = shadows.iter().map(|&(segment, length)| (segment.id, Offset(length))).collect();
-    (Receipt { participant, shadows, detours: Vec::new(), advances: advances.to_vec() }, voucher)
+    (
+        Receipt {
+            participant,
+            shadows,
+            detours: Vec::new(),
+            advances: advances.to_vec(),
+            obeyed: Vec::new(),
+        },
+        voucher,
+    )
 }
 
 fn complete_through(through: OrderNumber) -> Obeyed {

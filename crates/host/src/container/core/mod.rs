@@ -346,10 +346,11 @@ impl Core {
 
     fn vouched(&self, append: &Append, mut outcome: Outcome) -> Outcome {
         if let Some((shadow, _)) = append.shadow()
-            && let Outcome::Shadow { mark, voucher, throttled, .. } = &mut outcome
+            && let Outcome::Shadow { mark, voucher, throttled, obeyed, .. } = &mut outcome
             && let Ok((_, keys)) = self.state().destination(append)
         {
             *voucher = self.voucher_key.borrow().vouch(shadow, self.id, keys, *mark);
+            *obeyed = self.state().obeyed();
             *throttled = self.throttle.is_limiting();
         }
         outcome

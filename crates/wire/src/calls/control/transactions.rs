@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, CommitNumber, ContainerId, Offset, Participant, Position, SegmentId, ShadowPart, Timestamp,
-    TxnId,
+    AbortReason, CommitNumber, ContainerId, Offset, OrderNumber, Participant, Position, SegmentId,
+    ShadowPart, Timestamp, TxnId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,9 @@ pub struct Receipt {
     pub shadows: Vec<(SegmentId, Offset)>,
     pub detours: Vec<Detour>,
     pub advances: Vec<Advance>,
+    /// The last order that each container had accepted when it acknowledged. It shows a leader that cannot reach those
+    /// containers whether its own log has gone back. A false one holds up only this receipt, so no voucher covers it.
+    pub obeyed: Vec<(ContainerId, OrderNumber)>,
 }
 
 /// A later part of a shadow, all acknowledged, whose events follow those of the parts before it.
