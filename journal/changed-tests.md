@@ -43,6 +43,7 @@ In `http/src/origin.rs`, a node with no name of its own used to let in any `Host
 
 The throttle's and the admission's unit tests (`container/tests.rs`, `container/admission.rs`) call the new signatures. Their workloads and limits are the same.
 In `workers_behind.rs`, the measuring was moved into a function that the new tests share. Three planted bugs in `mutants.toml` were rewritten for the new code.
+
 ## Bug 74
 
 These have not been checked by anyone else yet.
@@ -72,5 +73,9 @@ It now divides by an append's encoded size, so the head is still as large as a f
 ## Bug 73
 
 These have not been checked by anyone else yet. Tests that build a `Receipt` or an `Outcome::Shadow` give it an empty `obeyed`.
-In `unwitnessed.rs`, the second commit is now refused in the old scenario, so the test of case 3 and its control also run with the container frozen, where it is not.
-The helper requires that the cluster becomes read-only even if the commit is refused, and the control of case 1 goes on to put the newest registry back.
+In `unwitnessed.rs`, the second commit is now refused in the old scenario, so the test of case 3 and its control also run with a lost roll in place of the lost takeover, where it is not.
+The helper requires that the cluster becomes read-only even if the commit is refused. The test of case 1 also requires the reason for the wait, and it and its control go on to put the newest registry back.
+
+## Bug 2
+
+The conformance tests of a put beside a witness go on to list beside it. The fuzzer's `List` and one call of `Shelf::list` name no witness. This has not been checked by anyone else yet.

@@ -38,6 +38,9 @@ No workload with faults was measured, since there was no time for `fast-failover
 Some failures now wait for an operator, where the cluster used to go on and could lose data:
 
 - A takeover waits if one member of a log's open ledger stays away and another has restarted, as after a power cut from which one machine does not return ([1](bugs/01-believed-after-a-wait.md)).
+- It also waits if all the members have restarted, and two other log servers stay away ([73](bugs/73-no-witness.md)).
+- A host does not start on storage that is newer than the registry. A node that has met a copy of the cluster, and then loses the registry, refuses nodes that start later ([74](bugs/74-copy-of-a-running-cluster.md)). The hello is longer, and the registry has a record of boots for each node, which every node lists every 5 s.
+- In a salvage, a log that has been truncated since the backup waits for every log server ([68](bugs/68-accepted-stale-registry.md)).
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). A container's tiering stops at its next takeover if a stream's newest object is lost ([11](bugs/11-old-copy-of-storage.md)).
 - A wiped log server cannot rejoin while any log lacks a quorum without it ([9](bugs/09-empty-folders.md)).
 - A cluster that accepts a stale registry can only be copied, and no longer used ([68](bugs/68-accepted-stale-registry.md)). A rolling restart onto a copy of long-term storage is refused once anything has been tiered ([11](bugs/11-old-copy-of-storage.md)).

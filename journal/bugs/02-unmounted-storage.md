@@ -15,19 +15,20 @@ Every put is conditional on the badge (`LongTerm::put_beside`). For a folder and
 While the badge is missing the storage is unavailable. Uploads are tried again, and the events stay in the log. A read says "unavailable" and not "does not exist". A listing fails, and a deletion does not count as done.
 `status` says `CANNOT TIER` and why, and `AnabranchStorageNotRecognized` fires. All of it ends unaided when the storage is back.
 
-Reads, listings and deletions look for the badge in calls of their own. A mount that flaps within one of those can give one reader a false "does not exist", or leave garbage and a wrong stored size until the next listing. It cannot lose an event.
+A listing goes through the same handle as its look for the badge (`LongTerm::list_beside`), and a read says "does not exist" only if such a listing lacks the object. They used to look in calls of their own, and a mount that flapped between those gave false answers.
+A deletion still does, so such a mount can leave garbage until the next listing.
 
 ## Tests
 
 - `cargo test -p anabranch-cli --test absent_folder`, and `--test operators storage::`: the reproductions. A run with a real `umount` read 0 of 2,000 events before the fix, and all of them after it.
-- `cargo test -p anabranch-host --lib badge`: every kind of call on an empty folder, and a mount that flaps.
+- `cargo test -p anabranch-host --lib badge`: every kind of call on an empty folder, and a mount that flaps under puts, reads and listings.
 - `cargo test -p anabranch-storage --test conformance`: a real folder that keeps changing places with an empty one, as a directory and under a file store.
 - The storms of `pipeline` and `redelivery` now lose the mount, and require that nothing is put under it.
 
 ## Cost
 
-One more small read before each put to S3, beside each deletion, and before and after each listing. A put to a folder or a file store takes no further round trip.
-The file store's protocol changed (`Put::beside`), and so did `ContainerReport`.
+One more small read before each put to S3, beside each deletion, and before each listing of S3. A read of a missing object costs a listing, and a listing of a folder needs `/proc`. A put to a folder or a file store takes no further round trip.
+The file store's protocol changed (`Put::beside`, `List::beside`), and so did `ContainerReport`.
 
 ## What failed on the way
 
@@ -36,6 +37,6 @@ Looking for the badge before and after each put was rejected without being tried
 ## Attempt to break it
 
 An independent review read each kind of storage for a put that could pass the badge, and found none. It ran the reproductions again, and the attack on renewals that [bug 11](11-old-copy-of-storage.md) describes.
-A false "does not exist" needs the mount to be away for both reads and back for both looks for the badge. Nothing irreversible follows from one, so that was left.
+A false "does not exist" needs the mount to be away for both reads and back for both looks for the badge. That has since been fixed, and no one has tried to break that fix yet.
 
 It checked the change to the storms that lets a host stop for want of the badge. That excused any host from the mount's loss to the end of the run. It now excuses only one that started before the mount came back.

@@ -35,7 +35,7 @@ Nothing.
 ## Attempt to break it
 
 An independent review read every way to a marker, and found none that does not need the operator's order for that piece and offset. It ran the tests, and no new attack.
-`txn give-up` is refused in a cluster that is being salvaged, since that takes no orders. The segment's later commits then wait until the object is restored. That gives nothing up, and was left.
+`txn give-up` was refused in a cluster that is being salvaged, which [bug 68](68-accepted-stale-registry.md) has since mended.
 
 It checked the older tests that changed. The two in `lost_pieces.rs` and the one in `edges/damage.rs` only gained the operator's step, and the first two also require the wait.
 The storms' actors accept "not intact" only in a run in which a read has been spoiled, never accept a marker, and the final audit accepts neither. The four planted bugs that were aimed anew, here and for bug 24, were read and still plant the same kind of fault.

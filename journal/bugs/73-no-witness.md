@@ -1,6 +1,6 @@
 # Bug 73: a registry that has gone back is not noticed if no running log server is a witness
 
-Case 1 is open, and has no fix that keeps the promise of progress. Case 2 is fixed, but for a narrower form of it. Case 3 is fixed: the cluster becomes read-only, and the commit is not called readable.
+All three cases are fixed as they were found. Narrower forms of 1 and 2 [remain](#what-remains).
 
 ## How it showed
 
@@ -22,51 +22,51 @@ In 2, a commit waits for no host. In 3, a leader could not tell which of the ord
 `ReleaseOrders`, and sends the orders once that is durable. A later leader so knows the last order that can have been sent, and believes no answer beyond it.
 A release that orders wait for may use the log servers' reserve, as a placement does, since one of those orders may be the deletion that makes room.
 
-**Case 2.** A container's acknowledgement of a transaction's append carries the number of its last order, and the receipt passes that on. The leader turns away, as "not applied", a receipt that names an order
-which no leader of its log can have sent. It waits for no host to do so. Only the container's own answer makes the cluster read-only, so a client that lies holds up only its own commit.
+**Case 2** has two more witnesses, and a commit waits for neither.
 
-Every commit that has events has such a number from some container, and a sweep goes to every container within about a second of any transaction's end. So what is left of case 2 needs all of these at once:
-no log server is a witness, no container that took the commit's events had an order in the lost time, and those that had one are out of the leader's reach.
-The commit is then acknowledged, and is never merged. The leader cannot refuse it, since it sees just what it sees in the test's control.
-The commit is in the log and its events are in shadows, so `salvage` could be made to print it. That has not been built. It must first be shown that a transaction whose id was used in the lost time cannot get the earlier one's shadow.
+- A host tells each leader of the latest other leader that has asked it for reports. If the controller's log has no ledger of that one, it has lost a takeover, and the cluster becomes read-only.
+- A container's acknowledgement of a transaction's append carries the number of its last order, and the receipt passes that on. The leader turns away, as "not applied", a receipt that names an order
+  which no leader of its log can have sent. A sweep goes to every container soon after a transaction's end, so any container will do. A client that lies holds up only its own commit.
 
-**Case 1** is narrowed in two ways.
+**Case 1.** A server that has restarted may have been down for all the lost time. So before a takeover fences one, it needs an answer from a member that has not restarted, or from so many of the cluster's log servers that the
+silent ones are fewer than a quorum (`ledger/witnesses.rs`). Every entry of the lost time is on a quorum, and a server that has one refuses the stale registry, so it stays silent and the takeover waits. Servers that are declared lost do not count, and `--believe-after` opts out of this wait too.
 
-- Long-term storage is now a witness. A host stops as it starts if the storage's badge is two generations ahead of the registry ([bug 74](74-copy-of-a-running-cluster.md)). That takes two renewals in the lost time, so a few seconds of tiering.
-- An independent check found that servers which had only *started* on a stale registry then refused the newest, so that the runbook's cure failed. A boot's first mark now counts on the disk only in the sum of all marks.
+An independent check also found that servers which had run on a stale registry then refused the newest, so that the cluster never came back. They are now neither fenced nor written to, and a boot's first mark counts on the disk only in the sum of all marks.
 
-## Why case 1 has no fix
+Long-term storage is a witness too. A host stops as it starts if the storage's badge is two generations ahead of the registry ([bug 74](74-copy-of-a-running-cluster.md)).
 
-Take six log servers, and a log whose open ledger is on A, B and C. Those three crash, and the registry is backed up. Compare two runs from there.
+## What remains
+
+**Of case 1:** the ledger's servers were cut off and kept running, or the servers that took their place joined after the backup. Take six log servers, and a log whose open ledger is on A, B and C. Those three are cut off, and the registry is backed up.
 
 | | the quiet run | the busy run |
 | --- | --- | --- |
 | next | nothing is written | the log rolls to D, E and F, and acknowledges events. Long-term storage is unreachable |
-| then | everything loses power | everything loses power, and the registry's disk is put back to the backup |
-| at last | the registry, A, B, C, the storage, a host and a controller start. D, E and F stay down | the same |
+| then | all but A, B and C lose power | the same, and the registry's disk is put back to the backup |
+| at last | the links are mended. The registry, the storage, a host and a controller start. D, E and F stay down | the same |
 
-The guarantees fix what happens in both. In the busy run, a quorum, the registry and room are all there, so the events must be acknowledged, with or without the storage. In the quiet run, every member of the open ledger answers, so the takeover must go on.
+Every node that runs at the end sees the same in both runs: the same registry, byte for byte, the same storage, and the same disks and memory on A, B and C. So the takeover goes on in both or in neither.
+To make it wait in the quiet run, the rule above would have to hold for every server that has been out of touch with the registry, and so after every outage of the registry. Two dead log servers would then stop all takeovers until an operator came.
+That has not been tried. It would still miss servers that joined after the backup, since the stale registry does not name them. Only a second store, which every new ledger had to wait for, could tell of those.
 
-Now look at what the nodes that start can read. A, B and C were down, so their disks are the same in both runs. The storage was out of reach, so it is the same. The registry is the same, byte for byte, with its revision and any
-identity or count of restarts that it keeps. Hosts and controllers keep nothing, and a clock shows only that time has passed, as it has in both. So whatever the nodes do in one run they do in the other, and the takeover goes on in the busy run too.
+Servers that have been written to on a stale registry in this way refuse the newest, since they may hold acknowledged events that it lacks. What is left is [a salvage](../../docs/runbook.md#salvaging-a-cluster).
 
-A fix must therefore give up one of those two steps, which are both promises:
-
-- Telling a second place of each new ledger before it acknowledges stops appends and takeovers whenever that place is away. Storage is allowed to be away, and another log server may be among those that stay down.
-- Making a takeover wait for other servers meets a witness for certain only if it waits for all but one, since two can acknowledge an entry. Two dead servers would then stop every takeover. It cannot be kept for takeovers after a
-  restart, since A, B and C may have been cut off and not crashed. It would also miss servers that joined after the backup.
-
-So the guarantee that a stale registry is noticed holds only if a witness runs. The runbook says to start every log server before any other node after a restore, so that the witnesses speak first.
+**Of case 2** needs the controller's log to go back unnoticed, so either the above or a loss of under two seconds. Besides, no running host has had a leader that was lost, no container that took the commit's events had an order in the lost time,
+and those that had one are out of the leader's reach. The commit is then acknowledged, and is never merged. The leader sees just what it sees in the test's control, where the commit must not wait for that container.
+The commit is in the log and its events are in shadows, so `salvage` could be made to print it. That has not been built.
 
 ## Tests
 
-- `cargo test -p anabranch-sim --test log_hazards unwitnessed::` has the three cases. Case 1 and the narrower form of case 2 are expected to fail.
-  One control checks the runbook's advice and its cure, and another that withheld orders are merged if no log has gone back, also after a change of leader.
+- `cargo test -p anabranch-sim --test log_hazards unwitnessed::` has the three cases, the return of the newest registry, and the wait on a sound registry. The two remainders are expected to fail.
+  A control checks that withheld orders are merged if no log has gone back, also after a change of leader.
 - `cargo test -p anabranch-sim --test log_hazards reserve::a_deletion` has a deletion withheld on a full log.
+- `anabranch-audit scenarios unwitnessed-stale-registry` is case 1 on real processes.
 
 ## Cost
 
-An answer to a transaction's append has one more number, and a receipt one for each container. The controller's log does not keep them, but its format changed.
+Availability: if all of a ledger's servers restart and two other log servers stay away (three, with five copies), its takeover waits until one returns or is declared lost. A member that has restarted is fenced one survey later, which takes up to 50 ms if a server is frozen.
+
+An answer to a transaction's append has one more number, a receipt one for each container, and a host's report one. The controller's log does not keep them, but its format changed.
 
 The controller's log has two new records, and its snapshot a new field. An order that is queued before its container's first answer to a leader waits for one more write to that log.
 On a full log, that takes at most one entry of the reserve for each container and leader.
@@ -75,11 +75,15 @@ On a full log, that takes at most one entry of the reserve for each container an
 
 Comparing a checksum of the container's last order was considered for 3. It is not enough, since a log that has gone back hands out the same ids again, and so can make the same order.
 
+The orders in receipts did not fix case 2 by themselves. Its test has no sweeps, and the events took a detour to a container that had had no order.
+
+With `--believe-after`, the wait for a witness at first had a timer of its own, before the usual one. Seed 350 of the ledger's storms found that this doubled the wait that the flag promises.
+
 With the release kept out of the reserve, a deletion on a full log never ended. The first of the `reserve::a_deletion` tests fails in that way.
 
 ## Attempt to break it
 
-The fix of case 2 has not been attacked yet. An independent review read the fix of case 3, and found neither a hang nor a false alarm. The last released order never falls, and none is sent before its release is durable, so no leader underrates what was sent.
+None yet for the fixes of cases 1 and 2. An independent review read the fix of case 3, and found neither a hang nor a false alarm. The last released order never falls, and none is sent before its release is durable, so no leader underrates what was sent.
 Every new leader asks every owner, and every answer in step releases what is withheld. It ran the test of case 3 and its control on 20 more seeds, and both passed.
 It checked the changed helper in `unwitnessed.rs`. The two older tests have the same steps, times and seed, and now also require that the cluster becomes read-only.
 

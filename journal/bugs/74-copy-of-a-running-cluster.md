@@ -41,7 +41,7 @@ A process that is cloned with its memory has the original's boot, and is not tol
 - `cargo test -p anabranch-sim --test log_hazards restored_copy::` has the first case, each rule for a node without the registry, a control in which a new process takes over on such nodes, and remainder 1.
 - `cargo test -p anabranch-sim --test log_hazards running_copy::` copies a whole cluster. It has the copy's controller, its host, the shared storage, and remainder 2.
 
-No test has a copy's revocations, relays or pulls. A copy's hosts learn the addresses for the last two from their leader, which does not hear from the original's hosts.
+A copy's revocations have a test there too. Relays, pulls, probes and clients' datagrams go only by the routes, and another test there requires that a copy's never name a host of the original's.
 
 ## Cost
 
@@ -54,9 +54,11 @@ A node that has met a copy, and then loses the registry, refuses nodes that star
 At first, hosts that ran for a few seconds on a stale registry went on renewing the badge, and then refused the storage once the newest registry had been put back.
 `operators stale_registry::` showed it. A host now checks the registry against what log servers have told it before each renewal.
 
+The exchange of revoked tokens named no boot while a process had yet to register, and so was let in. It now waits for that.
+
 Two smaller fixes were rejected on paper. Callers could name their registry's address, but one cluster's nodes may reach it by different addresses. A log server could check a fence's epoch
 against its own registry, but that puts a read into every fence, and leaves appends, truncations and orders as they were.
 
 ## Attempt to break it
 
-Not yet made.
+None yet.
