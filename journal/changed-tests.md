@@ -79,3 +79,18 @@ The helper requires that the cluster becomes read-only even if the commit is ref
 ## Bug 2
 
 The conformance tests of a put beside a witness go on to list beside it. The fuzzer's `List` and one call of `Shelf::list` name no witness. This has not been checked by anyone else yet.
+## Old segments (bug 65)
+
+These have not been checked by anyone else yet. The simulator's storms forget a segment within a second of its being emptied. That setting is derived from another, so no seed draws anything new, and the storms must reach
+`segments_forgotten`. `security/cases.rs` has the two new calls, and `security/read_only.rs` counts `GetSuccessors` among those that change nothing.
+The planted bugs `fenced-term-stores` and `reads-without-a-barrier` make the same edits to lines that have changed, and the writer's unit tests pass their segments as a `History`.
+
+## The reserve (bug 23)
+
+These have not been checked by anyone else yet. The two tests of a large snapshot in `control/reserve.rs` have the same steps, now in helpers that three new tests share, and the second is no longer expected to fail.
+The log server's own tests and the client's test cluster set `least_files` to 4, the old minimum, so that their budgets and files stay as they were.
+
+## No second try with a larger budget
+
+This has not been checked by anyone else yet. Commit 79978e1 had `pipeline` and `redelivery` restart the log servers with larger budgets, and wait again, when their time was up and the snapshots had outgrown the budget.
+That could hide a hang, and is gone. The draws and the time limit are as they were.

@@ -23,7 +23,7 @@ Three things were first got wrong.
   The simulator's smallest disks then left 11 KB, and its scales were refused, so the totals are never under 512 KiB.
 
 A pipeline of 18,000 commits a minute, with three transactions of 1,000 participants and 300 segments all waiting at once, is charged 30.6 MB for a snapshot of 12.3 MB. A client may begin transactions up to 50 MB.
-The cost is two new walls. Outcomes are kept for ten minutes, so one client can keep up about 1,100 commits a second. And old segments are [never forgotten](old-segments.md), so four streams that each make 720 a day
+The cost is two new walls. Outcomes are kept for ten minutes, so one client can keep up about 1,100 commits a second. And old segments are [forgotten only once retention has emptied them](bugs/65-old-segments.md), so four streams without a retention that each make 720 a day
 reach the default quota in about ten months. An operator can raise both.
 
 ## Time

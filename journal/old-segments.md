@@ -1,4 +1,6 @@
-# Old segments are not forgotten
+# Why old segments were not forgotten at first
+
+They now are, once retention has emptied them: see [bug 65](bugs/65-old-segments.md). This is how things stood before.
 
 A sealed segment stays in the controller's state and in its container's until its stream is deleted, even once retention has passed all its events.
 

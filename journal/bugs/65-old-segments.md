@@ -1,6 +1,6 @@
 # Bug 65: Old segments get every scale refused
 
-This bug is open.
+It is fixed for streams that have a retention, and **open** for those that keep every event.
 
 ## How it showed
 
@@ -8,23 +8,42 @@ With `metadata-bytes` limited to 1 MiB and a retention of 1 s, a stream that gro
 
 ## Cause
 
-A sealed segment stays in the controller's state until its stream is deleted.
+A sealed segment stayed in the controller's state, and in its container's, until its stream was deleted.
 
 ## Fix
 
-None has been tried. [old-segments.md](../old-segments.md) has a design. Until then, raise `--max-state` or delete the stream. Since [bug 25](25-long-histories.md), a longer history no longer keeps a controller from taking over.
+Both forget a segment some time after retention has emptied it. [architecture.md](../../docs/architecture.md#old-segments) says when, and what each kind of client is told if it comes back to one.
+No answer to a writer or a reader depends on how long that time is. It only keeps transactions from being aborted.
+A stream's head now also moves on to a later epoch that has no events, or an idle stream would forget nothing.
+
+**What is left.** A segment that has events must be known, so a stream without a retention still grows by about 43 KB of `metadata-bytes` a day at that rate of scaling. By arithmetic, one such stream reaches the default quota
+in three years, and four in ten months. Scales are then refused with an error that names the limit, and everything else goes on. Giving the stream a retention frees the room, and so does raising the limit.
+A fix would move old epochs out of the controller's state and into long-term storage, and do the same in containers. That has not been tried.
 
 ## Tests
 
-`a_stream_can_grow_and_shrink_every_day_for_ever` is expected to fail.
+All are in `cargo test -p anabranch-sim --test control`.
+
+- `a_stream_can_grow_and_shrink_every_day_for_ever` failed before.
+- The module `old_segments` brings each kind of client back to forgotten segments: an idle writer, one whose answer was lost, named writers that replay, positions, groups and transactions.
+- `a_stream_that_keeps_every_event_can_grow_and_shrink_every_day_for_ever` is expected to fail.
+
+The storms of `pipeline` and `redelivery` now forget segments within a second, in three seeds of four. But their clients seldom come back to one, and they cannot see what retention has removed.
+So `no_event_is_lost_repeated_or_reordered_while_segments_are_forgotten_in_storms` has clients that are idle or cut off for seconds, and a stage that copies every event before it is removed.
+Writers meet a forgotten segment about forty times in each of its seeds.
 
 ## Cost
 
-None.
+- The logs of the controller and of containers changed, and so did the protocol: the order `Forget`, the calls `GetSuccessors` and `GetFinalMarks`, the replies to `GetSegments`, `GetMarks`, `ChangeWriter` and `DescribeStream`, and one more reason for an abort.
+- A writer needs the controller once to get past a forgotten segment, as it does to follow any scale. A write to a deleted stream now needs it too, to be refused.
+- A transaction whose map is over a minute old waits up to 3 s for a new one. A worker that used to keep its map asks once a minute.
+- A transaction that stays open holds up the forgetting for every stream, for as long as its timeout allows.
+- A worker whose uncommitted position is in a segment that has been forgotten has that commit aborted, and goes back to its group's position.
+- `salvage` starts from the segments that the controller knows. If its log has been put back to before some were forgotten, it does not find those that came after them.
 
 ## What failed on the way
 
-Nothing.
+The [first design](../old-segments.md) let an event that is in doubt fail as too old to check. But a refusal in a datagram counts as an unknown outcome, so every idle terminal would have failed. Writers get their true marks instead.
 
 ## Attempt to break it
 

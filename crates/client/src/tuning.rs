@@ -102,6 +102,10 @@ pub const GATEWAY_HEAD_START: Duration = Duration::from_millis(12);
 /// A transaction that begins with an older map asks for the latest. Otherwise it might batch megabytes for segments
 /// that are sealed already, all of which would have to be pulled.
 pub const OLDEST_MAP: Duration = Duration::from_secs(2);
+/// The controller keeps the segments of a map that is no older than this when a transaction begins, for as long as that is
+/// open. So a transaction waits longer, up to `MAP_WAIT`, to replace one that is older.
+pub const TRUSTED_MAP: Duration = Duration::from_secs(60);
+pub const MAP_WAIT: Duration = Duration::from_secs(3);
 /// A scout's answer, and the stream's new map, take no longer than this.
 pub const SCOUTING_TIME: Duration = Duration::from_millis(150);
 /// A stream that scales itself at a crowd's commit has done so by this long after it.

@@ -21,3 +21,4 @@ mod witnesses;
 
 pub use election::run;
 pub use settings::{Limits, Settings};
+pub use state::SegmentMemory;

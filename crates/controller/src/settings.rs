@@ -5,6 +5,8 @@ use std::time::Duration;
 use anabranch_ledger::LogSettings;
 use anabranch_model::Resource;
 
+use crate::SegmentMemory;
+
 /// Each limit on the state's bytes is one part in this many of a log server's budget at most. A server can keep room
 /// for snapshots of a quarter of its budget, and containers have snapshots too.
 const LOG_SHARE: u64 = 12;
@@ -46,6 +48,7 @@ pub struct Settings {
     pub retention_interval: Duration,
     /// How long events are kept past their age, for a reader group that has not committed them.
     pub retention_patience: Duration,
+    pub segment_memory: SegmentMemory,
     /// How often segments' load is sampled, for autoscaling and placement.
     pub sample_interval: Duration,
     /// How long a client that waits for a stream's next epoch is held before it is told to ask again.
@@ -156,6 +159,10 @@ impl Default for Settings {
             outcome_memory: Duration::from_secs(600),
             retention_interval: Duration::from_secs(5),
             retention_patience: Duration::from_secs(30),
+            segment_memory: SegmentMemory {
+                usual: Duration::from_secs(24 * 3600),
+                least: Duration::from_secs(120),
+            },
             sample_interval: Duration::from_secs(1),
             map_wait: Duration::from_secs(2),
             master_key_interval: Duration::from_secs(3600),

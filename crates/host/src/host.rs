@@ -11,7 +11,7 @@ use anabranch_registry::records::HostRecord;
 use anabranch_registry::{KnownBoots, QuotaStore, Registry};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
-use anabranch_wire::calls::events::{ChangeWriter, EventsCall, GetMarks};
+use anabranch_wire::calls::events::{ChangeWriter, EventsCall, GetFinalMarks, GetMarks};
 use anabranch_wire::calls::health::HealthCall;
 use anabranch_wire::calls::orders::{Obey, OrdersCall};
 use anabranch_wire::encryption::Recipient;
@@ -169,6 +169,19 @@ impl Host {
                         Err(_) => {
                             host.owner(request.container, request.relayed)?
                                 .call(&GetMarks { relayed: true, ..request })
+                                .await
+                        }
+                    }
+                })
+            }
+            EventsCall::GetFinalMarks(Inbound { mut request, responder, .. }) => {
+                request.caller = self.believe(request.caller);
+                self.answer(responder, |host| async move {
+                    match host.container(request.container) {
+                        Ok(container) => container.final_marks(&request).await,
+                        Err(_) => {
+                            host.owner(request.container, request.relayed)?
+                                .call(&GetFinalMarks { relayed: true, ..request })
                                 .await
                         }
                     }

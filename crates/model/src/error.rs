@@ -126,6 +126,8 @@ pub enum AbortReason {
     WrongParticipants,
     #[error("a participant's events were not acknowledged within its deadline for writes")]
     WriteDeadline,
+    #[error("a segment that it wrote to is gone, with its stream or because it was replaced long ago")]
+    SegmentGone,
 }
 
 impl Error {

@@ -30,7 +30,7 @@ pub enum Resource {
     Groups,
     /// Of its groups.
     Members,
-    /// Its streams with every segment that they have had and their retention cuts, and its groups with their positions.
+    /// Its streams with the segments that have not been forgotten and their retention cuts, and its groups with their positions.
     MetadataBytes,
     OpenTransactions,
     /// Participants, receipts, remembered outcomes, and cuts under way.

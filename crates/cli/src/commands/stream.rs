@@ -192,8 +192,8 @@ fn epochs(stream: &StreamDescription, output: Output) -> Result<()> {
             .map(|described| described.segment.id)
             .collect()
     };
-    let mut segments = 0;
-    let epochs = (0..).map(Epoch).zip(&stream.epochs).map(|(epoch, &began)| {
+    let mut segments = ids(&|segment| segment.created < stream.first_epoch).len();
+    let epochs = (stream.first_epoch.0..).map(Epoch).zip(&stream.epochs).map(|(epoch, &began)| {
         let (sealed, created) = (ids(&|segment| segment.sealed == Some(epoch)), ids(&|segment| segment.created == epoch));
         segments = segments + created.len() - sealed.len();
         let row = format!("{epoch}\t{}\t{segments}\t{}\t{}", time(began), runs(&sealed), runs(&created));

@@ -167,7 +167,7 @@ async fn copy(env: &Env, settings: &Settings, sink: &mut Sink, events: &mut u64)
 enum Sink {
     Plain(Writer),
     Named(NamedWriter),
-    Transaction { transaction: Transaction, stream: Stream, ours: bool },
+    Transaction { transaction: Box<Transaction>, stream: Stream, ours: bool },
 }
 
 impl Sink {
@@ -183,7 +183,7 @@ impl Sink {
             _ if settings.atomic => client.begin(settings.timeout).await?,
             _ => return Ok(Self::Plain(stream.writer())),
         };
-        Ok(Self::Transaction { transaction, stream, ours: settings.atomic })
+        Ok(Self::Transaction { transaction: transaction.into(), stream, ours: settings.atomic })
     }
 
     async fn write(&mut self, sequence: Sequence, event: Event) -> anabranch_model::Result<()> {

@@ -4,8 +4,8 @@ use anabranch_client::{Client, Stream};
 use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, GetMarks, GetRoutes, GetTicket, IdentifySegment, Pull, Sequenced, ShadowRange,
-    Source, Subscribe, WatchRoutes, Write, WriterChange,
+    Append, ChangeWriter, GetFinalMarks, GetMarks, GetRoutes, GetTicket, IdentifySegment, Pull, Sequenced,
+    ShadowRange, Source, Subscribe, WatchRoutes, Write, WriterChange,
 };
 use anabranch_wire::calls::tokens::{
     CreateToken, ExchangeRevocations, GetQuotas, ListTokens, RevokeToken, SetQuotas, TellHosts,
@@ -160,6 +160,16 @@ impl Scene {
             (subscribe(true), READERS),
             (Request::of(GetMarks { relayed: false, container, name, segments: vec![id] }), WRITERS),
             (
+                Request::of(GetFinalMarks {
+                    relayed: false,
+                    container,
+                    anchor: id,
+                    caller: Default::default(),
+                    appends: Vec::new(),
+                }),
+                WRITERS,
+            ),
+            (
                 Request::of(ChangeWriter { relayed: true, container, segment: id, client, name, change }),
                 WRITERS,
             ),
@@ -289,6 +299,7 @@ impl Scene {
             (Request::of(GetMap { stream, after: Epoch(0) }), USERS),
             (Request::of(GetSegments { stream, through: Epoch(0) }), USERS),
             (Request::of(GetHead { stream }), READERS),
+            (Request::of(GetSuccessors { stream, place: self.head.places[0] }), READERS),
             (Request::of(TakeCut { streams: vec![stream] }), READERS),
             (Request::of(ListStreams), Holder::ALL),
             (Request::of(NewRequestId), Holder::ALL),

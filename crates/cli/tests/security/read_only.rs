@@ -21,6 +21,7 @@ const QUESTIONS: &[&str] = &[
     "GetPending",
     "GetSegments",
     "GetStatus",
+    "GetSuccessors",
     "GetUsage",
     "ListGroups",
     "ListStreams",

@@ -1,10 +1,11 @@
 //! What a client knows of a stream's segments, and how it learns more.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Epoch, Result, Segment, StreamId, StreamMap};
+use anabranch_model::{ContainerId, Epoch, Error, Result, Segment, SegmentId, StreamId, StreamMap};
 use anabranch_wire::calls::control::{GetMap, GetSegments};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -36,7 +37,10 @@ pub struct Atlas {
     pub(super) is_writable: AtomicBool,
     map: Mutex<Arc<StreamMap>>,
     learned_at: Mutex<Instant>,
+    /// Unlike `learned_at`, only the store moves it on.
+    fetched_at: Mutex<Instant>,
     first_segments: OnceCell<Vec<Segment>>,
+    anchors: Mutex<BTreeMap<ContainerId, SegmentId>>,
 }
 
 impl Atlas {
@@ -47,7 +51,9 @@ impl Atlas {
             is_writable: AtomicBool::new(!hosts.env.is_shielded()),
             map: Mutex::new(Arc::new(map)),
             learned_at: Mutex::new(hosts.env.now()),
+            fetched_at: Mutex::new(hosts.env.now()),
             first_segments: OnceCell::new(),
+            anchors: Mutex::default(),
         }
     }
 
@@ -60,6 +66,11 @@ impl Atlas {
         self.hosts.env.now().saturating_duration_since(*self.learned_at.lock())
     }
 
+    /// When the store last gave a map.
+    pub fn fetched_at(&self) -> Instant {
+        *self.fetched_at.lock()
+    }
+
     pub fn renew(&self) {
         *self.learned_at.lock() = self.hosts.env.now();
     }
@@ -67,6 +78,7 @@ impl Atlas {
     /// Gives the latest map known, this one included.
     pub fn learn(&self, map: StreamMap) -> Arc<StreamMap> {
         self.renew();
+        *self.fetched_at.lock() = self.hosts.env.now();
         let mut known = self.map.lock();
         if map.epoch > known.epoch {
             *known = Arc::new(map);
@@ -95,18 +107,42 @@ impl Atlas {
         deadline: Option<Duration>,
     ) -> Result<Layout> {
         let request = GetSegments { stream: self.stream, through: map.epoch };
-        let all = self.hosts.query_until(&request, deadline, Wait::Suspicious).await?;
-        let current = Layout::new(map);
-        let named =
-            self.hosts.waits.watch(Awaited::Writes, |_| true, writer.marks(all, &current, deadline)).await?;
-        Ok(Layout { named, ..current })
+        let (ask, current) =
+            (|| self.hosts.query_until(&request, deadline, Wait::Suspicious), Layout::new(map));
+        let mut history = ask().await?;
+        loop {
+            let marks = writer.marks(&history, &current, deadline);
+            match self.hosts.waits.watch(Awaited::Writes, |_| true, marks).await {
+                // Some of the segments may have been forgotten meanwhile.
+                Err(error @ Error::NotFound(_)) => {
+                    if std::mem::replace(&mut history, ask().await?) == history {
+                        return Err(error);
+                    }
+                }
+                named => return Ok(Layout { named: named?, ..current }),
+            }
+        }
+    }
+
+    /// The stream's first segment in a container, which is never forgotten.
+    pub async fn anchor_in(&self, container: ContainerId) -> Result<SegmentId> {
+        if let Some(&anchor) = self.anchors.lock().get(&container) {
+            return Ok(anchor);
+        }
+        let (request, deadline) =
+            (GetSegments { stream: self.stream, through: self.map().epoch }, self.hosts.settings.patience);
+        let history = self.hosts.query_until(&request, Some(deadline), Wait::Suspicious).await?;
+        let mut anchors = self.anchors.lock();
+        anchors.extend(history.segments.iter().rev().map(|segment| (segment.container, segment.id)));
+        let missing = || Error::NotFound(format!("stream {} in container {container}", self.stream));
+        anchors.get(&container).copied().ok_or_else(missing)
     }
 
     /// Those that the stream was created with, in key order.
     pub async fn first_segments(&self) -> Result<&[Segment]> {
         let ask = async || {
             let mut segments =
-                self.hosts.query(&GetSegments { stream: self.stream, through: Epoch(0) }).await?;
+                self.hosts.query(&GetSegments { stream: self.stream, through: Epoch(0) }).await?.segments;
             segments.sort_by_key(|segment| segment.range.start());
             Ok(segments)
         };

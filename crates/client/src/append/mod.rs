@@ -5,6 +5,7 @@
 //! unacknowledged event.
 
 mod atlas;
+mod forgotten;
 mod gates;
 mod pump;
 mod registration;

@@ -18,7 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::term::Contention;
-use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Stored, Ticket, is_throttled};
+use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Stored, Ticket, forgotten, is_throttled};
 use crate::hosts::{Answer, Awaited, Need, Wait};
 use crate::tuning::{CHECKS_PER_DEADLINE, FULL_CALL_BYTES, SPINS_BEFORE_SLEEP};
 
@@ -178,26 +178,33 @@ impl<A: Appender> Pump<A> {
     }
 
     /// A named writer's first appends to a container wait until it has been registered there, and has enlisted it.
-    fn fly(&self, now: Instant, tickets: Vec<Ticket>, body: Vec<Bytes>, leisure: Duration) -> Flight {
+    fn fly(&self, now: Instant, tickets: Vec<Ticket>, mut body: Vec<Bytes>, leisure: Duration) -> Flight {
         let (atlas, Append { container, segment, source, .. }) = (&self.atlas, tickets[0].append);
         let sent = Sent { at: now, routes_version: atlas.hosts.routes_version() };
         let term = match source {
             Source::Writer(append) => append.opening.unwrap_or_default().term(),
             _ => Term::default(),
         };
-        let Some(named) = self.named.as_ref().filter(|named| !named.may_append(container, term)) else {
-            return call(atlas, &tickets, &body, leisure).map(move |reply| (tickets, sent, reply)).boxed();
-        };
-        let (atlas, named) = (atlas.clone(), named.clone());
+        let may_append = self.named.as_ref().is_none_or(|named| named.may_append(container, term));
+        let at_once = may_append.then(|| call(atlas, &tickets, &std::mem::take(&mut body), leisure));
+        let (atlas, named) = (atlas.clone(), self.named.clone());
         Box::pin(async move {
-            let reply = match named.prepare((container, segment), term).await {
-                Ok(()) => call(&atlas, &tickets, &body, leisure).await,
-                Err(outcome) => {
-                    let (outcomes, stamp) =
-                        (vec![outcome; tickets.len()], atlas.hosts.clock().stamp(sent.at));
-                    Ok(Written { outcomes, stamp, later_stamps: Vec::new() })
-                }
+            let prepare =
+                || named.as_ref().expect("any other may append").prepare((container, segment), term);
+            let mut reply = match at_once {
+                Some(reply) => reply.await,
+                None => match Box::pin(prepare()).await {
+                    Ok(()) => call(&atlas, &tickets, &body, leisure).await,
+                    Err(outcome) => {
+                        let (outcomes, stamp) =
+                            (vec![outcome; tickets.len()], atlas.hosts.clock().stamp(sent.at));
+                        Ok(Written { outcomes, stamp, later_stamps: Vec::new() })
+                    }
+                },
             };
+            if forgotten::is_missing(&tickets, &reply) {
+                reply = Box::pin(forgotten::settle(&atlas, named.as_deref(), &tickets, reply)).await;
+            }
             (tickets, sent, reply)
         })
     }

@@ -17,7 +17,7 @@ use anabranch_model::{
     ClientId, ContainerId, Epoch, Error, KeyRange, Result, Segment, SegmentId, Sequence, WriterGeneration,
     WriterId, WriterName,
 };
-use anabranch_wire::calls::control::GetSegments;
+use anabranch_wire::calls::control::{GetSegments, History};
 use anabranch_wire::calls::events::{
     ChangeWriter, GetMarks, MAX_CALL_ITEMS, Mark, Registration, WriterChange,
 };
@@ -48,10 +48,11 @@ pub struct Named {
     pub(super) name: Name,
     pub(super) generation: WriterGeneration,
     /// It registers with each container once. To do so again might hide that marks have been dropped there.
-    registered: Mutex<BTreeMap<ContainerId, Arc<OnceCell<()>>>>,
+    /// Each has given its [anchor](Registration::anchor).
+    registered: Mutex<BTreeMap<ContainerId, Arc<OnceCell<SegmentId>>>>,
     pub(super) enlisted: Enlisted,
     /// All that the stream has had, as far as is known. With these a term can begin while the controller is away.
-    pub(super) segments: Mutex<Vec<Segment>>,
+    pub(super) history: Mutex<History>,
 }
 
 impl Name {
@@ -77,8 +78,8 @@ impl Name {
 
     /// Joins a generation without asking. Getting its marks fails if it is over.
     pub fn resume(self, generation: WriterGeneration) -> Named {
-        let (registered, enlisted, segments) = Default::default();
-        Named { name: self, generation, registered, enlisted, segments }
+        let (registered, enlisted, history) = Default::default();
+        Named { name: self, generation, registered, enlisted, history }
     }
 
     /// Forgets every generation so far, or none later than `through`.
@@ -93,7 +94,7 @@ impl Name {
         // It is asked only now, so that it has every container that the writer can have registered with.
         let request = GetSegments { stream: self.atlas.stream, through: Epoch(u64::MAX) };
         let elsewhere = async {
-            let mut containers = by_container(self.hosts().query(&request).await?);
+            let mut containers = by_container(self.hosts().query(&request).await?.segments);
             containers.remove(&self.primary.0);
             try_join_all(
                 containers.iter().map(|(&container, segments)| forget_at((container, segments[0].id))),
@@ -154,12 +155,12 @@ impl Named {
         self.registered.lock().get(&container).is_some_and(|registered| registered.initialized())
     }
 
-    pub(super) fn note_registered(&self, container: ContainerId) {
-        _ = self.registered.lock().entry(container).or_default().set(());
+    pub(super) fn note_registered(&self, container: ContainerId, found: &Registration) {
+        _ = self.registered.lock().entry(container).or_default().set(found.anchor);
     }
 
-    /// Tries once. The error is for an append that was waiting, so it never says that the outcome is unknown.
-    pub(super) async fn register(&self, container: ContainerId, segment: SegmentId) -> Result<()> {
+    /// Tries once, and gives the anchor. The error is for an append that was waiting, so it never says that the outcome is unknown.
+    pub(super) async fn register(&self, container: ContainerId, segment: SegmentId) -> Result<SegmentId> {
         let (name, generation, place) = (&self.name, self.generation, (container, segment));
         let register = async || {
             let mut found = name.registration(place).await?;
@@ -168,7 +169,7 @@ impl Named {
                 found =
                     name.change(place, WriterChange::Register { generation, seen: found.revision }).await?;
             }
-            (found.generation == Some(generation)).then_some(()).ok_or_else(raced)
+            (found.generation == Some(generation)).then_some(found.anchor).ok_or_else(raced)
         };
         let registered = self.registered.lock().entry(container).or_default().clone();
         registered.get_or_try_init(register).await.copied().map_err(Error::without_effect)
@@ -213,11 +214,11 @@ impl Named {
     /// Its marks in these segments, but for those that are 0. They are final unless the segment is `current`.
     pub async fn marks(
         &self,
-        segments: Vec<Segment>,
+        history: &History,
         current: &Layout,
         deadline: Option<Duration>,
     ) -> Result<Stored> {
-        let (env, containers) = (&self.name.hosts().env, by_container(segments.clone()));
+        let (env, containers) = (&self.name.hosts().env, by_container(history.segments.clone()));
         let asks = containers.values().flat_map(|all| all.chunks(MAX_CALL_ITEMS)).map(|segments| {
             retry_query(env, deadline, move || self.marks_in(segments[0].container, segments, current))
         });
@@ -227,8 +228,8 @@ impl Named {
             retry_query(env, deadline, || self.name.require_current(self.generation)).await?;
         }
         let (marks, registrations): (Vec<_>, Vec<_>) = found.into_iter().flatten().unzip();
-        let stored = Stored::new(marks.concat(), &registrations, &segments);
-        *self.segments.lock() = segments;
+        let stored = Stored::new(marks.concat(), &registrations, history);
+        self.history.lock().clone_from(history);
         Ok(stored)
     }
 
@@ -247,7 +248,7 @@ impl Named {
         if found.generation != Some(self.generation) {
             return Ok(None);
         }
-        self.note_registered(container);
+        self.note_registered(container, &found);
         let all = segments.iter().zip(marks).map(|(segment, mark)| (segment.range, mark.sequence));
         Ok(Some((all.filter(|(_, mark)| *mark > Sequence(0)).collect(), (container, found))))
     }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{ContainerId, KeyHash, KeyRange, Segment, Sequence};
+use anabranch_model::{ContainerId, KeyHash, KeyRange, Sequence};
+use anabranch_wire::calls::control::History;
 use anabranch_wire::calls::events::{Counter, Registration};
 use anabranch_wire::used_numbers::Series;
 
@@ -39,11 +40,10 @@ pub struct Stored {
 }
 
 impl Stored {
-    /// `segments` are all that the stream has had.
     pub fn new(
         marks: Vec<(KeyRange, Sequence)>,
         registrations: &[(ContainerId, Registration)],
-        segments: &[Segment],
+        History { segments, forgotten_keys }: &History,
     ) -> Self {
         let all = || registrations.iter().map(|(_, it)| it);
         let series = || all().flat_map(|it| it.used.series());
@@ -53,9 +53,10 @@ impl Stored {
 
         let forgotten: BTreeMap<_, _> =
             registrations.iter().map(|(container, it)| (*container, it.used.forgotten_through())).collect();
-        let forgotten_in = |it: &Segment| Some((it.range, *forgotten.get(&it.container)?));
+        let keys = segments.iter().map(|it| (it.container, it.range)).chain(forgotten_keys.iter().copied());
+        let forgotten_in = |(container, keys)| Some((keys, *forgotten.get(&container)?));
         let mut replays = match term_to_outbid {
-            Some(_) => segments.iter().filter_map(forgotten_in).collect(),
+            Some(_) => keys.filter_map(forgotten_in).collect(),
             None => marks,
         };
         replays.sort_by_key(|&(_, through)| std::cmp::Reverse(through));

@@ -73,17 +73,17 @@ impl Named {
         let fences = primary.enlisted.iter().map(|&place| self.fence(place, term));
         let mut found = try_join_all(fences.collect::<Vec<_>>()).await?;
         found.push((name.primary.0, primary));
-        found.iter().for_each(|(container, _)| self.note_registered(*container));
+        found.iter().for_each(|(container, it)| self.note_registered(*container, it));
         let done = || Arc::new(OnceCell::from(()));
         *self.enlisted.lock() = found.iter().map(|(container, _)| ((term, *container), done())).collect();
 
-        let mut segments = self.segments.lock().clone();
+        let mut history = self.history.lock().clone();
         if found.iter().any(|(_, it)| it.used.forgotten_through() >= bid.oldest) {
             // Another opening may have stored those numbers in segments that this one has not heard of.
             let request = GetSegments { stream: name.atlas.stream, through: Epoch(u64::MAX) };
-            segments = hosts.query_until(&request, None, Wait::Suspicious).await?;
+            history = hosts.query_until(&request, None, Wait::Suspicious).await?;
         }
-        Ok((term, Stored::new(Vec::new(), &found, &segments)))
+        Ok((term, Stored::new(Vec::new(), &found, &history)))
     }
 
     async fn outbid(&self, Bid { opening, mut above, .. }: Bid) -> Result<(Term, Registration)> {
@@ -113,7 +113,8 @@ impl Named {
 
     /// Tries once to make [`Named::may_append`] true. The error is the outcome of the appends that were waiting.
     pub(super) async fn prepare(&self, (container, segment): Place, term: Term) -> Result<(), Outcome> {
-        self.register(container, segment).await.map_err(Outcome::Failed)?;
+        // Later terms will fence the container by this segment, so it must be one that is never forgotten.
+        let segment = self.register(container, segment).await.map_err(Outcome::Failed)?;
         if term == Term::default() {
             return Ok(());
         }

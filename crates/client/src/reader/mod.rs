@@ -313,6 +313,7 @@ impl Reader {
         let pause_factor = allowance.as_ref().map_or(1, |_| 1 + (places / PLACES_PER_RETRY_PAUSE) as u32);
         let subscription = Subscription {
             hosts: hosts.clone(),
+            stream: self.stream.id(),
             tag,
             leg,
             linger_ms,

@@ -6,8 +6,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::{Error, Event, KeyRange, LOSS_MARKER, Offset, Place, Result, Segment};
+use anabranch_model::{Error, Event, KeyRange, LOSS_MARKER, Offset, Place, Result, Segment, StreamId};
 use anabranch_platform::Backoff;
+use anabranch_wire::calls::control::GetSuccessors;
 use anabranch_wire::calls::events::{Delivery, Subscribe};
 use anabranch_wire::rpc::Replies;
 use bytes::Bytes;
@@ -41,6 +42,7 @@ pub struct Tag {
 
 pub struct Subscription {
     pub hosts: Arc<Hosts>,
+    pub stream: StreamId,
     pub tag: Tag,
     pub leg: Leg,
     pub linger_ms: u32,
@@ -69,6 +71,10 @@ impl Subscription {
                 followed = self.follow() => followed,
                 never = notice_recovery(&hosts, from, failing_since) => match never {},
             };
+            let followed = match followed {
+                Err(Error::NotFound(_)) => self.pass_forgotten_segment().await,
+                other => other,
+            };
             match followed {
                 Ok(()) => return,
                 Err(error) if error.is_refusal() => {
@@ -82,6 +88,16 @@ impl Subscription {
                 backoff.reset();
             }
         }
+    }
+
+    /// The controller knows whether the stream has been deleted, and otherwise whether any event has been missed.
+    async fn pass_forgotten_segment(&self) -> Result<()> {
+        let request = GetSuccessors { stream: self.stream, place: self.leg.from };
+        let (successors, next) = (Some(self.hosts.query(&request).await?), self.leg.from.offset);
+        self.hosts.env.count("client_passed_forgotten_segment");
+        let haul = Haul { events: VecDeque::new(), next, successors, ends_leg: true, loss: None };
+        self.hauls.send((self.tag, Ok(haul))).await.ok();
+        Ok(())
     }
 
     async fn follow(&mut self) -> Result<()> {

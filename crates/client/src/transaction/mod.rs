@@ -8,11 +8,11 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anabranch_model::{AbortReason, CommitNumber, Error, Event, Result, SegmentId, StreamId, TxnId};
+use anabranch_model::{AbortReason, CommitNumber, Epoch, Error, Event, Result, SegmentId, StreamId, TxnId};
 use anabranch_wire::calls::control::{
-    Abort, Advance, AwaitMerges, Commit, Enlisted, GetOutcome, HandIn, NewRequestId, Receipt, Renew,
+    Abort, Advance, AwaitMerges, Commit, Enlisted, GetMap, GetOutcome, HandIn, NewRequestId, Receipt, Renew,
     TxnStatus,
 };
 use anabranch_wire::voucher::Voucher;
@@ -25,7 +25,7 @@ use crate::{Settings, Stream};
 use pacing::Pacing;
 use shadows::{Halt, Shadows};
 
-use crate::tuning::{OLDEST_MAP, SCOUTING_TIME};
+use crate::tuning::{MAP_WAIT, OLDEST_MAP, SCOUTING_TIME, TRUSTED_MAP};
 
 /// One participant's part in a transaction. It may be of any size, and holds about 8 MiB a stream in memory,
 /// or up to 40 after [`Transaction::expect_flush_in`].
@@ -34,6 +34,7 @@ use crate::tuning::{OLDEST_MAP, SCOUTING_TIME};
 pub struct Transaction {
     hosts: Arc<Hosts>,
     who: Enlisted,
+    began: Instant,
     pacing: Pacing,
     streams: BTreeMap<StreamId, Arc<Pump<Shadows>>>,
     scratch: BytesMut,
@@ -64,6 +65,7 @@ impl Transaction {
         Self {
             hosts: hosts.clone(),
             who,
+            began: hosts.env.now(),
             pacing: Pacing {
                 linger,
                 longest_leisure,
@@ -113,8 +115,14 @@ impl Transaction {
         }
         let atlas = &stream.0.atlas;
         self.hosts.require_cluster("that stream", atlas.hosts.cluster())?;
-        if !self.streams.contains_key(&stream.id()) && atlas.age() > OLDEST_MAP {
-            self.hosts.env.timeout(SCOUTING_TIME, stream.refresh_map(self.probe())).await;
+        if !self.streams.contains_key(&stream.id()) {
+            let wait = match self.began.saturating_duration_since(atlas.fetched_at()) > TRUSTED_MAP {
+                true => Some(MAP_WAIT),
+                false => (atlas.age() > OLDEST_MAP).then_some(SCOUTING_TIME),
+            };
+            if let Some(wait) = wait {
+                self.hosts.env.timeout(wait, stream.refresh_map(self.probe())).await;
+            }
         }
         let open = || Pump::new(atlas, None, Shadows::new(self.who, atlas.map(), self.pacing));
         let pump = self.streams.entry(stream.id()).or_insert_with(open);
@@ -255,6 +263,10 @@ impl Transaction {
     async fn explain(&mut self, halt: Halt) -> Error {
         let txn = self.id();
         if let Halt::Failed(error) = halt {
+            if matches!(error, Error::NotFound(_)) && self.has_outlived_its_maps().await {
+                self.hosts.env.count("transaction_wrote_to_forgotten_segment");
+                return self.give_up_for(AbortReason::SegmentGone).await;
+            }
             return if error.is_refusal() { error } else { self.give_up(&error).await };
         }
         self.hosts.env.count("client_wrote_to_ended_transaction");
@@ -275,9 +287,28 @@ impl Transaction {
     /// What was unacknowledged has been dropped, so this participant will never hand in a receipt.
     async fn give_up(&mut self, cause: &Error) -> Error {
         tracing::warn!(txn = %self.id(), cause = cause.reason(), "giving up a transaction");
-        self.phase = Phase::GivenUp(AbortReason::WriteDeadline);
+        self.give_up_for(AbortReason::WriteDeadline).await
+    }
+
+    async fn give_up_for(&mut self, reason: AbortReason) -> Error {
+        self.phase = Phase::GivenUp(reason);
         self.stop();
-        self.confirm_abort(AbortReason::WriteDeadline).await
+        self.confirm_abort(reason).await
+    }
+
+    /// Whether the segments that were not found may have been forgotten, since no stream of theirs is known to be deleted.
+    /// It gets the latest maps, so that the next transaction does better.
+    async fn has_outlived_its_maps(&self) -> bool {
+        let has_missed = |shadows: &Shadows| matches!(shadows.halt(), Some(Halt::Failed(Error::NotFound(_))));
+        for atlas in self.streams.values().filter(|pump| pump.look(has_missed)).map(|pump| &pump.atlas) {
+            let request = GetMap { stream: atlas.stream, after: Epoch(0) };
+            match self.hosts.query_until(&request, Some(MAP_WAIT), Wait::Suspicious).await {
+                Ok(map) => drop(atlas.learn(map)),
+                Err(error) if error.is_refusal() => return false,
+                Err(_) => {}
+            }
+        }
+        true
     }
 
     /// It is called aborted only once the store agrees, or someone who then asked would be told that it is open.

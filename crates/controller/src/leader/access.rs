@@ -80,7 +80,11 @@ impl Leader {
         let stream = match request {
             Identify::Stream(id) => streams.get(id),
             Identify::Segment(id) => streams.segment(id).map_or_else(
-                || Err(Error::NotFound(format!("segment {id}, whose stream may have been deleted,"))),
+                || {
+                    Err(Error::NotFound(format!(
+                        "segment {id}, which may have expired or been deleted with its stream,"
+                    )))
+                },
                 |life| streams.get(life.stream),
             ),
         };
@@ -118,6 +122,7 @@ impl Rules<'_> {
             C::GetMap(call) => self.sight(call.request.stream),
             C::GetSegments(call) => self.sight(call.request.stream),
             C::GetHead(call) => self.stream(Right::Read, call.request.stream),
+            C::GetSuccessors(call) => self.stream(Right::Read, call.request.stream),
             C::TakeCut(call) => call.request.streams.iter().try_for_each(|id| self.stream(Right::Read, *id)),
 
             C::Begin(call) => self.member(call.request.member.as_ref()),

@@ -46,6 +46,7 @@ pub enum Job {
     ShareOut(GroupName),
     Autoscale(StreamId),
     Retain(StreamId),
+    Forget(StreamId),
 }
 
 impl Backlog {
@@ -141,6 +142,7 @@ impl Leader {
             Job::ShareOut(group) => self.propose_any(self.state().groups.admit_share_out(group)),
             Job::Autoscale(stream) => self.autoscale(stream),
             Job::Retain(stream) => self.retain(stream),
+            Job::Forget(stream) => self.forget_segments(stream),
         }
     }
 

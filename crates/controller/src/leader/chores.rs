@@ -108,6 +108,21 @@ impl Leader {
         {
             self.backlog.add_job(stream.owner(), Job::Retain(stream.id()));
         }
+        let least = self.around.settings.segment_memory.least;
+        for stream in
+            self.journal.state().streams.iter().filter(|it| it.expired.may_be_due(self.uptime, least))
+        {
+            self.backlog.add_job(stream.owner(), Job::Forget(stream.id()));
+        }
+    }
+
+    pub(super) fn forget_segments(&mut self, id: StreamId) {
+        let (state, memory) = (self.state(), self.around.settings.segment_memory);
+        let Ok(stream) = state.streams.get(id) else { return };
+        if let Some(record) = state.admit_forget(stream, self.uptime, memory, &self.bounds()) {
+            self.around.env.count("segments_forgotten");
+            self.propose(record);
+        }
     }
 
     pub(super) fn retain(&mut self, id: StreamId) {

@@ -377,6 +377,7 @@ impl Leader {
             ControlCall::GetHead(call) => self.get_head(call),
             ControlCall::TakeCut(call) => self.take_cut(call),
             ControlCall::GetSegments(call) => self.get_segments(call),
+            ControlCall::GetSuccessors(call) => self.get_successors(call),
             ControlCall::NewRequestId(call) => self.new_request_id(call),
 
             ControlCall::Begin(call) => self.begin(call),

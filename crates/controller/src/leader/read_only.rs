@@ -21,6 +21,7 @@ impl Leader {
                 | ControlCall::DescribeStream(_)
                 | ControlCall::GetHead(_)
                 | ControlCall::GetSegments(_)
+                | ControlCall::GetSuccessors(_)
                 | ControlCall::NewRequestId(_)
                 | ControlCall::ListGroups(_)
                 | ControlCall::GetStatus(_)

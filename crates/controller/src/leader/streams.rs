@@ -7,7 +7,8 @@ use std::time::Instant;
 use anabranch_model::{Cut, Error, Result, StreamId};
 use anabranch_wire::calls::control::{
     ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, GetHead, GetMap, GetSegments,
-    ListStreams, OpenStream, Scale, SegmentDescription, StreamDescription, StreamSummary, TakeCut,
+    GetSuccessors, History, ListStreams, OpenStream, Scale, SegmentDescription, StreamDescription,
+    StreamSummary, TakeCut,
 };
 use anabranch_wire::rpc::{Inbound, Responder};
 
@@ -187,13 +188,20 @@ impl Leader {
     pub(super) fn get_segments(&mut self, Inbound { request, responder, .. }: Inbound<GetSegments>) {
         let streams = &self.state().streams;
         let segments = streams.get(request.stream).map(|stream| {
-            streams
-                .history(stream)
-                .filter(|life| life.created <= request.through)
-                .map(|life| life.segment)
-                .collect()
+            let lives = streams.history(stream).take_while(|life| life.created <= request.through);
+            History {
+                segments: lives.map(|life| life.segment).collect(),
+                forgotten_keys: stream.expired.forgotten_keys().collect(),
+            }
         });
         self.journal.answer_freshly(responder, segments);
+    }
+
+    pub(super) fn get_successors(&mut self, Inbound { request, responder, .. }: Inbound<GetSuccessors>) {
+        let streams = &self.state().streams;
+        let found =
+            streams.get(request.stream).and_then(|it| streams.successors_of_expired(it, &request.place));
+        self.journal.answer_freshly(responder, found.map(<[_]>::to_vec));
     }
 
     pub(super) fn list_streams(&mut self, call: Inbound<ListStreams>) {
@@ -209,14 +217,20 @@ impl Leader {
         }
         let Inbound { request, responder, .. } = call;
         let description = streams.named(&request.name).map(|stream| {
-            let segments = streams.history(stream).map(|life| SegmentDescription {
+            let lives = streams.history(stream).filter(|life| !streams.has_expired(stream, life.segment.id));
+            let segments = lives.map(|life| SegmentDescription {
                 segment: life.segment,
                 created: life.created,
                 sealed: life.seal.as_ref().map(|seal| seal.epoch),
                 length: self.hosts.meter.length(life.segment.id, streams),
             });
-            let epochs = stream.epochs.clone();
-            StreamDescription { summary: self.summarise(stream), epochs, segments: segments.collect() }
+            let (first_epoch, epochs) = (stream.expired.first_epoch, stream.epochs.clone());
+            StreamDescription {
+                summary: self.summarise(stream),
+                first_epoch,
+                epochs,
+                segments: segments.collect(),
+            }
         });
         self.journal.answer_freshly(responder, description);
     }

@@ -115,8 +115,7 @@ impl State {
             return Err(AbortReason::FalseReceipt);
         }
         if let Some(missing) = receipt.origins().find(|&origin| self.streams.segment(origin).is_none()) {
-            let was_deleted = self.streams.was_deleted(missing);
-            return Err(if was_deleted { AbortReason::StreamDeleted } else { AbortReason::FalseReceipt });
+            return Err(self.streams.why_missing(missing));
         }
         if receipt.advances.iter().any(|advance| self.groups.member(&advance.member).is_err()) {
             return Err(AbortReason::MemberReplaced);
@@ -132,7 +131,7 @@ impl State {
         (voucher == vouchers.sum()).then_some(()).ok_or(AbortReason::FalseReceipt)
     }
 
-    /// Gives `None` for a shadow whose stream has been deleted.
+    /// Gives `None` for a shadow whose segment has been deleted or forgotten.
     fn named_in<'a>(&'a self, txn: TxnId, receipt: &'a Receipt) -> impl Iterator<Item = Option<Named<'a>>> {
         let firsts = receipt.shadows.iter().map(|&(origin, length)| (origin, ShadowPart(0), None, length));
         let detours = receipt.detours.iter().map(|it| (it.origin, it.part, Some(it.holder), it.length));
@@ -159,7 +158,11 @@ impl State {
         let transaction = self.transactions.get(txn).expect("only an undecided transaction is decided");
         assert!(transaction.is_complete(), "a transaction is decided only when every receipt is in");
         let named = transaction.receipts.values().flat_map(|receipt| self.named_in(txn, receipt));
-        let Some(named) = named.collect::<Option<Vec<_>>>() else { return abort(AbortReason::StreamDeleted) };
+        let Some(named) = named.collect::<Option<Vec<_>>>() else {
+            let mut origins = transaction.receipts.values().flat_map(Receipt::origins);
+            let missing = origins.find(|&origin| self.streams.segment(origin).is_none());
+            return abort(self.streams.why_missing(missing.expect("a shadow has no segment")));
+        };
         let more_pieces: usize = named.iter().map(|it| it.targets.len() - 1).sum();
         if transaction.pieces + more_pieces > bounds.limits.pieces {
             return abort(AbortReason::TooManyPieces);

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
-use anabranch_model::{ContainerId, Cut, Error, Offset, OrderNumber, Place, Position, Result, StreamId};
+use anabranch_model::{
+    ContainerId, Cut, Epoch, Error, Offset, OrderNumber, Place, Position, Result, StreamId,
+};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +49,11 @@ impl Cuts {
     /// The cut that was last begun.
     pub fn last(&self) -> CutId {
         self.last
+    }
+
+    pub(super) fn is_under_way_before(&self, stream: StreamId, epoch: Epoch) -> bool {
+        let mut positions = self.pending.values().flat_map(|cut| &cut.positions);
+        positions.any(|(position, opening)| position.stream == stream && opening.epoch < epoch)
     }
 }
 

@@ -224,7 +224,9 @@ impl State {
             return invalid("needs each member to have a timeout".into());
         }
         let existing = self.groups.groups.get(&request.group);
-        match (existing, &request.start) {
+        let start = request.start.as_ref().filter(|_| existing.is_none());
+        let start = start.map(|start| self.streams.renewed(stream, start)).transpose()?;
+        match (existing, &start) {
             (Some(group), _) if group.stream != request.stream => {
                 return invalid(format!("reads {}", self.streams.get(group.stream)?.name));
             }
@@ -242,7 +244,6 @@ impl State {
             }
             _ => {}
         }
-        let start = request.start.as_ref().filter(|_| existing.is_none());
         let owner = existing.and_then(|group| group.bill.owner.clone()).or_else(|| bounds.client());
         bounds.require_duration(&owner, MemberTimeoutSeconds, request.timeout)?;
         let is_new_member = existing.is_none_or(|group| !group.members.contains_key(&request.member));
@@ -252,7 +253,7 @@ impl State {
         }
         match existing {
             None => {
-                let places = start.map_or(stream.head_places(), |start| start.places.len());
+                let places = start.as_ref().map_or(stream.head_places(), |start| start.places.len());
                 groups = 1;
                 bytes += group_bytes(&request.group, &owner, places);
             }
@@ -270,11 +271,7 @@ impl State {
         }
         let is_administrator =
             bounds.caller.is_none_or(|it| it.principal.require(Right::Admin, &stream.name).is_ok());
-        Ok(Some(Record::JoinGroup(
-            JoinGroup { start: start.cloned(), ..request.clone() }.into(),
-            owner,
-            is_administrator,
-        )))
+        Ok(Some(Record::JoinGroup(JoinGroup { start, ..request.clone() }.into(), owner, is_administrator)))
     }
 
     pub fn admit_release(&self, request: Release, bounds: &Bounds) -> Result<Option<Record>> {

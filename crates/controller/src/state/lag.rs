@@ -5,10 +5,12 @@
 
 use anabranch_model::{KeyRange, Offset, Position, Segment, SegmentId};
 
+use super::forgetting::starts;
 use super::{Stream, Streams};
 
 pub struct Unread<'a> {
     streams: &'a Streams,
+    stream: &'a Stream,
     history: &'a [SegmentId],
     /// For each of the latest segments, the newest first: its bytes, and all that follow for its keys.
     from_start: Vec<f64>,
@@ -16,12 +18,18 @@ pub struct Unread<'a> {
 
 impl<'a> Unread<'a> {
     pub fn new(streams: &'a Streams, stream: &'a Stream) -> Self {
-        Self { streams, history: &stream.segments, from_start: Vec::new() }
+        Self { streams, stream, history: &stream.segments, from_start: Vec::new() }
     }
 
     pub fn bytes_after(&mut self, position: &Position, length: impl Fn(SegmentId) -> Offset) -> u64 {
-        let mut bytes = 0.0;
+        let (mut bytes, mut places) = (0.0, Vec::new());
         for place in &position.places {
+            match self.streams.has_expired(self.stream, place.segment.id) {
+                true => places.extend(starts(self.stream.expired.first_within(place.range), place.range)),
+                false => places.push(*place),
+            }
+        }
+        for place in places {
             self.go_back_to(place.segment.id, &length);
             let read = place.offset.min(length(place.segment.id)).0 as f64;
             bytes += (self.bytes_from(place.segment.id) - read) * share(place.range, place.segment);
@@ -33,7 +41,9 @@ impl<'a> Unread<'a> {
         let unvisited = &self.history[..self.history.len() - self.from_start.len()];
         for &id in unvisited.iter().rev().take_while(|&&id| id >= oldest) {
             let life = self.streams.segment(id).expect("a stream's segments exist");
-            let successors = life.seal.iter().flat_map(|seal| &seal.successors);
+            // The successors of one that has expired may have been forgotten.
+            let seal = life.seal.iter().filter(|seal| seal.epoch > self.stream.expired.first_epoch);
+            let successors = seal.flat_map(|seal| &seal.successors);
             let later = successors.map(|&next| self.bytes_from(next.id) * share(life.segment.range, next));
             self.from_start.push(length(id).0 as f64 + later.sum::<f64>());
         }

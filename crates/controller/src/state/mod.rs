@@ -8,6 +8,7 @@ mod advances;
 mod clock;
 mod commit;
 mod cuts;
+mod forgetting;
 mod groups;
 mod lag;
 mod merging;
@@ -27,8 +28,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, ClientId, ClientName, ContainerId, Cut, GroupName, KeyRange, Offset, Result, StreamId,
-    StreamSettings, TxnId, Usage,
+    AbortReason, ClientId, ClientName, ContainerId, Cut, Epoch, GroupName, KeyRange, Offset, Result,
+    StreamId, StreamSettings, TxnId, Usage,
 };
 use anabranch_wire::calls::control::{
     Begin, CreateStream, JoinGroup, JoinTxn, Membership, Receipt, Renew, RequestId,
@@ -41,6 +42,7 @@ pub use accounts::{Bounds, Owner};
 pub use clock::{Clock, Uptime};
 pub use commit::Obstacle;
 pub use cuts::CutId;
+pub use forgetting::SegmentMemory;
 pub use placement::{Placement, PlacementChange, Seat};
 pub use queues::{Progress, Queue};
 pub use requests::{StreamPart, Subject};
@@ -118,6 +120,8 @@ pub enum Record {
     WithholdOrders(Vec<ContainerId>),
     /// The container has shown that its orders are this log's.
     ReleaseOrders(ContainerId),
+    /// Makes this the stream's first epoch. All before it has been truncated.
+    Forget(StreamId, Epoch),
 }
 
 /// What a record did that someone may be waiting for.
@@ -185,6 +189,7 @@ impl State {
             Record::Scale(stream) => self.scale(stream),
             Record::Cut { streams, retention_cuts, owner } => self.begin_cut(&streams, retention_cuts, owner),
             Record::Retain(stream) => self.retain(stream),
+            Record::Forget(stream, epoch) => self.forget(stream, epoch),
 
             Record::Begin(request, owner) => self.begin(request, owner),
             Record::JoinTxn(JoinTxn { attempt, txn, member }) => self.enlist(txn, attempt, member),
@@ -240,6 +245,7 @@ impl State {
                 Order::Delete { stream } => self.note_deleted(stream),
                 Order::Open { .. }
                 | Order::Truncate { .. }
+                | Order::Forget { .. }
                 | Order::Sweep(_)
                 | Order::FreeClient(_)
                 | Order::GiveUp(_) => {}

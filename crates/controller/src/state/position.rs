@@ -5,12 +5,11 @@
 
 use std::ops::Range;
 
-use anabranch_model::{Error, KeyRange, Offset, Place, Position, Result, SegmentId, StreamId};
+use anabranch_model::{Error, KeyRange, Offset, Place, Position, Result, Segment, SegmentId, StreamId};
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Streams;
-use super::streams::Seal;
 
 /// Bounds any search whose steps could otherwise be as many as places times segments.
 pub const MAX_STEPS: usize = 400_000;
@@ -71,8 +70,7 @@ impl Streams {
     pub(super) fn meaning(&self, spots: &Spots, steps_left: &mut usize) -> Option<Spots> {
         let (mut unsettled, mut meaning) = (Vec::from_iter(spots_within(spots, KeyRange::ALL)), Spots::new());
         while let Some((range, spot)) = unsettled.pop() {
-            let seal = self.segment(spot.segment).and_then(|life| life.seal.as_ref());
-            let Some(Seal { successors, .. }) = seal.filter(|seal| seal.length == Some(spot.offset)) else {
+            let Some(successors) = self.successors_at(range, spot) else {
                 meaning.insert(span(range), spot);
                 continue;
             };
@@ -85,13 +83,25 @@ impl Streams {
         Some(meaning)
     }
 
+    /// Where the keys go on, if the spot is at the end of a sealed segment and that is still known.
+    fn successors_at(&self, keys: KeyRange, spot: Spot) -> Option<&[Segment]> {
+        let life = self.segment(spot.segment)?;
+        let seal = life.seal.as_ref().filter(|seal| seal.length == Some(spot.offset))?;
+        let expired = &self.get(life.stream).ok()?.expired;
+        if seal.epoch <= expired.first_epoch {
+            expired.successors(keys, spot).ok()
+        } else {
+            Some(&seal.successors)
+        }
+    }
+
     pub(super) fn position(
         &self,
         stream: StreamId,
         spots: impl Iterator<Item = (KeyRange, Spot)>,
     ) -> Position {
         let place = |(range, spot): (KeyRange, Spot)| {
-            let segment = self.segment(spot.segment).expect("a stream outlives its groups").segment;
+            let segment = self.segment(spot.segment).expect("a group's segments are kept").segment;
             Place { range, segment, offset: spot.offset }
         };
         Position { cluster: None, stream, places: spots.map(place).collect() }

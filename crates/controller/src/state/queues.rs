@@ -281,7 +281,7 @@ fn merged_stream(order: &Order) -> Option<StreamId> {
 fn weight(order: &Order) -> usize {
     1 + match order {
         Order::Merge { pieces, .. } => pieces.len(),
-        Order::Measure { segments } => segments.len(),
+        Order::Measure { segments } | Order::Forget { segments, .. } => segments.len(),
         Order::Seal { successors, .. } => successors.len(),
         Order::GiveUp(pieces) => pieces.len(),
         _ => 0,

@@ -25,7 +25,7 @@ pub struct Retained {
     /// these, no record has to go through all that the stream has ever had.
     head_segments: Vec<SegmentId>,
     passed: Vec<SegmentId>,
-    /// How many segments the stream had had by the head's epoch.
+    /// How many of the stream's segments had been created by the head's epoch.
     reached: usize,
     /// All before the head has been truncated.
     truncated: bool,
@@ -41,7 +41,7 @@ pub struct Retained {
 pub struct Milestone {
     /// Every event before it was readable by then.
     at: Uptime,
-    epoch: Epoch,
+    pub(super) epoch: Epoch,
     /// In the epoch's segments, in key order.
     offsets: Vec<Offset>,
     /// All that the stream ever took before it.
@@ -61,6 +61,10 @@ impl Retained {
             truncated_bytes: 0,
             milestones: VecDeque::new(),
         }
+    }
+
+    pub(super) fn note_forgotten(&mut self, segments: usize) {
+        self.reached -= segments;
     }
 
     fn newest(&self) -> &Milestone {
@@ -105,7 +109,9 @@ impl Stream {
 
     /// Past `limit`, drops the milestone that leaves the shortest gap, which keeps them evenly spaced.
     pub(super) fn note_milestone(&mut self, milestone: Milestone, limit: usize) {
-        if !self.has_retention() || milestone.bytes <= self.retained.newest().bytes {
+        // A later epoch counts even without events, or an idle stream's old segments would never expire.
+        let newest = self.retained.newest();
+        if !self.has_retention() || (milestone.bytes, milestone.epoch) <= (newest.bytes, newest.epoch) {
             return;
         }
         let limit = limit.min(MAX_MILESTONE_OFFSETS / milestone.offsets.len());
@@ -193,7 +199,8 @@ impl State {
             truncated_bytes += offset.0 - std::mem::replace(&mut life.start, offset).0;
             self.queues.push(segment.container, Order::Truncate { segment: segment.id, offset });
         }
-        let Stream { settings, retained, .. } = self.streams.stream_mut(id);
+        let Stream { settings, retained, expired, .. } = self.streams.stream_mut(id);
+        expired.note_truncated_before(retained.head.epoch, self.clock.uptime);
         let expired = retained.expired(settings.retention, self.clock.uptime);
         retained.truncated = expired == 0;
         retained.truncated_bytes += truncated_bytes;

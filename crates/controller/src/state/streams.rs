@@ -1,18 +1,19 @@
-//! Streams, and every segment that they have had.
+//! Streams, and the segments that they have had, until those are forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_model::Resource::{self, MetadataBytes};
 use anabranch_model::{
-    Autoscale, ClientName, ContainerId, Epoch, Error, KeyRange, Offset, Result, Segment, SegmentId, StreamId,
-    StreamMap, StreamName, StreamSettings, Timestamp, TxnId,
+    AbortReason, Autoscale, ClientName, ContainerId, Epoch, Error, KeyRange, Offset, Result, Segment,
+    SegmentId, StreamId, StreamMap, StreamName, StreamSettings, Timestamp, TxnId,
 };
 use anabranch_wire::calls::control::{CreateStream, RequestId};
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Bill, Purpose, bytes_of};
+use super::forgetting::Expired;
 use super::retention::Retained;
 use super::scale::Plan;
 use super::{Bounds, Change, Owner, Record, Site, State};
@@ -20,7 +21,7 @@ use crate::Limits;
 
 /// What a stream takes beside its names and all that follows.
 const STREAM_BYTES: u64 = 128;
-/// These are kept until the stream is deleted, and so is each sealed segment's list of successors.
+/// These are kept until they are forgotten, and so is each sealed segment's list of successors.
 const EPOCH_BYTES: u64 = 24;
 const SEGMENT_BYTES: u64 = 40;
 /// What a segment takes beyond that while it is in the latest epoch: in maps, and in the orders that concern it.
@@ -30,6 +31,8 @@ const LIVE_SEGMENT_BYTES: u64 = 64;
 pub struct Streams {
     last_stream: StreamId,
     last_segment: SegmentId,
+    /// The newest that has been forgotten, of any stream.
+    last_forgotten: SegmentId,
     names: BTreeMap<StreamName, StreamId>,
     streams: BTreeMap<StreamId, Stream>,
     segments: BTreeMap<SegmentId, SegmentLife>,
@@ -59,11 +62,11 @@ pub struct Stream {
     pub(super) steps_left: usize,
     pub plan: Option<Plan>,
     pub created_by: RequestId,
-    /// When each epoch began.
+    /// When each epoch began, from the first that has not expired.
     pub epochs: Vec<Timestamp>,
-    /// Past and present, in order.
+    /// Past and present, in order, but for those that have been forgotten.
     pub segments: Vec<SegmentId>,
-    /// Where those are.
+    /// Where those are, or were.
     pub containers: BTreeSet<ContainerId>,
     /// For each owner that has any.
     pub(super) cuts_under_way: BTreeMap<Owner, usize>,
@@ -75,6 +78,7 @@ pub struct Stream {
     pub(super) awaiting_publication: BTreeSet<TxnId>,
     pub(super) sealed_bytes: u64,
     pub(super) retained: Retained,
+    pub expired: Expired,
     /// What its sealed segments' lists of successors take.
     pub(super) successors_bytes: u64,
     pub(super) bill: Bill,
@@ -184,9 +188,13 @@ impl Streams {
     }
 
     /// For a segment that is in no epoch. It may also be one that is only planned, or that there has never been.
-    pub(super) fn was_deleted(&self, id: SegmentId) -> bool {
+    pub(super) fn why_missing(&self, id: SegmentId) -> AbortReason {
         let mut planned = self.streams.values().flat_map(|it| &it.plan).flat_map(|plan| &plan.successors);
-        (1..=self.last_segment.0).contains(&id.0) && planned.all(|segment| segment.id != id)
+        match (1..=self.last_segment.0).contains(&id.0) && planned.all(|segment| segment.id != id) {
+            false => AbortReason::FalseReceipt,
+            true if id <= self.last_forgotten => AbortReason::SegmentGone,
+            true => AbortReason::StreamDeleted,
+        }
     }
 
     /// Gives the ranges of the new stream's segments.
@@ -230,6 +238,11 @@ impl Streams {
 
     pub(super) fn find_mut(&mut self, id: StreamId) -> Option<&mut Stream> {
         self.streams.get_mut(&id)
+    }
+
+    pub(super) fn remove_segment(&mut self, id: SegmentId) {
+        self.segments.remove(&id);
+        self.last_forgotten = self.last_forgotten.max(id);
     }
 
     pub(super) fn segment_mut(&mut self, id: SegmentId) -> Option<&mut SegmentLife> {
@@ -280,7 +293,8 @@ impl State {
             + SEGMENT_BYTES * (stream.segments.len() as u64 + planned)
             + LIVE_SEGMENT_BYTES * live
             + stream.successors_bytes
-            + stream.retained.encoded_bytes;
+            + stream.retained.encoded_bytes
+            + stream.expired.encoded_bytes;
         for (resource, amount) in [(Resource::Streams, 1), (Resource::Segments, live), (MetadataBytes, bytes)]
         {
             self.accounts.set(&mut stream.bill, resource, amount);
@@ -308,6 +322,7 @@ impl State {
             awaiting_publication: BTreeSet::new(),
             sealed_bytes: 0,
             retained: Retained::from_the_start(&segments),
+            expired: Expired::default(),
             successors_bytes: 0,
             bill: Bill::new(owner),
             latest: Arc::new(StreamMap { stream: id, epoch: Epoch(0), segments }),

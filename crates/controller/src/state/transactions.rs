@@ -88,6 +88,11 @@ impl Transactions {
         self.open.iter().map(|(&txn, transaction)| (txn, transaction))
     }
 
+    /// Of the undecided ones.
+    pub(super) fn oldest_began(&self) -> Option<Uptime> {
+        self.open.values().next().map(|oldest| oldest.opened)
+    }
+
     pub fn unfinished(&self) -> usize {
         self.open.len() + self.merging.len()
     }

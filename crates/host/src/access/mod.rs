@@ -17,8 +17,8 @@ use anabranch_platform::Env;
 use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, EventsCall, GetMarks, GetRoutes, GetTicket, MAX_CALL_ITEMS, Source, Subscribe,
-    WatchRoutes, Write,
+    Append, ChangeWriter, EventsCall, GetFinalMarks, GetMarks, GetRoutes, GetTicket, MAX_CALL_ITEMS, Source,
+    Subscribe, WatchRoutes, Write,
 };
 use anabranch_wire::calls::tokens::{ExchangeRevocations, TellHosts, TokensCall};
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
@@ -198,6 +198,14 @@ impl Gate for Access {
                 self.require(caller, principal, Right::Write, Some(request.container), &request.segments)
                     .await?;
                 call.amend(&GetMarks { name: principal.own_writer_name(request.name), ..request });
+            }
+            GetFinalMarks::METHOD => {
+                let mut request: GetFinalMarks = call.peek()?;
+                require_few(&request.appends)?;
+                self.require(caller, principal, Right::Write, Some(request.container), &[request.anchor])
+                    .await?;
+                request.appends.iter_mut().for_each(|(_, it)| it.writer = principal.own_writer(it.writer));
+                call.amend(&GetFinalMarks { caller, ..request });
             }
             ChangeWriter::METHOD => {
                 let request: ChangeWriter = call.peek()?;

@@ -77,8 +77,9 @@ fn carry_out(core: &mut Core, order: Order) {
         Order::Seal { segment, .. } => vec![*segment],
         _ => Vec::new(),
     };
-    let deleted = match order {
-        Order::Delete { stream } => core.state().segments_of(stream).to_vec(),
+    let deleted = match &order {
+        Order::Delete { stream } => core.state().segments_of(*stream).to_vec(),
+        Order::Forget { segments, .. } => segments.clone(),
         _ => Vec::new(),
     };
     let (seals, scans) = (matches!(order, Order::Seal { .. }), matches!(order, Order::FreeClient(_)));

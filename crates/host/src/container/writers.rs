@@ -1,9 +1,11 @@
-//! A container's side of opening, fencing, flushing and forgetting named writers.
+//! A container's side of opening, fencing, flushing and forgetting named writers, and of writers that come back after a long time.
 
 use anabranch_ledger::Urgency;
 use anabranch_model::{Error, Resource, Result};
 use anabranch_registry::records::Salvage;
-use anabranch_wire::calls::events::{ChangeWriter, GetMarks, Mark, Registration, WriterChange};
+use anabranch_wire::calls::events::{
+    ChangeWriter, GetFinalMarks, GetMarks, Mark, Outcome, Registration, WriterChange, Written,
+};
 
 use super::Container;
 use super::core::Core;
@@ -27,7 +29,25 @@ impl Container {
                     counter: None,
                 })
             };
-            Ok((named.registration(key), segments.iter().map(mark).collect::<Result<_>>()?))
+            Ok((state.registration(key), segments.iter().map(mark).collect::<Result<_>>()?))
+        })
+        .await
+    }
+
+    pub async fn final_marks(&self, request: &GetFinalMarks) -> Result<Written> {
+        let (caller, stamp) = (request.caller, self.env.wall_clock());
+        self.for_client(|core| {
+            let state = core.state();
+            let stream = state.segment(request.anchor)?.stream;
+            let outcomes = request.appends.iter().map(|(segment, append)| {
+                state.final_mark(stream, *segment, caller, append).unwrap_or_else(Outcome::Failed)
+            });
+            let later = state.marks().anonymous.fresh_stamp(caller).filter(|fresh| *fresh > stamp);
+            Ok(Written {
+                outcomes: outcomes.collect(),
+                stamp,
+                later_stamps: Vec::from_iter(later.map(|it| (0, it))),
+            })
         })
         .await
     }
@@ -45,7 +65,7 @@ impl Container {
                 WriterChange::Fence { term, .. } => named.counter((stream, name), term.opening),
                 _ => None,
             };
-            Ok(Registration { counter, ..named.registration((stream, name)) })
+            Ok(Registration { counter, ..core.state().registration((stream, name)) })
         })
         .await
     }

@@ -131,42 +131,13 @@ impl State {
         count_events: impl FnOnce() -> Result<u64>,
     ) -> Result<Verdict> {
         let segment = self.segment(id)?;
-        if append.previous.max(append.acknowledged) >= append.first || append.first > append.last {
-            return Err(Error::Invalid("an append's sequence numbers must rise".into()));
-        }
-        let (Marks { anonymous, named }, stream) = (&self.marks, segment.stream);
-        let mark = match append.writer {
-            WriterId::Named(name, generation) => {
-                let (mark, term) =
-                    (named.mark_for((stream, name), generation, id)?, named.term((stream, name)));
-                match append.opening.unwrap_or_default().term().cmp(&term) {
-                    Ordering::Less => return Ok(Verdict { record: None, outcome: Outcome::Fenced(term) }),
-                    Ordering::Equal => mark,
-                    // The term has enlisted this container itself, so no earlier one can have written here.
-                    Ordering::Greater => Sequence(0),
-                }
+        let (named, stream, sealed) = (&self.marks.named, segment.stream, segment.is_sealed());
+        let counter = match self.outcome_unless_stored((stream, id), sealed, caller, append)? {
+            Outcome::Mark(mark) if !sealed && (append.previous..append.first).contains(&mark.sequence) => {
+                mark.counter
             }
-            WriterId::Anonymous(writer) => match anonymous.mark_for(caller, (stream, writer), id, append) {
-                Some(mark) => mark,
-                None if anonymous.fresh_stamp(caller).is_none() => {
-                    return Err(Error::Invalid(
-                        "this token has sent the last stamp that there is; use another".into(),
-                    ));
-                }
-                None => return Ok(Verdict { record: None, outcome: Outcome::Stale }),
-            },
+            outcome => return Ok(Verdict { record: None, outcome }),
         };
-        let counter = match (append.writer, append.opening) {
-            (WriterId::Named(name, _), Some(opening)) => named.counter((stream, name), opening.id),
-            _ => None,
-        };
-        let sealed = segment.is_sealed();
-        // What the writer has seen acknowledged is stored, whether or not this container has been told before.
-        let mark = mark.max(append.acknowledged);
-        if sealed || !(append.previous..append.first).contains(&mark) {
-            let outcome = Outcome::Mark(Mark { sequence: mark, sealed, stored: false, counter });
-            return Ok(Verdict { record: None, outcome });
-        }
         if let WriterId::Named(name, _) = append.writer {
             named.require_room_for(
                 (stream, name),
@@ -180,6 +151,46 @@ impl State {
         let counter = counter.map(|before| Counter { stored: before.stored + events, ..before });
         let outcome = Outcome::Mark(Mark { sequence: append.last, sealed, stored: true, counter });
         Ok(Verdict { record: Some(record), outcome })
+    }
+
+    pub(super) fn outcome_unless_stored(
+        &self,
+        (stream, id): (StreamId, SegmentId),
+        sealed: bool,
+        caller: CallerId,
+        append: &Sequenced,
+    ) -> Result<Outcome> {
+        if append.previous.max(append.acknowledged) >= append.first || append.first > append.last {
+            return Err(Error::Invalid("an append's sequence numbers must rise".into()));
+        }
+        let Marks { anonymous, named } = &self.marks;
+        let mark = match append.writer {
+            WriterId::Named(name, generation) => {
+                let (mark, term) =
+                    (named.mark_for((stream, name), generation, id)?, named.term((stream, name)));
+                match append.opening.unwrap_or_default().term().cmp(&term) {
+                    Ordering::Less => return Ok(Outcome::Fenced(term)),
+                    Ordering::Equal => mark,
+                    // The term has enlisted this container itself, so no earlier one can have written here.
+                    Ordering::Greater => Sequence(0),
+                }
+            }
+            WriterId::Anonymous(writer) => match anonymous.mark_for(caller, (stream, writer), id, append) {
+                Some(mark) => mark,
+                None if anonymous.fresh_stamp(caller).is_none() => {
+                    return Err(Error::Invalid(
+                        "this token has sent the last stamp that there is; use another".into(),
+                    ));
+                }
+                None => return Ok(Outcome::Stale),
+            },
+        };
+        let counter = match (append.writer, append.opening) {
+            (WriterId::Named(name, _), Some(opening)) => named.counter((stream, name), opening.id),
+            _ => None,
+        };
+        // What the writer has seen acknowledged is stored, whether or not this container has been told before.
+        Ok(Outcome::Mark(Mark { sequence: mark.max(append.acknowledged), sealed, stored: false, counter }))
     }
 
     fn judge_shadow(&self, append: &Append) -> Verdict {

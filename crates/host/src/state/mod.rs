@@ -4,6 +4,7 @@
 
 mod append;
 mod archive;
+mod forgotten;
 mod holdings;
 mod marks;
 mod merges;
@@ -54,7 +55,7 @@ pub(crate) struct State {
     segments: BTreeMap<SegmentId, SegmentState>,
     segments_by_stream: BTreeMap<StreamId, Vec<SegmentId>>,
     stream_names: BTreeMap<StreamId, StreamName>,
-    /// Segments are created in order, so a lower id that is not here has been deleted.
+    /// Segments are created in order, so a lower id that is not here has been deleted or forgotten.
     newest_segment: Option<SegmentId>,
     shadows: BTreeMap<ShadowKey, Shadow>,
     shadows_held: Holdings,
@@ -187,7 +188,9 @@ impl State {
     pub fn segment(&self, id: SegmentId) -> Result<&SegmentState> {
         self.segments.get(&id).ok_or_else(|| match Some(id) > self.newest_segment {
             true => Error::Unavailable(format!("segment {id} has not been created yet")),
-            false => Error::NotFound(format!("segment {id}, whose stream may have been deleted,")),
+            false => Error::NotFound(format!(
+                "segment {id}, which may have expired or been deleted with its stream,"
+            )),
         })
     }
 

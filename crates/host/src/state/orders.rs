@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use anabranch_model::{OrderNumber, StreamId};
+use anabranch_model::{OrderNumber, SegmentId, StreamId};
 use anabranch_wire::calls::orders::{Obeyed, OpenTransactions, Order};
 
 use super::{SegmentState, ShadowKey, State, Step};
@@ -58,6 +58,7 @@ impl State {
                 self.segments.get_mut(&segment).expect(ORDERED).truncate(offset, &mut self.runs);
             }
             Order::Delete { stream } => self.delete(stream),
+            Order::Forget { stream, segments } => self.forget(stream, &segments),
             Order::Sweep(open) => self.sweep(open),
             Order::GiveUp(pieces) => self.give_up(&pieces),
             Order::FreeClient(client) => self.marks.drop_client(client),
@@ -76,14 +77,19 @@ impl State {
         self.cancel_steps(stream);
         self.closed.remove(&stream);
         self.stream_names.remove(&stream);
-        let first_of = |origin| ShadowKey { origin, ..ShadowKey::default() };
         for id in self.segments_by_stream.remove(&stream).unwrap_or_default() {
-            let shadows = self.shadows.extract_if(first_of(id)..first_of(id.next()), |_, _| true);
-            shadows.for_each(|(_, shadow)| shadow.discard(&mut self.runs, &mut self.shadows_held));
-            self.segments.remove(&id).expect(ORDERED).delete(&mut self.runs);
+            self.drop_segment(id);
         }
         self.shelves.remove(&stream);
         self.marks.drop_stream(stream);
+    }
+
+    /// Drops its shadows too.
+    pub(super) fn drop_segment(&mut self, id: SegmentId) {
+        let first_of = |origin| ShadowKey { origin, ..ShadowKey::default() };
+        let shadows = self.shadows.extract_if(first_of(id)..first_of(id.next()), |_, _| true);
+        shadows.for_each(|(_, shadow)| shadow.discard(&mut self.runs, &mut self.shadows_held));
+        self.segments.remove(&id).expect(ORDERED).delete(&mut self.runs);
     }
 }
 

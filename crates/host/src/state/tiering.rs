@@ -113,8 +113,10 @@ impl State {
             at += (range.end - range.start) as u32;
         }
         for (segment, page) in &tiered.pages {
-            let segment = self.segments.get_mut(segment).expect("segments go only with their stream");
-            replace_with(&mut segment.archive, *page);
+            // It may have been truncated and forgotten since the plan.
+            if let Some(segment) = self.segments.get_mut(segment) {
+                replace_with(&mut segment.archive, *page);
+            }
         }
         for segment in self.segments.values_mut().filter(|segment| segment.stream == tiered.stream) {
             segment.archive_tiered(&mut self.runs);

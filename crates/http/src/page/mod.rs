@@ -45,12 +45,13 @@ async fn overview(_: Observer, State(lookout): State<Arc<Lookout>>) -> Answer {
 /// A stream's latest epochs, and every segment that was in one of them.
 async fn epochs(_: Observer, State(lookout): State<Arc<Lookout>>, Path(name): Path<String>) -> Answer {
     let stream = lookout.describe(name.parse()?).await.map_err(Failure::harmless)?;
-    let first = stream.epochs.len().saturating_sub(EPOCHS_SHOWN);
+    let skipped = stream.epochs.len().saturating_sub(EPOCHS_SHOWN);
+    let first = stream.first_epoch.0 as usize + skipped;
     let shown = stream.segments.iter().filter(|it| it.sealed.is_none_or(|sealed| sealed.0 as usize > first));
     let segments = shown.map(|SegmentDescription { segment, created, sealed, length }| {
         json!({ "id": segment.id, "keys": segment.range, "created": created, "sealed": sealed, "bytes": length })
     });
     Ok(Json(
-        json!({ "first": first, "began_us": stream.epochs[first..], "segments": segments.collect::<Value>() }),
+        json!({ "first": first, "began_us": stream.epochs[skipped..], "segments": segments.collect::<Value>() }),
     ))
 }

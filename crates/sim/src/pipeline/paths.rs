@@ -60,6 +60,7 @@ pub const UNCOMMON: &[&str] = &[
     "relay_turned_away",
     "retention_enforced",
     "seal_awaited_pulls",
+    "segments_forgotten",
     "segments_moved",
     "shadow_detoured",
     "storage_not_recognized",

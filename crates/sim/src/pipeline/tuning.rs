@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use anabranch_controller::Limits;
+use anabranch_controller::{Limits, SegmentMemory};
 use anabranch_ledger::LogSettings;
 use fastrand::Rng;
 
@@ -78,7 +78,7 @@ fn draw_host(log: &LogSettings, rng: &mut Rng) -> anabranch_host::Settings {
 }
 
 fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Settings {
-    anabranch_controller::Settings {
+    let settings = anabranch_controller::Settings {
         patience: millis(rng, &[400, 800]),
         report_interval: millis(rng, &[200, 500]),
         takeover_patience: millis(rng, &[3000, 5000]),
@@ -105,5 +105,11 @@ fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Se
         },
         log: log.clone(),
         ..Default::default()
+    };
+    // Far shorter than any client trusts a map for, so that every kind of client meets forgotten segments.
+    let memory = settings.retention_patience / 3;
+    anabranch_controller::Settings {
+        segment_memory: SegmentMemory { usual: memory, least: memory },
+        ..settings
     }
 }

@@ -26,6 +26,7 @@ crate::service! {
         7: GetTicket -> IssuedTicket,
         8: WatchRoutes -> RouteRefresh,
         9: IdentifySegment -> Identified,
+        12: GetFinalMarks -> Written,
     }
 }
 
@@ -249,11 +250,27 @@ pub struct GetMarks {
     pub segments: Vec<SegmentId>,
 }
 
+/// Asks what writers' appends would have been answered, had their sealed segments not been forgotten. Nothing is stored.
+///
+/// An append to any other segment fails in a way that can be retried.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFinalMarks {
+    pub relayed: bool,
+    pub container: ContainerId,
+    /// A segment of the same stream that the container still has.
+    pub anchor: SegmentId,
+    /// As [`Append::caller`].
+    pub caller: CallerId,
+    pub appends: Vec<(SegmentId, Sequenced)>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registration {
     /// The only one whose appends the container takes.
     pub generation: Option<WriterGeneration>,
     pub revision: WritersRevision,
+    /// The stream's first segment in this container, which is never forgotten.
+    pub anchor: SegmentId,
     /// The number that its next [`Counter`] will have.
     pub next_counter: u64,
     /// The numbers of all the events that it has stored, and any others that it has been told of.

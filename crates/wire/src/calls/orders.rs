@@ -226,6 +226,8 @@ pub enum Order {
     /// An operator's word that these pieces are lost from these offsets on. A marker takes the place of each that is
     /// still unreadable there. One that has got further is not affected.
     GiveUp(Vec<(PieceId, Offset)>),
+    /// Drops these segments, which are in order, sealed and wholly truncated. No merge needs their shadows. Marks stay.
+    Forget { stream: StreamId, segments: Vec<SegmentId> },
 }
 
 /// Every transaction before `next` has been aborted or merged everywhere, unless it is in `open`.

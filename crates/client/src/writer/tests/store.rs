@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use anabranch_model::{ContainerId, Event, OpeningId, Segment, SegmentId, Sequence, Timestamp, WriterId};
+use anabranch_wire::calls::control::History;
 use anabranch_wire::calls::events::{
     Append, COUNTERS_PER_NAME, Counter, Mark, Outcome, Registration, Source, Term,
 };
@@ -141,7 +142,7 @@ impl Store {
             (container, Registration { counter: Some(memory.counter(opening)), ..memory.registration() })
         };
         let fenced = Vec::from_iter(self.writers.iter_mut().map(fence));
-        (self.term, Stored::new(Vec::new(), &fenced, &self.segments(self.epochs.maps.len() - 1)))
+        (self.term, Stored::new(Vec::new(), &fenced, &history(self.segments(self.epochs.maps.len() - 1))))
     }
 
     fn segments(&self, through_epoch: usize) -> Vec<Segment> {
@@ -154,12 +155,23 @@ impl Store {
         let all = self.segments(epoch);
         let mark = |it: &Segment| Some((it.range, self.writers.get(&(it.container, named))?.mark(it.id)));
         if self.shares_marks {
-            return Layout { map, named: Stored::new(all.iter().filter_map(mark).collect(), &[], &[]) };
+            return Layout {
+                map,
+                named: Stored::new(all.iter().filter_map(mark).collect(), &[], &History::default()),
+            };
         }
         let found = self.writers.iter().map(|(&(container, _), memory)| (container, memory.registration()));
         Layout {
             map,
-            named: Stored::new(all.iter().filter_map(mark).collect(), &Vec::from_iter(found), &all),
+            named: Stored::new(
+                all.iter().filter_map(mark).collect(),
+                &Vec::from_iter(found),
+                &history(all.clone()),
+            ),
         }
     }
+}
+
+fn history(segments: Vec<Segment>) -> History {
+    History { segments, ..History::default() }
 }

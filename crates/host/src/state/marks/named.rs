@@ -64,6 +64,7 @@ impl NamedWriters {
         Registration {
             generation: writer.map(|it| it.generation),
             revision: self.revision,
+            anchor: SegmentId::default(),
             next_counter: writer.map_or(0, |it| it.counters.next_number()),
             used: writer.map(|it| it.used.clone()).unwrap_or_default(),
             term: self.term(key),

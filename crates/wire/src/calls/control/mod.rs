@@ -39,8 +39,9 @@ crate::service! {
         8: Scale -> StreamMap,
         9: GetHead -> Position,
         10: TakeCut -> Cut,
-        11: GetSegments -> Vec<Segment>,
+        11: GetSegments -> History,
         12: NewRequestId -> RequestId,
+        13: GetSuccessors -> Vec<Segment>,
 
         20: Begin -> Enlisted,
         21: JoinTxn -> Enlisted,

@@ -1,7 +1,8 @@
 //! Streams, their epochs, and cuts.
 
 use anabranch_model::{
-    Epoch, KeyRange, Offset, Segment, SegmentId, StreamId, StreamName, StreamSettings, Timestamp,
+    ContainerId, Epoch, KeyRange, Offset, Place, Segment, SegmentId, StreamId, StreamName, StreamSettings,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,11 +30,28 @@ pub struct GetMap {
     pub after: Epoch,
 }
 
-/// Every segment that the stream had in any epoch up to `through`. A named writer may have marks in them all.
+/// The segments that the stream had in any epoch up to `through`. A named writer may have marks in them all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetSegments {
     pub stream: StreamId,
     pub through: Epoch,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// In the order of their ids, but for those that have been forgotten. Those of epoch 0 never are, and neither is the
+    /// stream's first in each container, which is its *anchor* there.
+    pub segments: Vec<Segment>,
+    /// The keys that each container had in those that have been forgotten.
+    pub forgotten_keys: Vec<(ContainerId, KeyRange)>,
+}
+
+/// For a reader whose segment has been forgotten: the segments, in key order, at whose starts its keys go on. It is
+/// refused as truncated if any event may have been removed in between.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSuccessors {
+    pub stream: StreamId,
+    pub place: Place,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,9 +80,11 @@ pub struct DescribeStream {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StreamDescription {
     pub summary: StreamSummary,
-    /// When each epoch began, from epoch 0.
+    /// Earlier ones have been forgotten, since retention has removed all their events.
+    pub first_epoch: Epoch,
+    /// When each epoch began, from that one.
     pub epochs: Vec<Timestamp>,
-    /// Past and present, in the order of their ids.
+    /// Those of all these epochs, in the order of their ids.
     pub segments: Vec<SegmentDescription>,
 }
 
