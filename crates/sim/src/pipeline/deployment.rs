@@ -141,30 +141,17 @@ impl Deployment {
     }
 
     /// Waits until `check` stops saying what is lacking.
-    pub async fn require<T>(&self, what: &str, check: impl AsyncFnMut() -> Result<T, String>) -> T {
-        match self.await_progress(check).await {
-            Ok(found) => found,
-            Err(why) => self.fail(what, &why).await,
-        }
-    }
-
-    /// As [`Deployment::require`], but returns what is still lacking when the time is up.
-    pub(super) async fn await_progress<T>(
-        &self,
-        mut check: impl AsyncFnMut() -> Result<T, String>,
-    ) -> Result<T, String> {
+    pub async fn require<T>(&self, what: &str, mut check: impl AsyncFnMut() -> Result<T, String>) -> T {
         let deadline = self.world().elapsed() + PROGRESS_WITHIN;
         loop {
             self.cluster.check_disk_budgets();
             match check().await {
-                Err(_) if self.world().elapsed() < deadline => self.world().sleep(LOOK_EVERY).await,
-                outcome => return outcome,
+                Ok(found) => return found,
+                Err(_) if self.world().elapsed() < deadline => {}
+                Err(why) => panic!("no progress towards {what}; {}; {why}", self.troubles().await),
             }
+            self.world().sleep(LOOK_EVERY).await;
         }
-    }
-
-    pub(super) async fn fail(&self, what: &str, why: &str) -> ! {
-        panic!("no progress towards {what}; {}; {why}", self.troubles().await)
     }
 
     /// What an operator would see.
