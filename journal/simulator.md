@@ -135,7 +135,7 @@ showed only once the one before was mended:
 3. Snapshots were cut to the size of entries, here 128 bytes, which more than doubled them on disk. Their parts are now 1 KB or more. That
    changes nothing at real settings.
 
-The limit has moved, not gone: a budget must still hold two of every snapshot with room to spare, and nothing forgets a stream's old segments.
+The limit has moved, not gone: a budget must still hold two of every snapshot with room to spare. At that time, nothing forgot a stream's old segments.
 
 Servers at first kept those sizes only in memory. After a restart of them all, in the test of stopped storage, 32 KB came back and two appends of
 20 KB in all got in. The size is now in the log's record in the registry.

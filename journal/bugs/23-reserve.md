@@ -20,13 +20,23 @@ An entry that may use the whole reserve carries in all that wait before it. Ther
 2. On a full log, placements are proposed and sent only while some container is unserved, out of reach of its log, or on a host that is down, sick or draining.
 3. Those entries fill files that hold nothing of any other log. Once half of the reserve is gone, a server asks a log to truncate past such a file, if its snapshot fits. The controller takes one, and the file is used again.
 
+That still failed if the controller's snapshot took over about a tenth of the budget, for four more reasons.
+
+4. Servers kept room for the last snapshot and the records since. But the controller's state can grow by many times its records: 2,500 open transactions were announced as 51 KB and took 180 KB.
+   The estimate now also goes by the growth of the controller's accounts.
+5. Servers heard of the estimate once a second, and events could take the room sooner. They are now told as soon as it has grown by a 32nd of the budget.
+6. A snapshot that replaces a much smaller one gives no room back. So one is taken, while there is room, when the state has grown by a quarter and by an eighth of a server's room.
+7. The part of the reserve that only takeovers may use could be too small for two snapshots and the files that lie between them. It now holds two and three files, as far as half the budget allows,
+   and the shares of other entries shrink first. A server does not start with room for fewer than eight files, where four were enough.
+
 ## Tests
 
 - `log_hazards`, module `reserve`: the three reproductions, and the 20,000 restarts with their control, which are no longer ignored.
 - `writes_resume_after_an_outage_of_storage_in_which_nodes_of_every_kind_kept_failing` runs two simulated hours. Each has 300,000 transactions, 300 hiccups, 660 restarts of hosts, 200 of controllers and 30 of log servers.
   For a day: `HOURS=24 BUDGET=256000000 cargo test -p anabranch-sim --test log_hazards every_kind`.
 - `writes_resume_after_an_outage_of_storage_in_which_a_container_was_called_again_and_again` fails if containers do not hold their batches back.
-- `control`, module `reserve`: the hiccups.
+- `control`, module `reserve`: the hiccups, and five tests named `the_reserve_is_reused_…`. Each restarts hosts 600 times on a full log: with a snapshot of a ninth, a sixth and nearly a quarter of the budget,
+  with eight files, and with a state that grows only once the log is full.
 
 **A whole day at 256 MB passed**, in 29 minutes, when an independent review ran it on the fix as first made. Eight hours with a budget of 1 GiB passed too. The largest default budget, 16 GB, was not run, since it needs 48 GB of memory.
 
@@ -40,14 +50,18 @@ On real processes, the streams were listed for 100 s on a full log, and a host w
 - The log servers' protocol changed: `Room` has `control_bytes`.
 - On a full log a container stays away from its preferred host, a host that has joined or come back is not listed until there is room or a container must move, and no successor is prepared on suspicion.
 - The reserve is at least four times the controller's snapshot, up to a quarter of the budget. That takes room from events only if the snapshot is over 32 MiB.
-- **A limit is left.** Reusing the reserve needs room for two of the controller's snapshots. That works with a snapshot of a ninth of the budget, and fails with one of a sixth:
-  `the_reserve_is_reused_though_the_controllers_snapshot_takes_a_sixth_of_the_budget` is expected to fail. By arithmetic, it also fails for a journal of so few files that the reserve is under about four of them.
+- While the controller's state grows, it takes more snapshots and surveys, and servers keep more room from events. That is never over half of the budget, as before.
+- A log server refuses a budget of under eight journal files. That can be one that was lowered from over 1 GB to under about 270 MB.
+- What is left is the general limit in the guarantees: a budget must hold about four times its logs' snapshots. By arithmetic, a controller's snapshot of over a sixth of the budget still cannot be replaced
+  if events lie in the same files all through it. The controller's limits keep it smaller than that, unless the budget is under 6 MiB or has been lowered.
 
 ## What failed on the way
 
 Servers first asked for files back as soon as data had no room. An administrator's listings could then have the controller take snapshots without end, so they now ask only beyond what an administrator may use.
 
 The test of containers was first written with a budget of 2 MB, where a server charges little for a small entry, and passed without the fix.
+
+Keeping more room for two snapshots, which seemed to be all that a large one needed, changed nothing by itself. Listing each file's contents showed that the estimate was at fault.
 
 Sending placements to hosts without logging them would spend nothing at all. It was not tried, since a later leader would number its assignments behind those that hosts already have.
 
@@ -70,3 +84,5 @@ An independent review read the fix and ran these in the simulator. The new tests
 - The changed `use_up_the_reserve` was checked. It requires a quorum without room, where one refusal by one server used to do, and nothing else in it has changed.
 
 A second review checked that the simulator's operator asks the registry again. It still raises budgets only if the snapshots have outgrown them, by the same measure, so no other stall is excused.
+
+No one has yet tried to break points 4 to 7. The simulator [no longer raises budgets](../changed-tests.md#no-second-try-with-a-larger-budget).

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anabranch_model::{LogId, Lsn, NodeName, OwnerEpoch};
 use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord, Salvage};
-use anabranch_wire::calls::log_server::{LogStart, Room, Survey, Urgency};
+use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, LogStart, Room, Survey, Urgency};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -16,6 +16,9 @@ use tokio::sync::{Notify, watch};
 use crate::ownership::Ownership;
 use crate::window::Window;
 use crate::{LogClient, LogReader, Stopped, feed, repair, roll, salvage, takeover, upkeep};
+
+/// Between surveys, a snapshot may grow by one part in this many of a server's budget.
+const UNANNOUNCED_SHARE: u64 = 32;
 
 /// Appends never fail. They wait through any trouble, until they are acknowledged or the owner is stopped.
 ///
@@ -56,6 +59,9 @@ pub(crate) struct Shared {
     pub silent: Mutex<BTreeSet<NodeName>>,
     /// What the next snapshot is expected to take.
     pub snapshot_bytes: AtomicU64,
+    /// The same, as servers were last told. If it is far short, they are told again at once.
+    pub announced_bytes: AtomicU64,
+    pub outgrown: Notify,
     pub appended: Notify,
     pub troubled: Notify,
     halted: Notify,
@@ -102,6 +108,8 @@ impl Log {
                 record.servers().filter(|server| !answers.contains_key(server)).cloned().collect(),
             ),
             snapshot_bytes: AtomicU64::new(0),
+            announced_bytes: AtomicU64::new(record.snapshot_bytes),
+            outgrown: Notify::new(),
             appended: Notify::new(),
             troubled: Notify::new(),
             halted: Notify::new(),
@@ -172,6 +180,11 @@ impl Log {
     /// Has the servers keep room for a snapshot of this size.
     pub(crate) fn expect_snapshot(&self, bytes: u64) {
         self.shared.snapshot_bytes.store(bytes, Relaxed);
+        let margin_bytes = self.shared.progress.borrow().room.budget_bytes / UNANNOUNCED_SHARE;
+        if bytes > self.shared.announced_bytes.load(Relaxed) + margin_bytes.max(ENTRY_CHARGE_BYTES) {
+            self.shared.announced_bytes.store(bytes, Relaxed);
+            self.shared.outgrown.notify_one();
+        }
     }
 
     pub fn watch(&self) -> watch::Receiver<Progress> {

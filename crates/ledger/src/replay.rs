@@ -55,10 +55,6 @@ impl<M: Machine> Replay<M> {
             count.note_entry(entry.head.len(), entry.info.body_bytes as usize);
         }
         let Some((contents, batch)) = assembler.add(M::VERSION, &entry.head)? else { return Ok(()) };
-        if contents == Contents::Snapshot {
-            let unrestored = counts.iter_mut().filter(|(_, count)| !count.has_any());
-            unrestored.for_each(|(_, count)| count.note_restored(batch.len()));
-        }
         let replayed = env.confine(|| match contents {
             // A later snapshot than the first says nothing new.
             Contents::Snapshot if std::mem::replace(has_restored, true) => Ok(()),
@@ -68,8 +64,13 @@ impl<M: Machine> Replay<M> {
             }
             Contents::Records => apply_records(state, lsn, batch),
         });
-        Ok(replayed
-            .map_err(|broken| Stopped::Halted(format!("{broken}, in replaying entry {lsn} of the log")))??)
+        replayed
+            .map_err(|broken| Stopped::Halted(format!("{broken}, in replaying entry {lsn} of the log")))??;
+        if contents == Contents::Snapshot {
+            let unrestored = counts.iter_mut().filter(|(_, count)| !count.has_any());
+            unrestored.for_each(|(_, count)| count.note_restored(batch.len(), state.charged_bytes()));
+        }
+        Ok(())
     }
 }
 

@@ -26,6 +26,8 @@ const MIN_SNAPSHOT_PART_BYTES: usize = 1024;
 const TRUNCATION_GAIN: u64 = 64;
 /// A snapshot is large if it takes more than one part in this many of a server's room.
 const LARGE_SNAPSHOT_SHARE: u64 = 32;
+/// The state has outgrown its snapshot if it has grown by a quarter, and by one part in this many of a server's room.
+const GROWTH_SHARE: u64 = 8;
 /// Bodies are laid in buffers of this many entries, so that small entries share an allocation.
 const ENTRIES_PER_BUFFER: usize = 4;
 
@@ -36,6 +38,11 @@ pub trait Machine: Default + Serialize + DeserializeOwned {
 
     /// Must depend on nothing but the state and its arguments.
     fn apply(&mut self, record: Self::Record, body: BodyPlace);
+
+    /// For a state that grows by more than its records: a count that grows at least as fast as its encoding does.
+    fn charged_bytes(&self) -> u64 {
+        0
+    }
 }
 
 /// Where a record's body lies. It may be empty.
@@ -70,6 +77,8 @@ pub(crate) struct Snapshots {
     /// That one may use all of the servers' reserve.
     is_relief: bool,
     last_bytes: u64,
+    /// [`Machine::charged_bytes`] at the last one.
+    last_charged_bytes: u64,
     /// Since the last one.
     record_bytes: u64,
     replay_bytes: u64,
@@ -81,7 +90,8 @@ impl Snapshots {
         self.last_bytes > 0
     }
 
-    pub fn note_restored(&mut self, bytes: usize) {
+    pub fn note_restored(&mut self, bytes: usize, charged_bytes: u64) {
+        self.last_charged_bytes = charged_bytes;
         (self.last_bytes, self.record_bytes, self.replay_bytes, self.logged_bytes) = (bytes as u64, 0, 0, 0);
     }
 
@@ -125,9 +135,13 @@ impl<M: Machine> Replicated<M> {
         })
     }
 
-    /// About what the next snapshot will take. The state seldom grows by more than its records.
+    /// About what the next snapshot will take. Servers keep room for that, so it had better be too much than too little.
     pub fn state_bytes(&self) -> u64 {
-        self.snapshots.last_bytes + self.snapshots.record_bytes
+        self.snapshots.last_bytes + self.snapshots.record_bytes.max(self.growth_bytes())
+    }
+
+    fn growth_bytes(&self) -> u64 {
+        self.state.charged_bytes().saturating_sub(self.snapshots.last_charged_bytes)
     }
 
     pub fn state(&self) -> &M {
@@ -304,7 +318,10 @@ impl<M: Machine> Replicated<M> {
             false => settings.truncate_bytes.max(TRUNCATION_GAIN * last_bytes),
         };
         let is_long = replay_bytes > settings.replay_bytes.max(2 * last_bytes);
-        (is_long || (holds_log_back && logged_bytes > worth_bytes)).then_some(Urgency::Control)
+        // A snapshot that replaces a much smaller one gives nothing back, so it is taken before events have the room.
+        let has_grown = self.growth_bytes() > (last_bytes / 4).max(progress.room.total_bytes / GROWTH_SHARE)
+            && self.state_bytes() < progress.room.free_bytes;
+        (is_long || has_grown || (holds_log_back && logged_bytes > worth_bytes)).then_some(Urgency::Control)
     }
 
     fn snapshot_part_bytes(&self) -> usize {
@@ -318,9 +335,10 @@ impl<M: Machine> Replicated<M> {
         let first = self.log.next();
         let heads = batch::heads(M::VERSION, Contents::Snapshot, &encoded, self.snapshot_part_bytes());
         let last = heads.fold(first, |_, head| self.log.append(head, Bytes::new(), urgency));
-        let (checkpoint, last_bytes) = (self.snapshots.checkpoint, encoded.len() as u64);
+        let checkpoint = self.snapshots.checkpoint;
         let (pending, is_relief) = (Some((first, last)), urgency == Urgency::Relief);
-        self.snapshots = Snapshots { checkpoint, pending, is_relief, last_bytes, ..Snapshots::default() };
+        self.snapshots = Snapshots { checkpoint, pending, is_relief, ..Snapshots::default() };
+        self.snapshots.note_restored(encoded.len(), self.state.charged_bytes());
         self.log.client().env.count("snapshot_taken");
     }
 }

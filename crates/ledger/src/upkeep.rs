@@ -59,7 +59,9 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
             record.servers().chain(followers.iter().map(|one| &one.member.server)).cloned().collect();
         let servers: Vec<_> = holders.union(&last_surveyed).cloned().collect();
         let sent = client.env.now();
-        let answers = client.survey(log.survey_request(), servers, usize::MAX).await;
+        let request = log.survey_request();
+        log.announced_bytes.store(request.snapshot_bytes, Relaxed);
+        let answers = client.survey(request, servers, usize::MAX).await;
         for Follower { member, .. } in &followers {
             let is_answered = answers.contains_key(&member.server);
             client.links.record(&Component::LogServer(member.server.clone()), sent, is_answered);
@@ -90,7 +92,11 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
         });
         *log.silent.lock() = holders.iter().filter(|server| !answers.contains_key(server)).cloned().collect();
         last_surveyed = holders;
-        client.env.timeout(client.settings.upkeep_interval, records.changed()).await;
+        tokio::select! {
+            biased;
+            _ = client.env.timeout(client.settings.upkeep_interval, records.changed()) => {}
+            () = log.outgrown.notified() => {}
+        }
     }
 }
 

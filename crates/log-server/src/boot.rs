@@ -26,9 +26,6 @@ use crate::recovery::{Recovered, recover};
 use crate::rejoin::await_clearance;
 use crate::store::Store;
 
-/// With fewer, the file that is being filled could leave no room that truncation can free.
-const MIN_FILES: u64 = 4;
-
 pub struct Booted {
     pub cluster: ClusterId,
     pub store: Store,
@@ -63,7 +60,7 @@ pub async fn boot(
         ),
     };
     manifest.require_owner(cluster, &settings.name)?;
-    let (manifest_bytes, max_files) = divide_budget(settings.budget_bytes, &manifest, found.bytes)?;
+    let (manifest_bytes, max_files) = divide_budget(settings, &manifest, found.bytes)?;
 
     let mark = registry.get_patiently::<JournalMark>(&settings.name).await?;
     let confirmed = MarkFile::read(&*disk).await;
@@ -124,13 +121,13 @@ async fn accept_if_told(is_current: Result<()>, registry: &Registry, settings: &
 }
 
 /// Gives the size of each manifest, and how many journal files fit beside them.
-fn divide_budget(budget_bytes: u64, manifest: &Manifest, present_bytes: u64) -> Result<(u64, usize)> {
-    let file_bytes = manifest.geometry.file_bytes;
+fn divide_budget(settings: &Settings, manifest: &Manifest, present_bytes: u64) -> Result<(u64, usize)> {
+    let (&Settings { budget_bytes, least_files, .. }, file_bytes) = (settings, manifest.geometry.file_bytes);
     let manifest_bytes =
         Manifest::capacity_bytes(manifest.geometry, budget_bytes / file_bytes).max(present_bytes);
     match budget_bytes.saturating_sub(2 * manifest_bytes + manifest.geometry.block_bytes) / file_bytes {
-        ..MIN_FILES => Err(Error::Invalid(format!(
-            "a budget of {budget_bytes} bytes is too small for {MIN_FILES} journal files of {file_bytes}; raise it"
+        files if files < least_files => Err(Error::Invalid(format!(
+            "a budget of {budget_bytes} bytes is too small for {least_files} journal files of {file_bytes}; raise it"
         ))),
         files => Ok((manifest_bytes, files as usize)),
     }

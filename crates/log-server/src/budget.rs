@@ -20,9 +20,11 @@ const SMALL_RESERVE_SHARE: u64 = 4;
 const CONTROLLER_SNAPSHOTS: u64 = 4;
 /// The reserve grows with the logs' snapshots, up to one part in this many.
 const LARGEST_RESERVE_SHARE: u64 = 2;
-/// Entries that only order things may use one part in this many of the reserve.
-const CONTROL_SHARE: u64 = 4;
+/// An administrator may use one part in this many of the reserve, and entries that only order things half of that.
 const ADMINISTRATION_SHARE: u64 = 2;
+/// Or as little as this, if the controller needs the rest to give the reserve back.
+const LEAST_ADMINISTRATION_SHARE: u64 = 8;
+const FILES_TO_RECYCLE: u64 = 3;
 /// A file is nearly empty when less than one part in this many is still needed.
 const NEARLY_EMPTY_SHARE: u64 = 8;
 /// A log may keep this many times its snapshot's size in nearly empty files before it is asked not to.
@@ -123,6 +125,14 @@ impl Budget {
         wanted_bytes.clamp(all_bytes / RESERVE_SHARE, all_bytes / SMALL_RESERVE_SHARE)
     }
 
+    /// What the controller needs to give back the files that it fills with takeovers: a snapshot beside the last, and the
+    /// files that are begun before and between them.
+    fn bytes_to_recycle(&self, file_bytes: u64) -> u64 {
+        let snapshot_bytes = self.snapshot_bytes.get(&LogId::Controller);
+        snapshot_bytes
+            .map_or(0, |bytes| bytes.saturating_mul(2).saturating_add(FILES_TO_RECYCLE * file_bytes))
+    }
+
     /// What `usage` leaves of so many files for writes of this urgency, or `None` if it is more than they may have.
     fn room_bytes(&self, journal: &Journal, files: usize, usage: Usage, urgency: Urgency) -> Option<u64> {
         let file_bytes = journal.geometry().file_bytes;
@@ -130,15 +140,17 @@ impl Budget {
         let reserve_bytes = self.reserve_bytes(all_bytes);
         let with_snapshots =
             self.snapshot_bytes.values().fold(reserve_bytes, |sum, bytes| sum.saturating_add(*bytes));
-        let with_snapshots = with_snapshots.min(all_bytes / LARGEST_RESERVE_SHARE);
+        let most_bytes = all_bytes / LARGEST_RESERVE_SHARE;
+        let shared_bytes = reserve_bytes / ADMINISTRATION_SHARE;
+        let for_relief = (with_snapshots.min(most_bytes) - shared_bytes).max(
+            self.bytes_to_recycle(file_bytes).min(most_bytes - reserve_bytes / LEAST_ADMINISTRATION_SHARE),
+        );
+        let for_all = (for_relief + shared_bytes).min(most_bytes);
         let withheld_bytes = match urgency {
-            Urgency::Data => with_snapshots,
-            Urgency::Control => with_snapshots - reserve_bytes / CONTROL_SHARE,
-            Urgency::Listing => {
-                with_snapshots
-                    - (reserve_bytes / CONTROL_SHARE).midpoint(reserve_bytes / ADMINISTRATION_SHARE)
-            }
-            Urgency::Administration => with_snapshots - reserve_bytes / ADMINISTRATION_SHARE,
+            Urgency::Data => for_all,
+            Urgency::Control => for_relief.midpoint(for_all),
+            Urgency::Listing => for_relief.midpoint(for_relief.midpoint(for_all)),
+            Urgency::Administration => for_relief,
             Urgency::Relief => 0,
         };
         (files.checked_sub(usage.files)? as u64 * file_bytes + usage.free_bytes).checked_sub(withheld_bytes)

@@ -11,18 +11,31 @@ pub struct Settings {
     pub machine: Machine,
     /// Where other nodes reach the server.
     pub address: Address,
-    /// The most that its folder may hold. There must be room for four journal files.
+    /// The most that its folder may hold.
     pub budget_bytes: u64,
     /// The size of a new journal's files, or `None` to suit the budget. It does not limit an entry's size.
     pub file_bytes: Option<u64>,
+    /// It does not start unless the budget has room for this many. Under four, truncation might free nothing.
+    pub least_files: u64,
     /// Starts even if the registry has lost writes. That makes the whole cluster read-only, for good.
     pub accepts_stale_registry: bool,
 }
 
 impl Settings {
+    /// With fewer, the reserve has too few whole files to be given back while long-term storage is out.
+    pub const LEAST_FILES: u64 = 8;
+
     /// Its files suit the budget, and it does not accept a stale registry.
     pub fn new(name: NodeName, machine: Machine, address: Address, budget_bytes: u64) -> Self {
-        Self { name, machine, address, budget_bytes, file_bytes: None, accepts_stale_registry: false }
+        Self {
+            name,
+            machine,
+            address,
+            budget_bytes,
+            file_bytes: None,
+            least_files: Self::LEAST_FILES,
+            accepts_stale_registry: false,
+        }
     }
 
     /// A quarter of what the folder could grow to, which leaves room for the machine's other roles.

@@ -59,6 +59,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             address: settings.node.advertised(&*listener)?,
             budget_bytes: settings.budget.unwrap_or(default_budget_bytes),
             file_bytes: settings.journal_file_size,
+            least_files: anabranch_log_server::Settings::LEAST_FILES,
             accepts_stale_registry: settings.accept_stale_registry,
         };
         let registry = settings.registry.connect(&env);

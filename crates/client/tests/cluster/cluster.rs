@@ -111,7 +111,7 @@ impl Cluster {
             &name,
             move |env, anabranch_ledger::Node { name, machine, address }, registry, listener| async move {
                 let mut settings = anabranch_log_server::Settings::new(name, machine, address, budget_bytes);
-                settings.file_bytes = Some(4 << 20);
+                (settings.file_bytes, settings.least_files) = (Some(4 << 20), 4);
                 anabranch_log_server::run(&env, disk, registry, listener, settings).await;
             },
         );

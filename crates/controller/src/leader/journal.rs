@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::{BodyPlace, Machine, Replicated, Urgency};
+use anabranch_model::Resource::{MetadataBytes, TransactionBytes};
 use anabranch_model::formats::CONTROLLER_LOG;
 use anabranch_model::{ContainerId, Error, Lsn, OwnerEpoch, Result, codec};
 use anabranch_wire::rpc::{Call, Responder};
@@ -20,6 +21,11 @@ impl Machine for State {
 
     fn apply(&mut self, record: Record, _: BodyPlace) {
         self.apply(record);
+    }
+
+    /// A record of a few bytes can begin a transaction, or make thousands of segments.
+    fn charged_bytes(&self) -> u64 {
+        self.accounts.total(MetadataBytes) + self.accounts.total(TransactionBytes)
     }
 }
 

@@ -94,6 +94,7 @@ impl Rig {
         let node = world.node(name);
         let settings = Settings {
             file_bytes: Some(FILE_BYTES),
+            least_files: 4,
             ..Settings::new(name.parse().unwrap(), name.parse().unwrap(), node.address(PORT), BUDGET_BYTES)
         };
         let patient = PeerSettings { cluster: None, patience: Duration::from_secs(5) };
