@@ -61,6 +61,7 @@ The commit is in the log and its events are in shadows, so `salvage` could be ma
   A control checks that withheld orders are merged if no log has gone back, also after a change of leader.
 - `cargo test -p anabranch-sim --test log_hazards reserve::a_deletion` has a deletion withheld on a full log.
 - `anabranch-audit scenarios unwitnessed-stale-registry` is case 1 on real processes.
+- `cargo test -p anabranch-controller --lib receipt_that_names_an_order` has the check of receipts. No test of a whole cluster depends on that check, since in each of them a host or a container shows the loss first.
 
 ## Cost
 

@@ -187,3 +187,18 @@ fn queue_that_one_stream_has_filled_takes_an_even_share_of_another_streams_order
     assert_eq!(story.obstacle(held.txn), Some(Obstacle::Container(CONTAINERS[0], audit)));
     assert_eq!(may_cut(&story), [false, false]);
 }
+
+#[test]
+fn receipt_that_names_an_order_which_was_never_sent_is_turned_away_and_changes_nothing() {
+    let mut story = Story::default();
+    let stream = story.create("payments", 1);
+    let (segment, writer) = (story.segments(stream)[0], story.begin());
+    let sent = story.state.queues.get(segment.container).unwrap().last_released();
+    let admit = |order| {
+        let (receipt, voucher) = vouched(writer, &[(segment, 10)], &[]);
+        let receipt = Receipt { obeyed: vec![(segment.container, order)], ..receipt };
+        story.state.admit_receipt(writer.txn, receipt, voucher, &story.bounds())
+    };
+    assert!(matches!(admit(sent.next()), Err(Error::Unavailable(_))));
+    assert!(matches!(admit(sent), Ok(Some(Record::HandIn(..)))));
+}
