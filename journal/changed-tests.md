@@ -94,3 +94,7 @@ The log server's own tests and the client's test cluster set `least_files` to 4,
 
 This has not been checked by anyone else yet. Commit 79978e1 had `pipeline` and `redelivery` restart the log servers with larger budgets, and wait again, when their time was up and the snapshots had outgrown the budget.
 That could hide a hang, and is gone. The draws and the time limit are as they were.
+## Bug 11
+
+`an_older_object_that_is_missing_is_named_and_does_not_stop_tiering` required the very behaviour that was left of the bug. It is now `an_older_object_that_is_missing_is_named_and_stops_tiering_until_it_is_there`.
+It has the same fault, still requires the object to be named and every event to be read, and requires that nothing is put until the object is back.

@@ -42,6 +42,7 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 - A host does not start on storage that is newer than the registry. A node that has met a copy of the cluster, and then loses the registry, refuses nodes that start later ([74](bugs/74-copy-of-a-running-cluster.md)). The hello is longer, and the registry has a record of boots for each node, which every node lists every 5 s.
 - In a salvage, a log that has been truncated since the backup waits for every log server ([68](bugs/68-accepted-stale-registry.md)).
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). A container's tiering stops at its next takeover if a stream's newest object is lost ([11](bugs/11-old-copy-of-storage.md)).
+- A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). A container's tiering stops once it notices that any of its objects is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A wiped log server cannot rejoin while any log lacks a quorum without it ([9](bugs/09-empty-folders.md)).
 - A cluster that accepts a stale registry can only be copied, and no longer used ([68](bugs/68-accepted-stale-registry.md)). A rolling restart onto a copy of long-term storage is refused once anything has been tiered ([11](bugs/11-old-copy-of-storage.md)).
 
@@ -62,6 +63,7 @@ Some things take longer:
 - With security, an append to a transaction is about 10 bytes longer, and a host's first check of a segment whose container is silent takes 100 ms more. The protocol and both kinds of log changed ([36](bugs/36-secure-appends-need-the-controller.md), [83](bugs/83-voucher-for-other-keys.md)).
 - A client that works in another's group is refused new members, and commits that add places to its position, once the owner holds half of its limit. The controller's log changed ([90](bugs/90-one-client-uses-up-anothers-room.md)).
 - A lost datagram is sent again half a round trip later than before ([91](bugs/91-overtaken-answer.md)).
+- Each put of an object waits for up to four small reads, and the first after a takeover for a listing. `ObjectCheck`, in the protocol, has a new case ([11](bugs/11-old-copy-of-storage.md)).
 
 ## Formats and protocols
 

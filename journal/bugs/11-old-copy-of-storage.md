@@ -16,24 +16,32 @@ The badge now has a generation. When it has put an object, unless the badge has 
 A running host follows the registry, so it also refuses an old copy that is swapped in under it, or the original once another host has gone on in a copy. No put waits for the registry.
 
 The badge alone lets two kinds of copy pass: one from after the last renewal, and one that is unfinished. So a container's new owner also looks for the objects that its log refers to (`object_check.rs`).
-It puts nothing until it has found each stream's newest, which an old copy lacks. It then lists the older ones. Any that is missing is named in `status`, `AnabranchObjectsMissing` fires, and `node wait` does not end.
+It puts nothing until it has found each stream's newest, which an old copy lacks, and has listed the older ones. It waits only ten seconds for a listing that is slow or fails.
+While any object is missing, the container puts nothing, `status` names the object, `AnabranchObjectsMissing` fires, and `node wait` does not end.
+A check that the storage does not answer holds `node wait` for ten seconds, and `status` then says `OBJECTS NOT CHECKED`.
 
-Two limits remain. Each container judges by itself, so one whose objects are all in such a copy goes on there. And a copy that has the current badge, and is swapped in under a running host, is found out only by a read or at the next takeover.
-Nothing is destroyed in either case: the missing objects are still in the other place, and the runbook says how to bring the two together.
+A copy can also be swapped in under a running host. So before each put, and every five seconds, an owner looks for the few objects that a copy is likeliest to lack: its latest, and its last by name (`spot_check.rs`).
+Any other is missed by the first read of it, or by the collector's listing, which comes every ten minutes. Whichever finds one missing stops the puts, and starts the full check.
+
+**A part of this bug is open.** In two cases, objects are still put into an incomplete copy. The missing objects are then still in the other place, and `status` names them, so events are lost only if an operator discards either place before bringing the two together.
+
+- A copy that lacks only an older object, and is swapped in under a running host, is used until a read or a listing misses that object. To close this, every put would need a listing of all the container's objects, and the storage could still be swapped just after that.
+- Each container judges by itself, so one whose objects are all in the copy goes on there. To close this, every put after a takeover would have to wait for the checks of all containers, and so for every host and the controller. That has not been tried.
 
 ## Tests
 
 - `moving_the_storage_as_the_runbook_says_loses_nothing`, in `cargo test -p anabranch-cli --test operators storage::`, unchanged.
 - `cargo test -p anabranch-host --lib badge`: an old copy, a fresh one, two copies in use at once, a host that hears of no renewal, and a registry that has gone back.
 - `cargo test -p anabranch-sim --test containers incomplete_storage`, and `a_copy_that_was_interrupted_after_its_badges_is_found_out_and_can_be_finished` in `operators`: copies that have the current badge.
+- Expected to fail: `nothing_is_put_into_a_copy_that_is_swapped_in_under_a_running_host_and_lacks_only_an_old_object` and `nothing_is_put_into_a_copy_that_lacks_only_another_containers_object`.
 
 ## Cost
 
 While objects are being put, the cluster makes about one registry write every 2 s, with a small put, a listing and a deletion in each place. Each host reads that record once. Sixteen generations of badges are kept in each place.
 A rolling restart onto a copy is refused once anything has been tiered. The registry's format changed (`Badge`), and so did the badges' names.
 
-After a takeover, a container's tiering waits for one small read for each stream that has objects there, 32 at a time, and so for every file store that holds one of those. One more listing follows. `ContainerReport` has a new field.
-If a stream's newest object is really lost, the next takeover stops that container's tiering until an operator acts or retention releases the object. Any lost object keeps `node wait` from ending in the same way.
+After a takeover, a container's tiering waits for one small read for each stream that has objects there, 32 at a time, and so for every file store that holds one of those. It also waits for a listing, for up to ten seconds. Each put waits for up to four reads of one byte, and each round of collection makes a few more. `ContainerReport` has a new field.
+If any object is really lost, its container's tiering stops once that is noticed, until an operator acts or retention releases the object. The shared logs fill meanwhile, and then all writers wait.
 
 ## What failed on the way
 
@@ -52,3 +60,5 @@ An independent review found four holes, which are fixed.
 
 A second review tried to make the check of objects stop tiering wrongly, and could not. Objects are numbered without gaps, and collection deletes only below the oldest that is in use, so the newest is never deleted while it is looked for.
 In the simulator it cut the power of every host 300 times, on 12 seeds, amid changes of retention, aborts, deletions of streams and collection every half second. No object was called missing, and tiering resumed each time.
+
+Of the checks under a running host, and the stop for an older object: none yet.

@@ -136,6 +136,13 @@ pub const LONGEST_COUNTED_UPLOAD: Duration = Duration::from_secs(2);
 pub const LONGEST_STORAGE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Storage is listed once in this many rounds of collection, for what earlier owners have left there. A listing may be charged for.
 pub const ROUNDS_PER_LISTING: u32 = 120;
+/// After a takeover, tiering waits this long for the listing that shows every object to be there. The log has room for that.
+/// `node wait` waits as long for a check that the storage does not answer.
+pub const LONGEST_WAIT_FOR_CHECK: Duration = Duration::from_secs(10);
+/// So many of a container's latest objects are looked for before a put. The very latest may have gone into a copy already.
+pub const LATEST_OBJECTS_CHECKED: usize = 2;
+/// They are looked for again after a put that took longer than this, beside which another look costs little.
+pub const SPOT_CHECK_LASTS: Duration = Duration::from_secs(1);
 /// A listing leaves the sizes of so many of a stream's oldest objects, which are the next to be deleted. Of the rest
 /// it leaves only the sum, so that memory does not grow with a stream's history.
 pub const OLDEST_KEPT: usize = 4096;

@@ -107,6 +107,7 @@ fn state(report: &ContainerReport) -> String {
     let tiering = report.tiering_error.as_ref().map(|error| format!(", CANNOT TIER: {error}"));
     let missing = match &report.object_check {
         ObjectCheck::Missing(what) => format!(", OBJECTS MISSING: {what}"),
+        ObjectCheck::Failing(why) => format!(", OBJECTS NOT CHECKED: {why}"),
         ObjectCheck::UnderWay | ObjectCheck::NoneKnownMissing => String::new(),
     };
     phase + &missing + &tiering.unwrap_or_default()

@@ -324,7 +324,7 @@ impl Roster {
     fn pending_objects(&self, container: ContainerId, seat: &Seat) -> Option<String> {
         match &self.report_of(container, seat)?.object_check {
             ObjectCheck::UnderWay => Some(format!("container {container} to look for its objects")),
-            ObjectCheck::NoneKnownMissing => None,
+            ObjectCheck::NoneKnownMissing | ObjectCheck::Failing(_) => None,
             ObjectCheck::Missing(what) => Some(format!("objects that long-term storage lacks: {what}")),
         }
     }

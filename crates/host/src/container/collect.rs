@@ -14,6 +14,7 @@ use anabranch_model::{Offset, Result, StreamId};
 
 use super::Container;
 use super::object::ObjectName;
+use super::object_check::unlisted;
 use crate::state::{Archived, ObjectNumber, PageRef, State};
 use crate::tuning::ROUNDS_PER_LISTING;
 
@@ -44,9 +45,17 @@ impl Collector<'_> {
         for (stream, references) in container.inspect(References::of_every_stream) {
             floors.insert(stream, self.oldest_in_use(stream, references).await);
         }
+        let in_use = container.inspect(|state| {
+            let numbers =
+                |(&stream, &floor)| Some((stream, floor..state.shelves().get(&stream)?.next_object()));
+            BTreeMap::from_iter(floors.iter().filter_map(numbers))
+        });
+        container.sample.lock().note_in_use(&in_use);
+        container.check_new_objects().await;
         let lost_a_stream = self.floors.keys().any(|stream| !floors.contains_key(stream));
         let garbage = if lost_a_stream || self.rounds_until_listing == 0 {
             let names = self.list().await?;
+            container.note_missing(unlisted(container, &in_use, names.clone()));
             self.rounds_until_listing = ROUNDS_PER_LISTING;
             container.inspect(|state| names.filter(|name| self.is_garbage(state, &floors, name)).collect())
         } else {
@@ -59,7 +68,7 @@ impl Collector<'_> {
     }
 
     /// Also brings the inventory up to date.
-    async fn list(&self) -> Result<impl Iterator<Item = ObjectName> + use<>> {
+    async fn list(&self) -> Result<impl Iterator<Item = ObjectName> + Clone + use<>> {
         let container = self.container;
         let next_objects = |state: &State| {
             BTreeMap::from_iter(state.shelves().iter().map(|(&stream, shelf)| (stream, shelf.next_object())))

@@ -21,6 +21,7 @@ mod pieces;
 mod read;
 mod reader_lines;
 mod select;
+mod spot_check;
 mod tails;
 mod throttle;
 mod tiering;
@@ -115,8 +116,9 @@ pub(crate) struct Container {
     /// Of the latest try at an upload.
     tiering_error: Mutex<Option<String>>,
     object_check: Mutex<ObjectCheck>,
-    /// Set once long-term storage has shown that it is no old copy.
-    may_put: SetOnce<()>,
+    /// Whether long-term storage has shown that it has the container's objects.
+    may_put: watch::Sender<bool>,
+    sample: Mutex<spot_check::Sample>,
     unreadable: Mutex<unreadable::Unreadable>,
     fetches: Fetches,
     block_fetches: Semaphore,
@@ -160,7 +162,8 @@ impl Container {
             inventory: Mutex::default(),
             tiering_error: Mutex::default(),
             object_check: Mutex::new(object_check),
-            may_put: SetOnce::new(),
+            may_put: watch::Sender::new(false),
+            sample: Mutex::default(),
             unreadable: Mutex::default(),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
             cold_reads: Arc::new(Semaphore::new(BLOCK_FETCHES)),

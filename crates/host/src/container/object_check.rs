@@ -1,47 +1,118 @@
-//! Makes sure, after a takeover, that long-term storage has the objects that the log refers to.
+//! Makes sure that long-term storage has the objects that the log refers to, and lets nothing be put there otherwise.
 //!
 //! The badge cannot tell that a copy of the storage is unfinished, or lacks what was put since the badge was last
-//! replaced. The log can. An old copy lacks some stream's newest object, so nothing is put until each of those has been
-//! found. The older ones need a listing, which may take long. One of those that is missing is reported and holds nothing up.
+//! replaced. The log can. The check is made after a takeover, and whenever an object has been missed (`spot_check`).
+//!
+//! An old copy lacks some stream's newest object, so nothing is put until each of those has been found. The older ones
+//! need a listing, which may take long or fail. Puts wait a while for that too, and for as long as any is known to be missing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
+use anabranch_ledger::Urgency;
 use anabranch_model::{Error, Result, StreamId};
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::orders::ObjectCheck;
-use futures::StreamExt;
 
 use super::Container;
 use super::collect::surely_in_use;
 use super::object::ObjectName;
 use crate::state::{ObjectNumber, State};
-use crate::tuning::{BLOCK_FETCHES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL};
+use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, POLL_INTERVAL};
+
+pub(super) type ObjectId = (StreamId, ObjectNumber);
 
 pub(super) async fn check_objects(container: Arc<Container>) {
-    let mut check =
-        Check { container: &container, inherited: container.inspect(surely_in_use), logged: BTreeSet::new() };
-    check.await_newest().await;
-    container.may_put.set(()).expect("it is checked once");
-    check.await_all().await;
-    check.report(ObjectCheck::NoneKnownMissing);
+    let mut may_put = container.may_put.subscribe();
+    loop {
+        let in_use = container.inspect(surely_in_use);
+        container.sample.lock().note_in_use(&in_use);
+        let mut check =
+            Check { container: &container, began: container.env.now(), in_use, logged: BTreeSet::new() };
+        check.await_newest().await;
+        tokio::select! {
+            biased;
+            () = check.await_all() => {}
+            () = allow_puts_meanwhile(&container) => {}
+        }
+        // What was found before the missing ones came may have been in other storage.
+        if !check.logged.is_empty() || !container.sample.lock().missed.is_empty() {
+            continue;
+        }
+        check.report(ObjectCheck::NoneKnownMissing);
+        container.may_put.send_replace(true);
+        may_put.wait_for(|may_put| !may_put).await.map(drop).expect("the container has the sender");
+        // A later owner may have collected the object. This one finds out that there is one only by writing to its log.
+        let barrier = container.durably(Urgency::Control, |_| Ok(()));
+        container.env.timeout(container.settings.patience, barrier).await;
+    }
+}
+
+/// Never ends.
+async fn allow_puts_meanwhile(container: &Container) {
+    container.env.sleep(LONGEST_WAIT_FOR_CHECK).await;
+    if !matches!(*container.object_check.lock(), ObjectCheck::Missing(_)) {
+        container.may_put.send_replace(true);
+    }
+    std::future::pending().await
+}
+
+/// Those of `wanted` that are not among the `listed`.
+pub(super) fn unlisted(
+    container: &Container,
+    wanted: &BTreeMap<StreamId, Range<ObjectNumber>>,
+    listed: impl Iterator<Item = ObjectName>,
+) -> Vec<ObjectId> {
+    let listed = container.inspect(|state| {
+        let counts = |name: &ObjectName| container.object_name(state, name.stream, name.number) == Ok(*name);
+        BTreeSet::from_iter(listed.filter(counts).map(|name| (name.stream, name.number)))
+    });
+    let all = wanted.iter().flat_map(|(&stream, numbers)| {
+        (numbers.start.0..numbers.end.0).map(move |number| (stream, ObjectNumber(number)))
+    });
+    all.filter(|object| !listed.contains(object)).collect()
 }
 
 struct Check<'a> {
     container: &'a Container,
-    /// The earlier owners' objects that were in use at the takeover.
-    inherited: BTreeMap<StreamId, Range<ObjectNumber>>,
+    began: Instant,
+    /// The objects that were in use when the check began.
+    in_use: BTreeMap<StreamId, Range<ObjectNumber>>,
     /// The missing objects that the host's log has named.
-    logged: BTreeSet<(StreamId, ObjectNumber)>,
+    logged: BTreeSet<ObjectId>,
 }
 
 impl Check<'_> {
+    /// Also waits for any that have been missed.
     async fn await_newest(&mut self) {
-        let container = self.container;
         let newest =
             |(&stream, numbers): (_, &Range<ObjectNumber>)| (stream, ObjectNumber(numbers.end.0 - 1));
-        let mut unfound = Vec::from_iter(self.inherited.iter().map(newest));
+        let missed = std::mem::take(&mut self.container.sample.lock().missed);
+        let objects = BTreeSet::from_iter(self.in_use.iter().map(newest).chain(missed));
+        self.await_objects(Vec::from_iter(objects)).await;
+    }
+
+    async fn await_all(&mut self) {
+        let container = self.container;
+        if self.in_use.values().all(|numbers| numbers.end.0 - numbers.start.0 == 1) {
+            return;
+        }
+        let mut backoff = Backoff::new(POLL_INTERVAL, container.settings.collect_interval);
+        let listing = loop {
+            match container.storage.list(&ObjectName::folder(container.id)).await {
+                Ok(listing) => break listing,
+                Err(error) => self.report_failure(&error),
+            }
+            backoff.wait(&container.env).await;
+        };
+        let names = listing.keys().filter_map(|name| ObjectName::parse(container.id, name));
+        self.await_objects(unlisted(container, &self.in_use, names)).await;
+    }
+
+    async fn await_objects(&mut self, mut unfound: Vec<ObjectId>) {
+        let container = self.container;
         let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
         while let Err(error) = self.look_for(&mut unfound).await {
             let has_backlog = container.inspect(State::oldest_body).is_some();
@@ -51,68 +122,32 @@ impl Check<'_> {
         *container.tiering_error.lock() = None;
     }
 
-    async fn await_all(&mut self) {
-        let container = self.container;
-        let mut unfound = loop {
-            match self.unlisted().await {
-                Ok(unlisted) => break unlisted,
-                Err(_) => self.report_failure(),
-            }
-            container.env.sleep(container.settings.collect_interval).await;
-        };
-        while self.look_for(&mut unfound).await.is_err() {
-            container.env.sleep(container.settings.collect_interval).await;
-        }
-    }
-
-    async fn unlisted(&self) -> Result<Vec<(StreamId, ObjectNumber)>> {
-        let container = self.container;
-        if self.inherited.values().all(|numbers| numbers.end.0 - numbers.start.0 == 1) {
-            return Ok(Vec::new());
-        }
-        let listing = container.storage.list(&ObjectName::folder(container.id)).await?;
-        let names = listing.keys().filter_map(|name| ObjectName::parse(container.id, name));
-        let listed = container.inspect(|state| {
-            let counts =
-                |name: &ObjectName| container.object_name(state, name.stream, name.number) == Ok(*name);
-            BTreeSet::from_iter(names.filter(counts).map(|name| (name.stream, name.number)))
-        });
-        let all = self.inherited.iter().flat_map(|(&stream, numbers)| {
-            (numbers.start.0..numbers.end.0).map(move |number| (stream, ObjectNumber(number)))
-        });
-        Ok(all.filter(|object| !listed.contains(object)).collect())
-    }
-
     /// Takes out those that are there, or are no longer in use. Fails if any is left.
-    async fn look_for(&mut self, objects: &mut Vec<(StreamId, ObjectNumber)>) -> Result<()> {
+    async fn look_for(&mut self, objects: &mut Vec<ObjectId>) -> Result<()> {
         let container = self.container;
-        let look = async |name: ObjectName| {
-            Some((name, container.storage.get(&name.to_string(), 0..1).await.err()?))
-        };
-        let looks = futures::stream::iter(self.names_of(objects)).map(look).buffered(BLOCK_FETCHES);
-        let mut failures: Vec<_> = looks.filter_map(std::future::ready).collect().await;
+        let mut failures = container.failures_to_find(objects).await;
         // Retention may have released some meanwhile.
         let in_use = container.inspect(surely_in_use);
-        failures.retain(|(name, _)| in_use.get(&name.stream).is_some_and(|it| it.contains(&name.number)));
-        *objects = failures.iter().map(|(name, _)| (name.stream, name.number)).collect();
+        failures.retain(|((stream, number), _)| in_use.get(stream).is_some_and(|it| it.contains(number)));
+        *objects = failures.iter().map(|(object, _)| *object).collect();
 
         let missing = failures.iter().filter(|(_, error)| matches!(error, Error::NotFound(_)));
-        self.report_missing(&Vec::from_iter(missing.map(|(name, _)| *name)))?;
+        let names = container.inspect(|state| {
+            Vec::from_iter(
+                missing
+                    .filter_map(|&((stream, number), _)| container.object_name(state, stream, number).ok()),
+            )
+        });
+        self.report_missing(&names)?;
         failures.pop().map_or(Ok(()), |(_, error)| {
-            self.report_failure();
+            self.report_failure(&error);
             Err(error)
-        })
-    }
-
-    fn names_of(&self, objects: &[(StreamId, ObjectNumber)]) -> Vec<ObjectName> {
-        self.container.inspect(|state| {
-            let name = |&(stream, number): &_| self.container.object_name(state, stream, number).ok();
-            objects.iter().filter_map(name).collect()
         })
     }
 
     fn report_missing(&mut self, missing: &[ObjectName]) -> Result<()> {
         let Some(first) = missing.first() else { return Ok(()) };
+        self.container.may_put.send_replace(false);
         for name in missing.iter().filter(|name| self.logged.insert((name.stream, name.number))) {
             tracing::error!(%name, "an object is missing; see \"Missing objects\" in the runbook");
         }
@@ -127,10 +162,11 @@ impl Check<'_> {
         )))
     }
 
-    /// Nodes must be restarted in turn during an outage of storage too, so that is not waited for.
-    fn report_failure(&self) {
-        if *self.container.object_check.lock() == ObjectCheck::UnderWay {
-            self.report(ObjectCheck::NoneKnownMissing);
+    /// Nodes must be restarted in turn during an outage of storage too, so a failure that lasts is not waited for.
+    fn report_failure(&self, error: &Error) {
+        let has_lasted = self.container.env.now() - self.began > LONGEST_WAIT_FOR_CHECK;
+        if has_lasted && *self.container.object_check.lock() == ObjectCheck::UnderWay {
+            self.report(ObjectCheck::Failing(error.to_string()));
         }
     }
 

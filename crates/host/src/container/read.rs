@@ -250,9 +250,11 @@ impl Container {
         let _turn = self.block_fetches.acquire().await;
         self.env.count("block_fetched");
         let name = self.inspect(|state| self.object_name(state, stream, object))?;
-        let block =
-            self.storage.get(&name.to_string(), index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES).await?;
-        name.open(index, &block).inspect_err(|error| tracing::error!(%error))
+        let block = self.storage.get(&name.to_string(), index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES).await;
+        if let Err(Error::NotFound(_)) = block {
+            self.note_missing(vec![(stream, object)]);
+        }
+        name.open(index, &block?).inspect_err(|error| tracing::error!(%error))
     }
 
     pub(super) fn object_name(

@@ -21,6 +21,7 @@ use super::uploads::Uploads;
 use crate::state::{ObjectNumber, Plan, State, Tiered};
 use crate::tuning::{
     LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MOST_EARLINESS, POLL_INTERVAL, SMALLEST_OBJECT_SHARE,
+    SPOT_CHECK_LASTS,
 };
 
 /// How far one stream's uploads have been planned.
@@ -157,21 +158,18 @@ async fn upload(
     let stream = plan.record.stream;
     let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new()) };
     let name = ObjectName { container: container.id, stream, number, maker };
-    container.may_put.wait().await;
     // The log is read once through, however the object is ordered.
     plan.copies.sort_by_key(|copy| copy.within);
     let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
-    let mut object = Object::default();
+    let (mut object, mut may_put) = (Object::default(), container.may_put.subscribe());
     while container.inspect(|state| state.shelves().contains_key(&stream)) {
         let attempt = async {
+            may_put.wait_for(|may_put| *may_put).await.map(drop).expect("the container has the sender");
             if object.blocks.is_empty() {
                 object = assemble(&container, &plan, &held, name).await?;
                 held.clear();
             }
-            container
-                .storage
-                .put_with_checksums(&name.to_string(), object.blocks.clone(), &object.checksums)
-                .await
+            put(&container, name, &object).await
         };
         match attempt.await {
             Ok(()) => {
@@ -189,6 +187,18 @@ async fn upload(
     }
     *container.tiering_error.lock() = None;
     (plan.record, object.blocks)
+}
+
+/// The log is truncated on the strength of this, so the object must have gone where the container's others are.
+async fn put(container: &Container, name: ObjectName, object: &Object) -> Result<()> {
+    container.check_before_put(name.stream).await?;
+    let checked = container.env.now();
+    container.storage.put_with_checksums(&name.to_string(), object.blocks.clone(), &object.checksums).await?;
+    // A put that took long may have waited while the storage was replaced.
+    if container.env.now() - checked > SPOT_CHECK_LASTS || !*container.may_put.borrow() {
+        container.check_before_put(name.stream).await?;
+    }
+    Ok(())
 }
 
 /// Takes a turn for each block's worth of work.
@@ -238,8 +248,12 @@ fn record(container: &Container, tiered: Tiered, blocks: &[Bytes], took: Duratio
             cache.add_block(BlockId { stream: tiered.stream, object, index }, contents(block), now);
         }
     }
-    let mut core = container.core.lock();
-    core.bypass.note_upload_time(took);
-    core.note_tiered(tiered);
+    let object = tiered.object.map(|(number, _)| (tiered.stream, number));
+    {
+        let mut core = container.core.lock();
+        core.bypass.note_upload_time(took);
+        core.note_tiered(tiered);
+    }
+    object.inspect(|&object| container.sample.lock().note_recorded(object));
     container.work.notify_one();
 }

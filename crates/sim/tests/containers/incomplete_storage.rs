@@ -1,9 +1,10 @@
-//! Hosts are started on a copy of the storage that has the current badge, and lacks objects.
+//! Hosts are started on a copy of the storage that has the current badge, and lacks objects, or are given one as they run.
 
 use std::collections::BTreeMap;
 
 use anabranch_client::{Retention, StreamSettings};
-use anabranch_storage::file_store::{Draft, Shelf};
+use anabranch_sim::pipeline::Tuning;
+use anabranch_storage::file_store::{Conditions, Draft, Shelf};
 use anabranch_wire::calls::orders::ObjectCheck;
 use anabranch_world::World;
 use bytes::Bytes;
@@ -73,16 +74,127 @@ fn nothing_is_put_into_a_copy_that_lacks_the_newest_object_until_that_is_there()
 }
 
 #[test]
-fn an_older_object_that_is_missing_is_named_and_does_not_stop_tiering() {
+fn an_older_object_that_is_missing_is_named_and_stops_tiering_until_it_is_there() {
     World::run(0, async |world| {
         let (rig, objects) = start(&world).await;
         restart_hosts_without(&rig, &objects[1..2]).await;
-        require_named_as_missing(&rig, &objects[1].0).await;
-        write_and_tier(&rig).await;
+        require_refused_until_restored(&rig, &objects[1]).await;
+    });
+}
 
-        put(&rig, &objects[1].0, &objects[1].1).await;
+/// Writes once more. Those events must stay in the log for as long as the object is missing.
+async fn require_refused_until_restored(rig: &Rig, (name, object): &(String, Bytes)) {
+    let before = rig.deployment.objects();
+    rig.deployment.finish("a write", rig.write(KEYS, 10)).await;
+    rig.world.sleep(30 * SECOND).await;
+    assert!(rig.deployment.objects() == before, "an object was put into storage that lacks {name}");
+    assert!(rig.backlog_bytes().await > 0);
+    require_named_as_missing(rig, name).await;
+
+    put(rig, name, object).await;
+    await_whole(rig).await;
+    rig.await_tiering().await;
+    assert_eq!(rig.audit().await, 4 * KEYS as usize);
+}
+
+#[test]
+fn nothing_is_put_into_an_old_copy_that_is_swapped_in_under_a_running_host() {
+    World::run(0, async |world| {
+        let (rig, objects) = start(&world).await;
+        rig.deployment.shelf.lose(&objects[2].0);
+        require_refused_until_restored(&rig, &objects[2]).await;
+    });
+}
+
+/// The stream that is written to has all its objects, and they are the container's latest.
+#[test]
+fn nothing_is_put_into_an_unfinished_copy_that_is_swapped_in_under_a_running_host() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning { hosts: 1, ..tiering_soon() }, 1).await;
+        let later = rig.client.create_stream("later", 1, Default::default()).await.unwrap();
+        later.writer().write("key", "data").await.unwrap().await.unwrap();
+        rig.await_tiering().await;
+        for _ in 0..3 {
+            write_and_tier(&rig).await;
+        }
+        let last_by_name = rig.deployment.objects().pop_last().unwrap();
+        rig.deployment.shelf.lose(&last_by_name.0);
+        require_refused_until_restored(&rig, &last_by_name).await;
+    });
+}
+
+#[test]
+fn an_idle_host_soon_names_what_an_old_copy_that_was_swapped_in_lacks() {
+    World::run(0, async |world| {
+        let (rig, objects) = start(&world).await;
+        rig.deployment.shelf.lose(&objects[2].0);
+        world.sleep(10 * SECOND).await;
+        require_named_as_missing(&rig, &objects[2].0).await;
+    });
+}
+
+#[test]
+fn any_object_that_goes_from_under_a_running_host_stops_tiering_from_the_first_read_or_the_next_listing() {
+    for is_read in [true, false] {
+        World::run(0, async |world| {
+            let (rig, objects) = start(&world).await;
+            world.sleep(20 * SECOND).await;
+            rig.deployment.shelf.lose(&objects[0].0);
+            if is_read {
+                let mut reader = rig.stream.reader(Default::default()).await.unwrap();
+                assert!(
+                    rig.world
+                        .env()
+                        .timeout(5 * SECOND, reader.next_batch())
+                        .await
+                        .is_none_or(|it| it.is_err())
+                );
+            } else {
+                world.sleep(620 * SECOND).await;
+            }
+            require_refused_until_restored(&rig, &objects[0]).await;
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_does_not_answer_at_first_is_not_called_whole_and_one_that_stays_silent_is_called_unchecked() {
+    World::run(0, async |world| {
+        let (rig, objects) = start(&world).await;
+        rig.deployment.set_storage(Conditions { outage: true, ..Conditions::default() }).await;
+        restart_hosts_without(&rig, &objects[1..2]).await;
+        let whole = world.env().timeout(9 * SECOND, rig.client.wait_until_whole(1, |_| {})).await;
+        assert_eq!(whole, None, "the cluster is called whole");
         await_whole(&rig).await;
-        assert_eq!(rig.audit().await, 4 * KEYS as usize);
+        assert!(rig.containers().await.iter().any(|it| matches!(it.object_check, ObjectCheck::Failing(_))));
+
+        rig.deployment.set_storage(Conditions::default()).await;
+        require_refused_until_restored(&rig, &objects[1]).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "an object was put into storage that lacks")] // Known bug 11
+fn nothing_is_put_into_a_copy_that_is_swapped_in_under_a_running_host_and_lacks_only_an_old_object() {
+    World::run(0, async |world| {
+        let (rig, objects) = start(&world).await;
+        world.sleep(20 * SECOND).await;
+        rig.deployment.shelf.lose(&objects[0].0);
+        require_refused_until_restored(&rig, &objects[0]).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "an object was put into storage that lacks")] // Known bug 11
+fn nothing_is_put_into_a_copy_that_lacks_only_another_containers_object() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 3).await;
+        for _ in 0..3 {
+            write_and_tier(&rig).await;
+        }
+        let objects = Vec::from_iter(rig.deployment.objects());
+        restart_hosts_without(&rig, &objects[..1]).await;
+        require_refused_until_restored(&rig, &objects[0]).await;
     });
 }
 

@@ -113,15 +113,17 @@ pub struct ContainerReport {
     pub unreadable: Vec<UnreadablePiece>,
 }
 
-/// Whether long-term storage has the objects that a container's log referred to when this owner took over.
+/// Whether long-term storage has the objects that a container's log refers to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ObjectCheck {
     UnderWay,
-    /// All have been found, or else the storage does not answer.
+    /// All were found when they were last looked for.
     #[default]
     NoneKnownMissing,
     /// It names one, and says how many more there are.
     Missing(String),
+    /// The storage has not answered since the takeover, for this reason.
+    Failing(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
