@@ -1,19 +1,36 @@
 # Bug 44: an idle stream's index grows outside every quota
 
-This bug is **open**. No fix has been tried yet.
-
 ## How it showed
 
 Transactions of many pieces were committed to streams that then fell idle. The container's snapshot grew until the log servers could not hold it, and writes stopped.
 
 ## Cause
 
-Index pages are written only as part of an object that has events too.
+Index pages were written only as part of an object that had events too, and only once a segment had 256 items of one level. So an idle stream kept its whole index in memory, and a wide one kept 255 items for each segment and level.
 
 ## Fix
 
-To try: make a stream due for tiering for its pages alone, and count what stays in memory against the budget.
+Every five seconds, a container counts the items that paging could take out of memory. They have the same limit as shadows, which follows from `--budget` and `--memory`.
+Beyond it, the streams with the most get an object at once, until half of the limit is left. That object may hold only pages, and a page may be as small as two items.
+What cannot be paged out is one item for each segment and level, which grows with the logarithm of the segment's history.
+
+Nothing is refused for this limit, so the index can pass it by what is committed between two looks. While storage is down, nothing is paged out, but no new shadow is tiered either.
 
 ## Tests
 
-Expected to fail: `commits_to_streams_that_then_fall_idle_do_not_grow_a_snapshot_that_the_log_cannot_hold` in `cargo test -p anabranch-sim --test containers`.
+`cargo test --workspace --test containers growing_index`:
+
+- `commits_to_streams_that_then_fall_idle_do_not_grow_a_snapshot_that_the_log_cannot_hold`, unchanged but for its mark.
+- `the_index_of_many_segments_that_each_have_little_is_paged_out_and_can_be_read_after_a_takeover`.
+
+## Cost
+
+A pass over the index every five seconds. Beyond the limit, one more small object for each stream that is paged out, and deeper pages for its readers to open. No format changed.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+None yet.

@@ -2,6 +2,9 @@
 //!
 //! An object counts only when it is durable *and* a record names it. The log is truncated only when that record is
 //! durable too. Uploads overlap, and each stream's are recorded in the order in which they were planned.
+//!
+//! Pages of the index go out with a stream's events. An idle stream has none, and a wide one may never fill a page. So
+//! the index of all streams has a limit, beyond which the largest get objects for their pages alone.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_ledger::Progress;
-use anabranch_model::{Lsn, Result, StreamId};
+use anabranch_model::{ClientId, Lsn, Resource, Result, StreamId};
 use anabranch_platform::{Backoff, Env};
 use bytes::Bytes;
 
@@ -18,7 +21,7 @@ use super::cache::BlockId;
 use super::core::Core;
 use super::object::{BLOCK_BYTES, Draft, Object, ObjectName, contents};
 use super::uploads::Uploads;
-use crate::state::{ObjectNumber, Plan, State, Tiered};
+use crate::state::{ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
 use crate::tuning::{
     LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MOST_EARLINESS, POLL_INTERVAL, SMALLEST_OBJECT_SHARE,
     SPOT_CHECK_LASTS,
@@ -30,6 +33,8 @@ struct Cursor {
     next: (Lsn, ObjectNumber),
     /// An upload with pages of the index is not recorded yet.
     is_paging: bool,
+    /// Its next object is due now, with all of the index that can be paged out.
+    must_page: bool,
     /// When it was first seen to have anything to plan.
     waiting_since: Option<Instant>,
     /// By what share the next object comes sooner than it must. Hosts with like loads would otherwise upload together.
@@ -39,7 +44,7 @@ struct Cursor {
 impl Cursor {
     fn at(next: (Lsn, ObjectNumber), env: &Env) -> Self {
         let earliness = MOST_EARLINESS * env.random_fraction();
-        Self { next, is_paging: false, waiting_since: None, earliness }
+        Self { next, is_paging: false, must_page: false, waiting_since: None, earliness }
     }
 }
 
@@ -61,8 +66,13 @@ pub(super) async fn tier(container: Arc<Container>) {
     let mut progress = container.progress.clone();
     let mut cursors = BTreeMap::new();
     let mut uploads = Uploads::new(env, settings);
+    let mut look_at_index = env.now();
     loop {
         let (log, now) = (progress.borrow_and_update().clone(), env.now());
+        if now >= look_at_index {
+            limit_index(&container, &mut cursors);
+            look_at_index = now + settings.collect_interval;
+        }
         while uploads.has_room()
             && let Some(ingredients) = plan_next(&container, &log, &mut cursors)
         {
@@ -79,8 +89,18 @@ pub(super) async fn tier(container: Arc<Container>) {
             }
             () = container.held.notified() => {}
             _ = progress.changed(), if is_idle => {}
+            () = env.sleep_until(look_at_index), if is_idle => {}
             () = env.sleep((settings.tier_after / LOOKS_PER_WAIT).min(POLL_INTERVAL)), if !is_idle => {}
         }
+    }
+}
+
+/// An item of the index takes less of memory and of a snapshot than a shadow does, so it has the same limit.
+fn limit_index(container: &Container, cursors: &mut BTreeMap<StreamId, Cursor>) {
+    let core = container.core.lock();
+    let limit = core.limits().of(ClientId::default(), Resource::Shadows).total;
+    for stream in core.state().streams_to_page(limit) {
+        cursors.entry(stream).and_modify(|cursor| cursor.must_page = !cursor.is_paging);
     }
 }
 
@@ -94,18 +114,22 @@ fn divert_overdue(container: &Container, now: Instant) -> bool {
     core.bypass.held_bytes() > 0
 }
 
-/// Plans an object for the stream with the oldest backlog, among those that are due.
+/// Plans an object for the stream with the oldest backlog, among those that are due. Pages come first, since they may
+/// have no backlog that would grow old.
 fn plan_next(
     container: &Container,
     log: &Progress,
     cursors: &mut BTreeMap<StreamId, Cursor>,
 ) -> Option<Ingredients> {
     let mut core = container.core.lock();
-    let (entries, stream) = due(container, &core, log, cursors).min_by_key(|(entries, _)| entries.start)?;
+    let (entries, stream, must_page) = due(container, &core, log, cursors)
+        .min_by_key(|(entries, _, must_page)| (!must_page, entries.start))?;
     let (settings, cursor) = (&container.settings, cursors.get_mut(&stream)?);
-    let page_extents = (!cursor.is_paging).then_some(settings.page_extents);
+    let page_extents =
+        (!cursor.is_paging).then_some(if must_page { SMALLEST_PAGE } else { settings.page_extents });
     let (object, has_held) = (cursor.next.1, core.bypass.waiting(stream, container.env.now()).bytes > 0);
-    let plan = core.state().plan(stream, &entries, (object, container.epoch), page_extents, has_held);
+    let has_more = has_held || (must_page && core.state().pageable_items(stream) > 0);
+    let plan = core.state().plan(stream, &entries, (object, container.epoch), page_extents, has_more);
     let held_at = (plan.event_bytes + plan.pages.len() as u64) as u32;
     let held = core.bypass.place(stream, object, held_at, settings.object_bytes * 3 / 2);
     let next_object = ObjectNumber(object.0 + u64::from(plan.record.object.is_some()));
@@ -114,13 +138,13 @@ fn plan_next(
     Some(Ingredients { plan, held })
 }
 
-/// The streams that should have an object made now, each with the entries that it would take.
+/// The streams that should have an object made now, each with the entries that it would take, and whether it must page.
 fn due(
     container: &Container,
     core: &Core,
     log: &Progress,
     cursors: &mut BTreeMap<StreamId, Cursor>,
-) -> impl Iterator<Item = (Range<Lsn>, StreamId)> {
+) -> impl Iterator<Item = (Range<Lsn>, StreamId, bool)> {
     let (settings, state, now) = (&container.settings, core.state(), container.env.now());
     // Servers are shared, so a shortage of room may be another log's doing.
     let pinned_before = log.pinned_before.filter(|_| log.room.free_bytes < log.room.total_bytes / 2);
@@ -146,7 +170,8 @@ fn due(
             true => settings.object_bytes / SMALLEST_OBJECT_SHARE,
             false => (settings.object_bytes as f64 * (1.0 - cursor.earliness)) as u64,
         };
-        (is_pressing || logged_bytes + held.bytes >= enough_bytes.max(1)).then_some((entries, stream))
+        let is_due = is_pressing || cursor.must_page || logged_bytes + held.bytes >= enough_bytes.max(1);
+        is_due.then_some((entries, stream, cursor.must_page))
     })
 }
 

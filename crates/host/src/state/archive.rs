@@ -35,6 +35,9 @@ pub(crate) struct PageRef {
     pub oldest: ObjectNumber,
 }
 
+/// A page of fewer items would save nothing.
+pub(crate) const SMALLEST_PAGE: usize = 2;
+
 /// Consecutive parts of a segment.
 pub(crate) type Page = Vec<Archived>;
 
@@ -77,16 +80,14 @@ pub(crate) fn locate_in(archive: &[Archived], range: &Range<Offset>, found: &mut
     }));
 }
 
-/// What to page out next, if anything: enough neighbours of one level, or all of an archive that is `complete`.
+/// What to page out next: each run of enough neighbours of one level, or all of an archive that is `complete`.
 pub(super) fn due_for_paging(
     archive: &[Archived],
     page_extents: usize,
     complete: bool,
-) -> Option<&[Archived]> {
-    if complete {
-        return (archive.len() > 1).then_some(archive);
-    }
-    archive.chunk_by(|a, b| a.level() == b.level()).find(|same| same.len() >= page_extents)
+) -> impl Iterator<Item = &[Archived]> {
+    let least = if complete { SMALLEST_PAGE } else { page_extents.max(SMALLEST_PAGE) };
+    archive.chunk_by(move |a, b| complete || a.level() == b.level()).filter(move |items| items.len() >= least)
 }
 
 /// Puts `page` in the place of what it covers, unless all of that has been truncated.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use anabranch_model::{Lsn, OwnerEpoch, SegmentId, StreamId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::archive::{Archived, Holder, PageRef, due_for_paging, replace_with};
+use super::archive::{Archived, Holder, PageRef, SMALLEST_PAGE, due_for_paging, replace_with};
 use super::run::{Extent, RunId};
 use super::{ObjectNumber, State};
 
@@ -42,7 +42,7 @@ impl State {
     /// Plans an object of what `stream` has in `entries`, which must be durable.
     ///
     /// `page_extents` must be `None` while an earlier plan with pages is not yet recorded. `has_more` says that
-    /// the caller has bytes of its own to add at the end, so there will be an object in any case.
+    /// there will be an object in any case: the caller has bytes of its own to add at the end, or wants the pages alone.
     pub fn plan(
         &self,
         stream: StreamId,
@@ -78,15 +78,43 @@ impl State {
         plan
     }
 
+    fn due_for_paging(
+        &self,
+        stream: StreamId,
+        page_extents: usize,
+    ) -> impl Iterator<Item = (SegmentId, &[Archived])> {
+        self.segments_of(stream).iter().flat_map(move |&id| {
+            let segment = &self.segments[&id];
+            due_for_paging(&segment.archive, page_extents, segment.is_complete())
+                .map(move |items| (id, items))
+        })
+    }
+
+    /// How many items of a stream's index would leave memory, if even the smallest pages were made.
+    pub fn pageable_items(&self, stream: StreamId) -> u64 {
+        self.due_for_paging(stream, SMALLEST_PAGE).map(|(_, items)| items.len() as u64 - 1).sum()
+    }
+
+    /// The streams whose indexes must be paged out now. Once all together have more than `limit` items that could be,
+    /// these are the largest, down to half of that.
+    pub fn streams_to_page(&self, limit: u64) -> Vec<StreamId> {
+        let mut streams = Vec::from_iter(self.shelves.keys().map(|&it| (self.pageable_items(it), it)));
+        let mut total: u64 = streams.iter().map(|(items, _)| items).sum();
+        let mut chosen = Vec::new();
+        if total > limit {
+            streams.sort_unstable();
+            while let Some((items, stream)) = streams.pop_if(|_| total > limit / 2) {
+                total -= items;
+                chosen.push(stream);
+            }
+        }
+        chosen
+    }
+
     fn plan_pages(&self, plan: &mut Plan, object: ObjectNumber, page_extents: usize) {
         let stream = plan.record.stream;
-        for (id, segment) in self.segments().filter(|(_, segment)| segment.stream == stream) {
-            let Some(items @ [first, .., last]) =
-                due_for_paging(&segment.archive, page_extents, segment.is_complete())
-            else {
-                continue;
-            };
-            let before = plan.pages.len();
+        for (id, items) in self.due_for_paging(stream, page_extents) {
+            let (first, last, before) = (items[0], items[items.len() - 1], plan.pages.len());
             codec::encode_into(items, &mut plan.pages);
             let page = PageRef {
                 object,
