@@ -12,22 +12,27 @@ A holder added whole events until it had passed the puller's limit. So however f
 
 A holder stops before an event that would pass the limit, unless that is the first for its piece.
 
-**A part of this bug is open.** If the budgets are lowered while a transaction holds an event that then no longer fits, and that event must be pulled, its segment waits until they are raised again. Nothing is lost.
-Since [bug 24](24-pull-tied-to-a-dead-host.md), the stream's other pieces get their turns meanwhile. A fix would let pulled events bypass the log, as a transaction's own can. That has not been tried.
+The budgets may also be lowered while a transaction holds an event that then no longer fits in the log at all. If that event had to be pulled, its segment waited until they were raised again.
+Such an event now bypasses the log, as a transaction's own can. It is put in an object, and a small record (`PulledIntoObject`) then adds it to the piece. If the host fails before that record is durable, the next owner pulls it again.
+A cluster that is being salvaged puts no objects, so there the budgets must still be raised.
 
 ## Tests
 
 `cargo test -p anabranch-sim --test containers large_pieces`: `a_large_event_is_pulled_into_a_small_log_whatever_comes_just_before_it`.
-`an_event_is_pulled_though_the_budgets_have_been_lowered_since_it_was_written` shows the open part, and is expected to fail.
+`an_event_is_pulled_though_the_budgets_have_been_lowered_since_it_was_written` shows the lowered budget.
+Two more tests in that file mix large events with small ones, cut the hosts' power, and delete the stream while an event waits for its object.
 
 ## Cost
 
 A holder may read one event for each reply that it then leaves for the next.
+A container's log has a new kind of record. An event that is too large for the log gets an object to itself, and the other pulls from its holder wait until that is stored.
 
 ## What failed on the way
 
-Nothing.
+At first only a reply's first event was compared with the limit. A holder gives a large event together with small ones before it, so such a piece still waited. The test that mixes them found that.
 
 ## Attempt to break it
 
-An independent review read the fix and ran its tests again, and no new attack. A piece's first read always gives an event, so the new stop cannot keep a pull from getting further. The open part is still open.
+An independent review read the fix and ran its tests again, and no new attack. A piece's first read always gives an event, so the new stop cannot keep a pull from getting further.
+
+Of the fix for lowered budgets: none yet.

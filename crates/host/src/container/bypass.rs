@@ -3,20 +3,30 @@
 //! A long transaction's events are tiered, and gone from the log, well before its commit. Writing them there three
 //! times would protect nothing that had been promised. What is held here has been neither applied nor answered, so it
 //! may be lost, or be sent through the log after all. That is done whenever an object would be late or small.
+//!
+//! A pulled event that is too large for the log, since budgets were lowered after it was written, goes the same way. It
+//! has been committed and has no other way, so it waits for its object however long that takes.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{KeyHash, Participant, SegmentId, StreamId, TxnId};
+use anabranch_wire::calls::events::{PieceId, Source};
 use bytes::Bytes;
 
 use crate::state::ObjectNumber;
 use crate::tuning::{LEAST_WAIT_SHARE, LONGEST_COUNTED_UPLOAD, UPLOAD_SLACK, UPLOADS_AVERAGED};
 use crate::write::Pending;
 
-/// One participant's appends to one stream. They stay in order, so they take the log all together or not at all.
-pub(super) type Party = (StreamId, TxnId, Participant);
+/// One sender's appends to one stream. They stay in order, so they take the log all together or not at all.
+pub(super) type Party = (StreamId, Sender);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Sender {
+    Participant(TxnId, Participant),
+    Piece(PieceId),
+}
 
 pub(super) struct Held {
     pub pending: Pending,
@@ -36,6 +46,8 @@ pub(super) struct Waiting {
     pub bytes: u64,
     /// Some of it can wait no longer for company.
     pub is_ripe: bool,
+    /// Some of it cannot take the log, so it needs an object however small that is.
+    pub is_pressing: bool,
 }
 
 #[derive(Default)]
@@ -78,6 +90,7 @@ impl Bypass {
         of_stream.filter(|held| held.place.is_none()).fold(Waiting::default(), |sum, held| Waiting {
             bytes: sum.bytes + held.pending.events.len() as u64,
             is_ripe: sum.is_ripe || held.ripe_at <= now,
+            is_pressing: sum.is_pressing || matches!(held.pending.append.source, Source::Pulled { .. }),
         })
     }
 
@@ -121,12 +134,16 @@ impl Bypass {
         stored
     }
 
-    /// The parties that must take the log: an upload is late, or should have begun and has not.
-    pub fn overdue(&self, now: Instant) -> Vec<Party> {
-        let is_overdue = |all: &VecDeque<Held>| {
-            all.iter().any(|held| held.due <= now || (all[0].place.is_none() && held.ripe_at <= now))
+    /// The parties that must take the log: an upload is late, or should have begun and has not. A piece is given
+    /// back only if its stream is gone.
+    pub fn overdue(&self, now: Instant, exists: impl Fn(StreamId) -> bool) -> Vec<Party> {
+        let is_overdue = |(stream, sender): Party, all: &VecDeque<Held>| match sender {
+            Sender::Participant(..) => {
+                all.iter().any(|held| held.due <= now || (all[0].place.is_none() && held.ripe_at <= now))
+            }
+            Sender::Piece(_) => !exists(stream),
         };
-        self.parties.iter().filter(|(_, all)| is_overdue(all)).map(|(party, _)| *party).collect()
+        self.parties.iter().filter(|(party, all)| is_overdue(**party, all)).map(|(party, _)| *party).collect()
     }
 
     pub fn release(&mut self, party: Party) -> impl Iterator<Item = Pending> + use<> {
@@ -141,8 +158,9 @@ impl Bypass {
     }
 }
 
-fn parties_of(stream: StreamId) -> RangeInclusive<Party> {
-    (stream, TxnId(0), Participant(0))..=(stream, TxnId(u64::MAX), Participant(u32::MAX))
+fn parties_of(stream: StreamId) -> Range<Party> {
+    let first = Sender::Participant(TxnId(0), Participant(0));
+    (stream, first)..(stream.next(), first)
 }
 
 #[cfg(test)]

@@ -107,7 +107,7 @@ fn limit_index(container: &Container, cursors: &mut BTreeMap<StreamId, Cursor>) 
 /// Sends through the log what no object will store in time. Gives whether anything is still held.
 fn divert_overdue(container: &Container, now: Instant) -> bool {
     let mut core = container.core.lock();
-    for party in core.bypass.overdue(now) {
+    for party in core.bypass.overdue(now, |stream| core.state().shelves().contains_key(&stream)) {
         core.divert(party);
         container.work.notify_one();
     }
@@ -170,7 +170,10 @@ fn due(
             true => settings.object_bytes / SMALLEST_OBJECT_SHARE,
             false => (settings.object_bytes as f64 * (1.0 - cursor.earliness)) as u64,
         };
-        let is_due = is_pressing || cursor.must_page || logged_bytes + held.bytes >= enough_bytes.max(1);
+        let is_due = is_pressing
+            || held.is_pressing
+            || cursor.must_page
+            || logged_bytes + held.bytes >= enough_bytes.max(1);
         is_due.then_some((entries, stream, cursor.must_page))
     })
 }

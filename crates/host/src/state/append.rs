@@ -103,14 +103,20 @@ impl State {
         Some(keys).filter(|keys| !keys.is_empty())
     }
 
-    /// For a shadow's append whose [`State::keys`] were sound, and which lies `at` this place in an object that has
-    /// been recorded. `None` means that it must take the log, where earlier events of the shadow still are.
+    /// For a shadow's or a piece's append whose [`State::keys`] were sound, and which lies `at` this place in an object
+    /// that has been recorded. `None` means that it must take the log, where its earlier events still are.
     pub fn judge_bypassing(
         &self,
         append: &Append,
         (within, at): (ObjectNumber, u32),
         limits: &Limits,
     ) -> Option<Verdict> {
+        if let Source::Pulled { piece, from, to } = append.source {
+            let run = self.run_pulled_to(piece, from).filter(|run| run.logged.is_empty())?;
+            let extent = Extent { start: run.length, bytes: append.bytes, within, at };
+            let record = Record::PulledIntoObject { piece, through: to, extent };
+            return Some(Verdict { record: Some(record), outcome: shadow_outcome(to, false) });
+        }
         let (shadow, offset) = append.shadow()?;
         self.segment(append.segment).ok()?;
         self.require_room_for_shadow(append, limits).ok()?;

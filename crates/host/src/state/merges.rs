@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::orders::ORDERED;
-use super::run::RunId;
+use super::run::{Extent, ObjectNumber, Run, RunId};
 
 /// One segment's part in an order.
 #[derive(Serialize, Deserialize)]
@@ -96,7 +96,12 @@ impl State {
     }
 
     pub fn is_pulled_to(&self, piece: PieceId, offset: Offset) -> bool {
-        self.pulls.get(&piece).is_some_and(|pull| pull.done == offset)
+        self.run_pulled_to(piece, offset).is_some()
+    }
+
+    /// What has been copied of a piece, if it has come exactly as far as `offset`.
+    pub(super) fn run_pulled_to(&self, piece: PieceId, offset: Offset) -> Option<&Run> {
+        self.pulls.get(&piece).filter(|pull| pull.done == offset).map(|pull| self.runs.get(pull.run))
     }
 
     pub(super) fn accept_merge(&mut self, commit: CommitNumber, pieces: &[Piece]) {
@@ -128,12 +133,26 @@ impl State {
     }
 
     pub(super) fn append_pulled(&mut self, piece: PieceId, through: Offset, body: BodyPlace) {
+        if body.bytes > 0 {
+            self.append_to_run(self.pulls[&piece].run, body);
+        }
+        self.note_pulled(piece, through);
+    }
+
+    pub(super) fn append_pulled_in_object(
+        &mut self,
+        piece: PieceId,
+        through: Offset,
+        extent: Extent<ObjectNumber>,
+    ) {
+        self.runs.append_tiered(self.pulls[&piece].run, extent);
+        self.note_pulled(piece, through);
+    }
+
+    fn note_pulled(&mut self, piece: PieceId, through: Offset) {
         let pull = self.pulls.get_mut(&piece).expect("a pulled append was validated");
         (pull.done, pull.is_given_up) = (through, false);
-        let &mut Pull { segment, length, run, .. } = pull;
-        if body.bytes > 0 {
-            self.append_to_run(run, body);
-        }
+        let &mut Pull { segment, length, .. } = pull;
         if through == length {
             self.pulls.remove(&piece);
             let Some(Step::Merge { unpulled, .. }) = self.steps.get_mut(&(segment, piece.order)) else {

@@ -155,6 +155,12 @@ pub(crate) enum Record {
     },
     /// As the order, but without a number.
     GiveUp(Vec<(PieceId, Offset)>),
+    /// As `Pulled`, for events that are in an object already.
+    PulledIntoObject {
+        piece: PieceId,
+        through: Offset,
+        extent: Extent<ObjectNumber>,
+    },
 }
 
 impl Machine for State {
@@ -171,6 +177,9 @@ impl Machine for State {
             }
             Record::Pulled { piece, through } => self.append_pulled(piece, through, body),
             Record::Bypassed { shadow, client, extent } => self.append_bypassed(shadow, client, extent),
+            Record::PulledIntoObject { piece, through, extent } => {
+                self.append_pulled_in_object(piece, through, extent)
+            }
             Record::Order(order) => self.obey(order),
             Record::Logged(logged) => self.lengths.retain(|(order, ..)| logged.binary_search(order).is_err()),
             Record::GiveUp(pieces) => self.give_up(&pieces),

@@ -3,16 +3,20 @@
 use std::time::Duration;
 
 use anabranch_ledger::Urgency;
+use anabranch_model::EventHeader;
 use anabranch_wire::calls::events::Source;
 
 use super::{Core, Waiter, load_of};
-use crate::container::bypass::{Held, Party};
+use crate::container::bypass::{Held, Party, Sender};
 use crate::state::{Record, Tiered, Verdict};
 use crate::write::Pending;
 
 impl Core {
     /// Keeps an append for an object, or gives it back if it should take the log.
     pub(super) fn hold(&mut self, party: Party, pending: Pending, leisure: Duration) -> Option<Pending> {
+        if let (_, Sender::Piece(_)) = party {
+            return self.hold_pulled(party, pending);
+        }
         if leisure.is_zero() {
             return Some(pending);
         }
@@ -37,9 +41,31 @@ impl Core {
         None
     }
 
-    pub(super) fn party(&self, Pending { append, .. }: &Pending) -> Option<Party> {
-        let Source::Shadow { txn, participant, .. } = append.source else { return None };
-        Some((self.state().segment(append.segment).ok()?.stream, txn, participant))
+    /// If it is given back, the log refuses it, and it is pulled again.
+    fn hold_pulled(&mut self, party: Party, pending: Pending) -> Option<Pending> {
+        // A cluster that is being salvaged puts no objects.
+        let may_wait = self.is_serving()
+            && self.machine.log().salvage().is_none()
+            && self.bypass.held_bytes() < self.settings.bypass_bytes();
+        let Some(keys) = may_wait.then(|| self.state().keys(&pending.append, &pending.events)).flatten()
+        else {
+            return Some(pending);
+        };
+        let now = self.env.now();
+        self.bypass.hold(party, Held { pending, keys, ripe_at: now, due: now, place: None });
+        None
+    }
+
+    /// `None` if the append can only take the log.
+    pub(super) fn party(&self, Pending { append, events, .. }: &Pending) -> Option<Party> {
+        let sender = match append.source {
+            Source::Shadow { txn, participant, .. } => Sender::Participant(txn, participant),
+            Source::Pulled { piece, .. } if has_event_beyond(events, self.largest_event_bytes?) => {
+                Sender::Piece(piece)
+            }
+            _ => return None,
+        };
+        Some((self.state().segment(append.segment).ok()?.stream, sender))
     }
 
     /// Sends what a party has held through the log. Gives whether there was anything.
@@ -61,9 +87,10 @@ impl Core {
         for Held { pending, keys, place, .. } in stored.into_iter().flatten() {
             let place = place.expect("it is in the object");
             let verdict = self.state().judge_bypassing(&pending.append, place, &self.limits);
-            let Some(Verdict { record: Some(record), outcome }) =
-                verdict.filter(|_| !self.throttle.is_limiting())
-            else {
+            let is_pulled = matches!(pending.append.source, Source::Pulled { .. });
+            let has_room =
+                if is_pulled { self.machine.allowance().is_some() } else { !self.throttle.is_limiting() };
+            let Some(Verdict { record: Some(record), outcome }) = verdict.filter(|_| has_room) else {
                 self.take_in(pending);
                 continue;
             };
@@ -74,7 +101,21 @@ impl Core {
             }
             let (lsn, outcome) =
                 (self.propose(record, Urgency::Data), self.vouched(&pending.append, outcome));
+            if is_pulled {
+                self.reveal(pending.append.segment, lsn);
+            }
             self.waiters.push_back((lsn, Waiter::Append(pending.slot, outcome)));
         }
     }
+}
+
+/// Not only the first is looked at, since a holder gives a large event together with the small ones before it.
+fn has_event_beyond(mut events: &[u8], limit_bytes: u64) -> bool {
+    while let Some(header) = EventHeader::peek(events).filter(|_| events.len() as u64 > limit_bytes) {
+        if header.event_bytes() as u64 > limit_bytes {
+            return true;
+        }
+        events = events.get(header.event_bytes()..).unwrap_or_default();
+    }
+    false
 }

@@ -238,7 +238,7 @@ impl Core {
 
     /// Only the first event is looked at, since an append that is too large is cut down until that one leads it. Events
     /// that would bypass the log are refused too, because they may have to take it after all. What is pulled has been
-    /// committed, and so waits for a larger budget.
+    /// committed, and so goes straight into an object.
     fn require_storable(&self, Pending { append, events, .. }: &Pending) -> Result<()> {
         let limit_bytes = self.largest_event_bytes.unwrap_or(u64::MAX) as usize;
         if events.len() <= limit_bytes || matches!(append.source, Source::Pulled { .. }) {
