@@ -65,6 +65,7 @@ Some things take longer:
 - A lost datagram is sent again half a round trip later than before ([91](bugs/91-overtaken-answer.md)).
 - Each put of an object waits for up to four small reads, and the first after a takeover for a listing. `ObjectCheck`, in the protocol, has a new case ([11](bugs/11-old-copy-of-storage.md)).
 - A pulled event that no longer fits in the log waits for long-term storage, and the other pulls from its holder wait with it. A container's log has a new kind of record ([43](bugs/43-large-event-never-pulled.md)).
+- A host whose put has failed makes a trial put of the same size at most every 2 s, until one succeeds ([71](bugs/71-read-only-storage.md)).
 
 ## Formats and protocols
 

@@ -10,22 +10,29 @@ The probe of long-term storage only read the badge.
 
 ## Fix
 
-Where the last put failed, the probe also puts the badge again, and fails if that is refused. The usual verdict follows from there. The first put that succeeds ends it.
+The probe also fails where a put has failed, until one that is at least as large succeeds (`badge/failed_puts.rs`). The usual verdict follows from there.
+If no such put is under way, as on a host that has been relieved, the probe puts the badge again, padded to that size, and then at its own size. A first fix put only the small badge, and so missed a host whose large puts alone fail.
 
-A put that is only slow is no evidence, since storage may be throttled. So a host whose large puts fail while small ones succeed is still not found sick. `status` shows it as `CANNOT TIER`, and it can be drained.
+A put that is only slow is no evidence, since storage may be throttled. So a failure stops counting once the next try has lasted twice as long as any that failed.
+If the storage refuses large puts from every host, those that have something to put are found sick while idle ones are not, up to the usual limit on how many are relieved.
 
 ## Tests
 
-`a_probe_fails_from_a_failed_put_until_storage_takes_puts_again_though_reads_succeed`, in `cargo test -p anabranch-host --lib badge`. It tests the probe, and no test takes this fault as far as a verdict.
+- `load_leaves_a_host_whose_large_uploads_alone_fail`, in `cargo test --workspace --test containers`, takes the fault as far as a verdict, and back.
+- `a_probe_fails_from_a_failed_put_until_storage_takes_puts_again_though_reads_succeed` and `a_probe_does_not_fail_for_a_put_that_is_only_slow_after_one_that_failed`, in `cargo test -p anabranch-host --lib badge`.
 
 ## Cost
 
-One small put every 2 s on a host whose last put failed.
+A host whose put has failed makes one more of that size, at most every 2 s, until one succeeds. A host that fails between its two puts of the badge leaves that at an object's size until it is replaced.
 
 ## What failed on the way
 
-Nothing.
+A first draft of the test assumed that a stalled put fails after 5 s. A file store waits 30 s for a block, so such a host is relieved about 37 s after its put began. The test now allows 10 s from the first failure, as for a host that cannot reach storage at all.
+
+At first a try was compared only with the last failure. On a link that drops large packets, puts fail after 30 s and after 5 s in turn, so the host was called well again. The test found that.
 
 ## Attempt to break it
 
 An independent review read the fix and ran its test again, and no new attack. The probe's put is beside the badge itself, so it cannot give a badge to storage that lacks one.
+
+Of the fix for large puts: none yet.

@@ -12,11 +12,11 @@
 //! shows a copy of the registry to be one (`ahead`).
 
 mod ahead;
+mod failed_puts;
 mod renewal;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anabranch_model::{Checksum, ClusterId, Error, Result};
 use anabranch_platform::{Backoff, Env};
@@ -29,6 +29,7 @@ use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
+use self::failed_puts::FailedPuts;
 use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
 
 const BADGES: &str = "badges/";
@@ -45,8 +46,8 @@ pub(crate) struct Badged {
     is_found: Vec<SetOnce<()>>,
     /// Tells the renewal that an object has been put.
     has_grown: Notify,
-    /// By place, whether the last put failed.
-    refuses_puts: Vec<AtomicBool>,
+    /// By place.
+    failed_puts: Vec<FailedPuts>,
 }
 
 impl Badged {
@@ -55,7 +56,7 @@ impl Badged {
         Self {
             env: env.clone(),
             is_found: places.iter().map(|_| SetOnce::new()).collect(),
-            refuses_puts: places.iter().map(|_| AtomicBool::new(false)).collect(),
+            failed_puts: places.iter().map(|_| FailedPuts::new(env)).collect(),
             storage,
             folder: format!("cluster-{cluster}/"),
             latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
@@ -87,19 +88,29 @@ impl Badged {
         try_join_all(self.places().map(read)).await.map(drop)
     }
 
-    /// As [`Badged::read_badge`], and where the last put failed, it puts the badge again. A mount that has become
-    /// read-only answers every read. A put that is only slow shows nothing, since storage may be throttled.
+    /// As [`Badged::read_badge`], and it also fails while any place refuses puts (`failed_puts`).
     pub async fn probe(&self) -> Result<()> {
         self.read_badge().await?;
-        let put_again = async |place: usize| {
-            let name = self.object_of(self.badge_in(place).await?, place);
-            self.storage.put_beside(&name, &name, vec![CONTENTS], &[]).await?;
-            self.refuses_puts[place].store(false, Relaxed);
-            Ok(())
+        let probe = async |place: usize| {
+            if let Some(bytes) = self.failed_puts[place].untried_bytes() {
+                self.try_a_put(place, self.badge_in(place).await?, bytes);
+            }
+            self.failed_puts[place].verdict(STORAGE_PROBE_INTERVAL / 2).await
         };
-        let suspects = self.places().filter(|&place| self.refuses_puts[place].load(Relaxed));
-        let puts = self.env.timeout(STORAGE_PROBE_INTERVAL / 2, try_join_all(suspects.map(put_again)));
-        puts.await.transpose().map(drop)
+        try_join_all(self.places().map(probe)).await.map(drop)
+    }
+
+    /// A host that has been relieved has no objects to put. It puts the badge again, with so many bytes for a moment,
+    /// which leaves nothing else to delete. That may take longer than a probe.
+    fn try_a_put(&self, place: usize, badge: Badge, bytes: usize) {
+        let (storage, failed_puts) = (self.storage.clone(), self.failed_puts[place].clone());
+        let name = self.object_of(badge, place);
+        let trial = async move {
+            let put = |contents: Bytes| storage.put_beside(&name, &name, vec![contents], &[]);
+            failed_puts.observe(bytes, put(vec![0; bytes].into())).await?;
+            put(CONTENTS).await
+        };
+        self.env.spawn(trial).detach();
     }
 
     /// Gives the latest badge, or else a later one, since this host may be out of touch with the registry.
@@ -240,16 +251,18 @@ impl LongTerm for Badged {
         let place = self.storage.place_of(name);
         self.is_found[place].wait().await;
         let mut badge = self.latest();
-        let outcome = loop {
-            let witness = self.object_of(badge, place);
-            let outcome = self.storage.put_beside(&witness, name, parts.clone(), checksums).await;
-            // A badge can be replaced and deleted between any look for it and the put.
-            let Err(Error::NotFound(_)) = outcome else { break outcome };
-            if std::mem::replace(&mut badge, self.require_badge_in(place).await?) == badge {
-                break outcome;
+        let put = async {
+            loop {
+                let witness = self.object_of(badge, place);
+                let outcome = self.storage.put_beside(&witness, name, parts.clone(), checksums).await;
+                // A badge can be replaced and deleted between any look for it and the put.
+                let Err(Error::NotFound(_)) = outcome else { break outcome };
+                if std::mem::replace(&mut badge, self.require_badge_in(place).await?) == badge {
+                    break outcome;
+                }
             }
         };
-        self.refuses_puts[place].store(outcome.is_err(), Relaxed);
+        let outcome = self.failed_puts[place].observe(parts.iter().map(Bytes::len).sum(), put).await;
         outcome.map_err(|error| self.unavailable_if_missing(error))?;
         self.has_grown.notify_one();
         Ok(())

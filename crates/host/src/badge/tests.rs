@@ -1,6 +1,7 @@
 //! Hosts' badges, on a simulated registry and file stores.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_model::Address;
@@ -390,5 +391,22 @@ fn a_probe_fails_from_a_failed_put_until_storage_takes_puts_again_though_reads_s
         assert!(host.read_badge().await.is_ok() && host.probe().await.is_err());
         storage.1.store(false, Relaxed);
         assert_eq!(host.probe().await, Ok(()));
+    });
+}
+
+#[test]
+fn a_probe_does_not_fail_for_a_put_that_is_only_slow_after_one_that_failed() {
+    Rig::run(async |rig| {
+        let (_shelf, host) = (rig.start_store("a").await, rig.host("a", false).await);
+        let store = FileStore::new(&rig.world.env(), &[rig.world.node("a").address(1)]);
+        store.set_conditions(Conditions { outage: true, ..Conditions::default() }).await.unwrap();
+        assert!(rig.put(&host, "first").await.is_err());
+        store
+            .set_conditions(Conditions { write_bytes_per_s: Some(0), ..Conditions::default() })
+            .await
+            .unwrap();
+        for _ in 0..10 {
+            assert_eq!(host.probe().await, Ok(()));
+        }
     });
 }
