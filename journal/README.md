@@ -94,6 +94,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [suspected-client](suspected-client.md): faults of the clients that reviews suspected from reading, and what became of each.
 - [suspected-controller](suspected-controller.md): what a review of the controller concluded only from reading, and what became of it.
 - [older-limits](older-limits.md): which of the limits that were known at 52adcb5 turned out to be bugs, and why the others are not.
+- [suspected-host](suspected-host.md): faults that reading the host suggested, and what became of each.
 - [changed-tests](changed-tests.md): older tests that those fixes changed, and how each change was checked.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what those fixes cost in speed and availability, and which formats they changed.
 - [suspected-security](suspected-security.md): security holes that were only suspected, and what became of each.
