@@ -29,7 +29,8 @@ A container's log has a new kind of record. An event that is too large for the l
 
 ## What failed on the way
 
-At first only a reply's first event was compared with the limit. A holder gives a large event together with small ones before it, so such a piece still waited. The test that mixes them found that.
+At first only a reply's first event was compared with the limit. A holder gives a large event together with small ones before it, so every event is now looked at.
+The two tests that mix sizes passed without the fix at first: their log servers held more than the new budget when they started, and so kept their files. The tests now start them twice, and require the lower limit.
 
 ## Attempt to break it
 
