@@ -1,20 +1,38 @@
 # Bug 63: when the whole cluster is short of CPU, nodes are found sick in turn
 
-This bug is **open**. No fix has been tried yet.
-
 ## How it showed
 
 Eight hosts and eight log servers shared three cores with 120 spinning processes. With no fault, there were 6 to 13 takeovers in 50 s.
 
 ## Cause
 
-By reading: a wait is excused only if one end was running for most of it, and a starved process hardly runs. Whoever was unlucky in the last seconds then stands out.
+A wait is excused only if one end was running for most of it, and a starved process hardly runs. Whoever was unlucky in the last seconds then stands out.
 
 ## Fix
 
-To try: give no verdict of slow or silent while most hosts' own timers are late.
+Each host already reports how late its own timers are. While most hosts' timers keep being over 5 ms late, the cluster counts as short of CPU, and every node is given a *grace*: 64 times the median lateness, and at most 2 s.
+The factor is large because a scheduler favours a process that mostly sleeps, so one with work to do waits far longer than a timer.
+
+A node is slow only if its delays pass the grace. It is silent, cut off from log servers, or down only after the usual time plus the grace. A host whose connection closes is declared down as quickly as before.
 
 ## Tests
 
-Expected to fail: `nothing_moves_when_the_whole_cluster_is_short_of_cpu` in `cargo test -p anabranch-sim --test pipeline`.
-The bug showed at 3 of 63 seeds, so the test runs up to 120, and ends with the first that fails.
+In `cargo test --workspace --test pipeline`:
+
+- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` failed at 3 of 63 seeds before the fix. It runs 120.
+- `a_host_that_fails_is_replaced_though_the_whole_cluster_is_short_of_cpu` holds the grace to its limit.
+
+The case that showed the bug was run again on real processes, on a machine that was overloaded besides. One run before the fix had 3 verdicts and 3 takeovers, and one after it had none.
+
+## Cost
+
+While the cluster is short of CPU, a host that freezes, loses power or is cut off is replaced up to 2 s later. Writes may then stall for over 3 s: the test allows 4 s. A node whose delays are under the grace keeps its load.
+
+## What failed on the way
+
+Nothing. The rule does not cover a leader that is both flooded with calls and starved, while the hosts are not starved. It is on its CPU too little to be excused as busy, and can be replaced as slow.
+An independent check saw leaders replaced in a flood of `OpenStream` on an overloaded machine, before this fix. That may be this case, and was not run again.
+
+## Attempt to break it
+
+None yet.

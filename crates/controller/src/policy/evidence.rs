@@ -73,6 +73,8 @@ pub struct Evidence<'a> {
     silence_timeout: Duration,
     /// The delay that most hosts' own stalls could have caused lately.
     common_stall: Duration,
+    /// See [`super::Health::shortage_grace`]. The silence timeout includes it.
+    shortage_grace: Duration,
 }
 
 /// How the cluster is doing apart from its few worst nodes, on a link's average.
@@ -83,10 +85,22 @@ struct Background {
 }
 
 impl<'a> Evidence<'a> {
-    pub(super) fn new(edges: &[Edge<'a>], sick: BTreeSet<Component>, silence_timeout: Duration) -> Self {
+    pub(super) fn new(
+        edges: &[Edge<'a>],
+        sick: BTreeSet<Component>,
+        silence_timeout: Duration,
+        shortage_grace: Duration,
+    ) -> Self {
         let (inbound, outbound, backgrounds) = Default::default();
-        let mut evidence =
-            Self { inbound, outbound, backgrounds, sick, silence_timeout, common_stall: Duration::ZERO };
+        let mut evidence = Self {
+            inbound,
+            outbound,
+            backgrounds,
+            sick,
+            silence_timeout,
+            common_stall: Duration::ZERO,
+            shortage_grace,
+        };
         for &edge in edges {
             evidence.inbound.entry(edge.subject()).or_default().push(edge);
             evidence.outbound.entry(edge.observer).or_default().push(edge);
@@ -247,6 +261,7 @@ impl<'a> Evidence<'a> {
         };
         let is_slow = delays.len() as f64 > tolerated
             && edges.iter().any(has_lasted)
+            && delay > self.shortage_grace
             && is_late(delay, usual.max(self.common_stall))
             && most(&inbound, 2, |it| self.accuses(it));
         is_slow.then_some(Verdict::Slow { delay, usual })

@@ -16,6 +16,15 @@ const USUAL_FACTOR: u32 = 3;
 /// A link complains twice of this many times as much. Stalls that are long and seldom would otherwise take long to count.
 const SEVERE_FACTOR: u32 = 4;
 const COMPLAINTS_KEPT_FOR: Duration = Duration::from_secs(5);
+/// A host is short of CPU if its timers were late by more than [`TOLERATED_DELAY`] in so many recent intervals. Fewer
+/// may be hiccups.
+const LATE_INTERVALS: usize = 3;
+/// That is remembered until the complaints that it caused have been forgotten by all.
+const SHORTAGE_KEPT_FOR: Duration = COMPLAINTS_KEPT_FOR;
+/// A scheduler favours the processes that mostly sleep, so one with work to do may wait this many times as long as a timer.
+const SHORTAGE_FACTOR: u32 = 64;
+/// However short of CPU the cluster is, a node that has really failed is found this much later at most.
+const LONGEST_SHORTAGE_GRACE: Duration = Duration::from_secs(2);
 
 pub struct Health {
     report_interval: Duration,
@@ -25,6 +34,8 @@ pub struct Health {
 struct Observer {
     reported: Instant,
     links: Vec<Link>,
+    /// How late its timers have been while it was last short of CPU, and when that was.
+    shortage: Option<(Duration, Instant)>,
 }
 
 pub(super) struct Link {
@@ -51,7 +62,8 @@ impl Health {
 
     /// Returns the longest that any of these links is overdue.
     pub fn record(&mut self, observer: Component, reports: &[LinkReport], now: Instant) -> Duration {
-        let mut before = self.observers.remove(&observer).map(|it| it.links).unwrap_or_default();
+        let (mut before, shortage) =
+            self.observers.remove(&observer).map(|it| (it.links, it.shortage)).unwrap_or_default();
         let (mut usual, is_recent) = (BTreeMap::new(), |at: Instant| now < at + COMPLAINTS_KEPT_FOR);
         let links = Vec::from_iter(reports.iter().map(|report| {
             let is_same = |link: &mut Link| {
@@ -75,8 +87,21 @@ impl Health {
         }));
         let overdue = links.iter().map(|link| link.overdue).max().unwrap_or_default();
         self.observers.retain(|_, observer| is_recent(observer.reported));
-        self.observers.insert(observer, Observer { reported: now, links });
+        let shortage = shortage.filter(|&(_, at)| now < at + SHORTAGE_KEPT_FOR);
+        let shortage = shortage.max(links.iter().find_map(Link::lasting_lateness).map(|it| (it, now)));
+        self.observers.insert(observer, Observer { reported: now, links, shortage });
         overdue
+    }
+
+    /// How much longer than usual any node may keep others waiting, because most hosts are short of CPU.
+    ///
+    /// Whichever node was last unlucky then stands out, and to move its load would only leave the others shorter.
+    pub fn shortage_grace(&self) -> Duration {
+        let hosts = self.observers.iter().filter(|(node, _)| matches!(node, Component::Host(_)));
+        let mut lateness = Vec::from_iter(hosts.map(|(_, it)| it.shortage.map_or(Duration::ZERO, |it| it.0)));
+        lateness.sort_unstable();
+        let median = lateness.get(lateness.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        (median * SHORTAGE_FACTOR).min(LONGEST_SHORTAGE_GRACE)
     }
 
     /// The lower quartile, since in a cluster of three most links have the sick node at one end.
@@ -98,11 +123,13 @@ impl Health {
         silence_timeout: Duration,
         now: Instant,
     ) -> Evidence<'_> {
+        let grace = self.shortage_grace();
+        let silence_timeout = silence_timeout + grace;
         let present = self.observers.iter().filter(|(_, it)| now < it.reported + silence_timeout);
-        let edges = present.flat_map(|(observer, &Observer { reported, ref links })| {
+        let edges = present.flat_map(|(observer, &Observer { reported, ref links, .. })| {
             links.iter().map(move |link| Edge { observer, reported, link })
         });
-        Evidence::new(&Vec::from_iter(edges), sick, silence_timeout)
+        Evidence::new(&Vec::from_iter(edges), sick, silence_timeout, grace)
     }
 }
 
@@ -111,6 +138,14 @@ impl Link {
         let (overdue, delays, complaints, stalled) = Default::default();
         let start = (now, report.samples, report.waited);
         Self { report: report.clone(), overdue, delays, complaints, stalled, start }
+    }
+
+    /// `None` unless these are the observer's own timers, and they keep being late.
+    fn lasting_lateness(&self) -> Option<Duration> {
+        (self.report.subject == Component::Timers).then_some(())?;
+        let mut late = Vec::from_iter(self.delays.iter().map(|it| it.1).filter(|it| *it > TOLERATED_DELAY));
+        late.sort_unstable();
+        late.into_iter().nth_back(LATE_INTERVALS - 1)
     }
 
     /// Returns the interval's mean delay, if it is over.

@@ -33,6 +33,8 @@ pub struct Roster {
     pub suspects: BTreeSet<Component>,
     /// Those, and the others that most observers have something against. They are given containers last.
     pub doubted: BTreeSet<Component>,
+    /// See [`super::Health::shortage_grace`].
+    pub shortage_grace: Duration,
     settings: Settings,
     own_machine: Machine,
     began: Instant,
@@ -54,6 +56,7 @@ pub struct Observation {
 struct Contact {
     record: HostRecord,
     link: Link,
+    reported_at: Instant,
     broke_at: Instant,
     containers: Vec<ContainerReport>,
     ready_for: Vec<ContainerId>,
@@ -112,6 +115,7 @@ impl Roster {
             caution,
             suspects,
             doubted,
+            shortage_grace: Duration::ZERO,
             settings: settings.clone(),
             own_machine,
             began: now,
@@ -128,6 +132,7 @@ impl Roster {
             let contact = Contact {
                 record,
                 link: Link::Untried,
+                reported_at: self.began,
                 broke_at: self.began,
                 containers: Vec::new(),
                 acknowledgements: Latencies::default(),
@@ -165,7 +170,7 @@ impl Roster {
         let unchanged = matches!(contact.link, Link::Sound { .. })
             && containers.len() == contact.containers.len()
             && containers.iter().zip(&contact.containers).all(|(a, b)| same(a, b));
-        contact.containers = containers;
+        (contact.containers, contact.reported_at) = (containers, now);
         contact.link = match contact.link {
             Link::Untried => Link::Sound { since: now, witness_from: now },
             Link::Broken => Link::Sound { since: now, witness_from: now + 2 * self.settings.patience },
@@ -242,6 +247,10 @@ impl Roster {
         let suspect = self.contacts.get(host).is_some_and(|contact| match contact.link {
             Link::Untried => now - self.began >= self.settings.patience,
             Link::Sound { .. } => false,
+            // A shortage of CPU may silence a host, but closes no connection.
+            Link::Broken if contact.broke_at >= contact.reported_at + self.settings.patience => {
+                now >= contact.broke_at + grace.max(self.shortage_grace)
+            }
             Link::Broken => now >= contact.broke_at + grace,
         });
         let qualifies =

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anabranch_storage::file_store::Conditions;
-use anabranch_world::{Impairment, Node};
+use anabranch_world::{Impairment, Node, World};
 use futures::future::join_all;
 
-use super::trial::{MACHINES, Trial, at_seeds, at_seeds_with, ms, production};
+use super::trial::{MACHINES, Trial, at_many_seeds, at_seeds, at_seeds_with, ms, production};
+use super::waits::WRITES;
 use crate::rig::SECOND;
 
 const LASTS: Duration = Duration::from_secs(15);
@@ -64,28 +65,51 @@ fn nothing_moves_when_all_hosts_stutter_out_of_step() {
 }
 
 /// Every node runs for a moment, and then waits its turn for a time that is a matter of chance.
-#[test]
-#[should_panic(expected = "takeover")] // Known bug 63
-fn nothing_moves_when_the_whole_cluster_is_short_of_cpu() {
-    let trouble = async |trial: &Trial| {
-        let (world, end) = (&trial.world, trial.world.env().now() + 2 * LASTS);
-        let starve = async |node: Node| {
-            while world.env().now() < end {
-                let longest_ms = if world.rng().u32(..20) == 0 { 400 } else { 40 };
-                node.pause();
-                world.sleep(ms(world.rng().u64(..longest_ms))).await;
-                node.resume();
-                world.sleep(ms(3)).await;
-            }
-        };
-        join_all(["host", "log", "controller"].into_iter().flat_map(|role| trial.all(role)).map(starve))
-            .await;
+async fn starve(world: &World, nodes: impl Iterator<Item = Node>, span: Duration) {
+    let end = world.env().now() + span;
+    let starve = async |node: Node| {
+        while world.env().now() < end {
+            let longest_ms = if world.rng().u32(..20) == 0 { 400 } else { 40 };
+            node.pause();
+            world.sleep(ms(world.rng().u64(..longest_ms))).await;
+            node.resume();
+            world.sleep(ms(3)).await;
+        }
     };
-    // The bug shows at about one seed in twenty, and any change to the store moves those.
-    at_seeds(120, async |trial| {
-        require_no_takeover(trial, &trouble).await;
-        trial.stop_at_any_miss();
+    join_all(nodes.map(starve)).await;
+}
+
+fn servers(trial: &Trial) -> impl Iterator<Item = Node> {
+    ["host", "log", "controller"].into_iter().flat_map(|role| trial.all(role))
+}
+
+/// The seeds take turns at freezing a host, cutting its power, cutting it off from the log servers, and making it lag.
+#[test]
+fn a_host_that_fails_is_replaced_though_the_whole_cluster_is_short_of_cpu() {
+    at_seeds(8, async |trial| {
+        let (world, host) = (&trial.world, trial.host(trial.victim()));
+        starve(world, servers(trial), 6 * SECOND).await;
+        match world.seed() % 4 {
+            0 => host.node.pause(),
+            1 => host.lose_power(),
+            2 => trial.all("log").iter().for_each(|server| world.cut(&host.node, server)),
+            _ => trial.impair_sending(&host.node, Impairment { delay: 3 * SECOND, ..Impairment::default() }),
+        }
+        let (takeovers, others) =
+            (world.count("container_moved"), || servers(trial).filter(|it| *it != host.node));
+        starve(world, others(), 6 * SECOND).await;
+        trial.require(world.count("container_moved") > takeovers, || "its container has not moved".into());
+        starve(world, others(), 10 * SECOND).await;
+        trial.require_waits_under(&WRITES, 4 * SECOND, &trial.since(14 * SECOND));
+        host.start();
     });
+}
+
+#[test]
+fn nothing_moves_when_the_whole_cluster_is_short_of_cpu() {
+    let trouble = async |trial: &Trial| starve(&trial.world, servers(trial), 2 * LASTS).await;
+    // A store that ignores the shortage fails at only one seed in twenty.
+    at_many_seeds(120, async |trial| require_no_takeover(trial, &trouble).await);
 }
 
 /// The logs are small enough to fill, so that writers are throttled too.
