@@ -66,7 +66,7 @@ rebase and with more seeds, one in five still stalled, some until the links were
 - The leader names itself to the hosts, since one that is cut off from the registry went on forwarding commits to the last leader.
 - A client goes straight to an owner that its gateway cannot reach.
 
-In 4 of 24 seeds a write still waits for up to a second after the limit ([bugs](bugs.md#still-open)).
+[Bug 67](bugs/67-slow-failovers.md) has the later rules, and what still misses the limit.
 
 ## What is left
 

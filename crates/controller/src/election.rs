@@ -116,6 +116,7 @@ pub async fn run(
         standbys: standbys.clone(),
         node_changes: Arc::default(),
         snapshot_bytes: Arc::default(),
+        silent_witnesses: watch::Sender::default(),
         verdict_on_predecessor: None,
     };
     let term = watch::Sender::new(None::<Term>);
@@ -125,7 +126,7 @@ pub async fn run(
         .with_boot(around.logs.boot())
         .with_membership(KnownBoots::follow(env, &around.registry))
         .serve(move |call| match call {
-            HealthCall::Probe(probe) => answer_probe(&for_probes, probe),
+            HealthCall::Probe(probe) => answer_probe(&for_probes, None, probe),
             HealthCall::Observe(_) => call.fail(&Error::Invalid("only hosts report their links".into())),
         })
         .serve(move |call: ControlCall| match &*for_clients.borrow() {

@@ -2,7 +2,7 @@
 //!
 //! The standby's own connection to the leader may be good while hosts are kept waiting, or broken while they are not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -55,12 +55,14 @@ pub async fn find_fault(
     };
     let (mut witnesses, mut _leader_probes, mut own_probes) = (Vec::new(), Vec::new(), None);
     let (mut health, mut isolated_since, mut cut_since) = (Health::new(settings), None, None);
+    let mut heard_at = BTreeMap::new();
     loop {
         let (host, links) = tokio::select! {
             biased;
             Some(records) = records.next() => {
                 let chosen = choose(records);
                 if chosen != witnesses {
+                    heard_at = chosen.iter().map(|(host, _)| (host.clone(), env.now())).collect();
                     (_leader_probes, own_probes, witnesses) = (have_probed(leader, &chosen), None, chosen);
                 }
                 continue;
@@ -68,7 +70,11 @@ pub async fn find_fault(
             Some(report) = reports.recv() => report,
         };
         let now = env.now();
+        heard_at.entry(host.clone()).and_modify(|at| *at = now);
         health.record(Component::Host(host), &links, now);
+        let patience = settings.patience + health.shortage_grace();
+        let silent = heard_at.iter().filter(|(_, at)| now > **at + patience);
+        around.silent_witnesses.send_replace(silent.map(|(host, _)| host.clone()).collect());
         let evidence =
             health.evidence(BTreeSet::new(), settings.silence_timeout(snapshot_bytes.load(Relaxed)), now);
         let [leader, itself] = [leader, logs.address()].map(|it| Component::Controller(it.clone()));

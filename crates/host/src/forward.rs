@@ -90,6 +90,10 @@ impl Forwarder {
         }
     }
 
+    pub fn leader_boot(&self) -> Option<BootId> {
+        self.leader.lock().as_ref().map(|(_, boot)| *boot)
+    }
+
     pub fn leader(&self) -> Result<Peer> {
         self.leader
             .lock()

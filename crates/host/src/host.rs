@@ -87,6 +87,7 @@ pub async fn run(
     }
     let recipient = Recipient::new(&record.address, boot);
     let tickets = access.clone().map(|access| Tickets::new(env, access, recipient, settings.max_tickets()));
+    let routes = RouteTable::default();
     let host = Arc::new(Host {
         env: env.clone(),
         name: record.name,
@@ -102,7 +103,7 @@ pub async fn run(
             report_due: Arc::default(),
             quotas: quota_table,
         },
-        probes: Probes::new(env, logs.links().clone(), peers),
+        probes: Probes::new(env, logs.links().clone(), routes.clone(), forwarder.clone(), peers),
         relay: Relay::new(env, peers, logs.registration(), settings.queue_bytes()),
         logs,
         peers,
@@ -110,7 +111,7 @@ pub async fn run(
         unsent: Unsent::new(settings.unsent_bytes()),
         settings,
         tenancies: Mutex::default(),
-        routes: RouteTable::default(),
+        routes,
         tickets,
         forwarder,
     });
@@ -129,7 +130,9 @@ pub async fn run(
         .serve(move |call| for_events.take_events_call(call))
         .serve(move |call| for_orders.take_orders_call(call, &connections))
         .serve(move |call| match call {
-            HealthCall::Probe(probe) => answer_probe(&for_health.env, probe),
+            HealthCall::Probe(probe) => {
+                answer_probe(&for_health.env, for_health.probes.routes_summary(boot), probe)
+            }
             HealthCall::Observe(call) => for_health.env.spawn(for_health.clone().report_links(call)).detach(),
         })
         .serve_unparsed::<ControlCall>(move |call| {
@@ -146,6 +149,7 @@ pub async fn run(
         biased;
         Err(error) = badge_found => Err(error),
         never = server.run(listener) => Ok(never),
+        never = host.check_relay_links() => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),
         never = storage.keep_current(&registry, renewal_interval, || host.hosts_up(), is_current) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),

@@ -7,29 +7,53 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anabranch_model::{Address, NodeName};
+use anabranch_model::{Address, BootId, NodeName};
 use anabranch_platform::{Env, Task};
-use anabranch_wire::calls::health::{Component, Observe, PROBE_PADDING, Probe};
+use anabranch_wire::calls::health::{Component, Observe, PROBE_PADDING, Probe, RoutesSummary};
 use anabranch_wire::calls::orders::Assignment;
 use anabranch_wire::links::{Links, SAMPLE_INTERVAL};
 use anabranch_wire::rpc::{Inbound, Peer, PeerSettings};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::badge::Badged;
+use crate::forward::Forwarder;
 use crate::host::Host;
+use crate::routes::RouteTable;
 use crate::tuning::{BUSY_SHARE, OBSERVERS, STORAGE_PROBE_INTERVAL};
 
 pub(crate) struct Probes {
     env: Env,
     links: Links,
+    routes: RouteTable,
+    forwarder: Arc<Forwarder>,
+    storage_probe_due: Notify,
     settings: PeerSettings,
     hosts: Mutex<BTreeMap<(NodeName, Address), Task<Infallible>>>,
 }
 
 impl Probes {
-    pub fn new(env: &Env, links: Links, settings: PeerSettings) -> Self {
-        Self { env: env.clone(), links, settings, hosts: Mutex::default() }
+    pub fn new(
+        env: &Env,
+        links: Links,
+        routes: RouteTable,
+        forwarder: Arc<Forwarder>,
+        settings: PeerSettings,
+    ) -> Self {
+        Self {
+            env: env.clone(),
+            links,
+            routes,
+            forwarder,
+            storage_probe_due: Notify::new(),
+            settings,
+            hosts: Mutex::default(),
+        }
+    }
+
+    pub fn routes_summary(&self, boot: BootId) -> Option<RoutesSummary> {
+        Some(RoutesSummary { version: self.routes.version(), boot, leader: self.forwarder.leader_boot()? })
     }
 
     /// Sick hosts are probed too, so that they can prove themselves, but do not count as observers.
@@ -54,8 +78,9 @@ impl Probes {
     fn probe(&self, subject: Component, address: Address) -> impl Future<Output = Infallible> + use<> {
         let (env, links, peer) =
             (self.env.clone(), self.links.clone(), Peer::new(&self.env, address, self.settings));
+        let (routes, forwarder) = (self.routes.clone(), self.forwarder.clone());
         async move {
-            let mut last = None;
+            let (mut last, mut known_boot) = (None, None);
             loop {
                 if let Some(sample) = links.sample(&subject) {
                     match peer.call_with(&Probe, &[Bytes::from_static(&PROBE_PADDING)]).await {
@@ -66,6 +91,12 @@ impl Probes {
                                 let busy = (now - then).mul_f64(BUSY_SHARE);
                                 cpu_times.into_iter().zip(before).any(|(used, before)| used > before + busy)
                             }));
+                            if let Some(theirs) = reply.routes.filter(|it| {
+                                known_boot == Some(it.boot) || Some(it.leader) == forwarder.leader_boot()
+                            }) {
+                                known_boot = Some(theirs.boot);
+                                routes.catch_up_with(&env, &peer, theirs.version);
+                            }
                         }
                         Err(_) => sample.fail(),
                     }
@@ -73,6 +104,11 @@ impl Probes {
                 links.pause().await;
             }
         }
+    }
+
+    /// A container's new owner needs storage at once. The others show whether it would be better off elsewhere.
+    pub fn probe_storage_now(&self) {
+        self.storage_probe_due.notify_one();
     }
 
     pub async fn probe_storage(&self, storage: &Badged) -> Infallible {
@@ -83,7 +119,7 @@ impl Probes {
                     Some(Err(_)) | None => sample.fail(),
                 }
             }
-            self.env.sleep(STORAGE_PROBE_INTERVAL).await;
+            self.env.timeout(STORAGE_PROBE_INTERVAL, self.storage_probe_due.notified()).await;
         }
     }
 }

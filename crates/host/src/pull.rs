@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -79,7 +80,7 @@ impl Host {
     /// After a failure it tries the other way, directly or through another host, since either may be the broken one.
     async fn pull_all_from(self: &Arc<Self>, holder: ContainerId, container: &Container) {
         let (mut relay, mut room_bytes, mut backoff) = (None, u64::MAX, Backoff::default());
-        let mut rotation = Rotation::default();
+        let (mut rotation, mut has_sought_relay) = (Rotation::default(), false);
         while let holders = container.inspect(State::holders)
             && holders.contains(&holder)
         {
@@ -107,7 +108,7 @@ impl Host {
                     match error {
                         Error::NoRoom { limit_bytes } => room_bytes = limit_bytes / 2,
                         _ if relay.is_some() => relay = None,
-                        _ => relay = self.third_host(holder),
+                        _ => relay = self.third_host(holder, replace(&mut has_sought_relay, true)),
                     }
                     self.env.count("pull_retried");
                     backoff.wait(&self.env).await;
@@ -195,7 +196,9 @@ impl Host {
         if let Ok(holder) = self.container(request.container) {
             return holder.serve_pull(&request).await;
         }
-        let owner = self.owner(request.container, request.no_relay)?;
+        let address = self.route_for_pulls(request.container).filter(|_| !request.no_relay);
+        let address = self.unless_silent(address.ok_or(Error::NotOwner(request.container))?)?;
+        let owner = self.relay.bulk_peer(&address);
         let (answers, body) = owner.call_with(&Pull { no_relay: true, ..request }, &[]).await?;
         Ok((answers, vec![body]))
     }

@@ -10,12 +10,14 @@
 mod backlog;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anabranch_model::{Address, ContainerId, Error, Result};
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::events::{Append, GetRoutes, Source, Write, Written};
+use anabranch_wire::calls::health::Probe;
 use anabranch_wire::rpc::{OwnRegistration, Peer, PeerSettings, Peers};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -26,13 +28,15 @@ use tokio::sync::Notify;
 use self::backlog::{Backlog, Flow};
 use crate::departures::Departures;
 use crate::host::Host;
-use crate::tuning::STEP_BYTES;
+use crate::tuning::{DOWN_HOST_CALLED_FOR, LEAST_LINK_CHECK_PAUSE, STEP_BYTES};
 use crate::write::{Pending, Slot};
 
 pub(crate) struct Relay {
     /// Transactions and reads have connections of their own, so that they never hold up a terminal.
     prompt: Peers,
     bulk: Peers,
+    /// For silent hosts. On the other connections, one that is abandoned would pass for a sign of life.
+    retries: Peers,
     lanes: Mutex<FxHashMap<Way, (Arc<Lane>, Task)>>,
     backlog: Mutex<Backlog>,
     silent: Mutex<BTreeSet<Address>>,
@@ -53,13 +57,17 @@ struct Lane {
 
 impl Relay {
     pub fn new(env: &Env, settings: PeerSettings, own: &OwnRegistration, limit_bytes: u64) -> Self {
-        let (prompt, bulk) = (Peers::of_node(env, settings, own), Peers::of_node(env, settings, own));
+        let [prompt, bulk, retries] = [(); 3].map(|()| Peers::of_node(env, settings, own));
         let backlog = Backlog::new(limit_bytes).into();
-        Self { prompt, bulk, lanes: Mutex::default(), backlog, silent: Mutex::default() }
+        Self { prompt, bulk, retries, lanes: Mutex::default(), backlog, silent: Mutex::default() }
     }
 
     pub fn bulk_peer(&self, address: &Address) -> Peer {
         self.bulk.get(address)
+    }
+
+    pub fn is_silent(&self, address: &Address) -> bool {
+        self.silent.lock().contains(address)
     }
 
     /// Fails what is in flight to a host that is down, so that it can go to the new owner without more waiting.
@@ -177,8 +185,8 @@ impl Host {
         Ok(if is_direct { &self.relay.prompt } else { &self.relay.bulk }.get(&self.unless_silent(address)?))
     }
 
-    fn unless_silent(&self, address: Address) -> Result<Address> {
-        if self.relay.silent.lock().contains(&address) {
+    pub fn unless_silent(&self, address: Address) -> Result<Address> {
+        if self.relay.is_silent(&address) {
             self.env.count("relay_refused_for_silent_owner");
             return Err(Error::Unreachable { address, reason: "it is still silent".into() });
         }
@@ -187,19 +195,44 @@ impl Host {
 
     fn note_relay_failure(self: &Arc<Self>, peer: Peer, error: &Error, sent: Instant) {
         if self.was_silence(&peer, error, sent) && self.relay.silent.lock().insert(peer.address().clone()) {
+            let peer = self.relay.retries.get(peer.address());
             self.env.spawn(self.clone().await_silent_owner(peer)).detach();
         }
     }
 
-    /// Waits for it in clients' stead, by calls of no importance, until it is heard or owns nothing.
+    /// Calls the other hosts in turn, whether or not anything is relayed to them. A container or a client may come to
+    /// need any link at any moment, and would otherwise wait a whole timeout to find that it is broken.
+    pub async fn check_relay_links(self: &Arc<Self>) -> Infallible {
+        let mut last = None;
+        loop {
+            let hosts = self.other_hosts();
+            last = hosts.iter().find(|&host| Some(host) > last.as_ref()).or(hosts.first()).cloned();
+            if let Some(address) = last.clone().filter(|it| !self.relay.is_silent(it)) {
+                let (host, peer, sent) = (self.clone(), self.relay.prompt.get(&address), self.env.now());
+                let check = async move {
+                    _ = peer.call(&Probe).await.inspect_err(|it| host.note_relay_failure(peer, it, sent));
+                };
+                self.env.spawn(check).detach();
+            }
+            let pause = self.settings.patience / hosts.len().max(1) as u32;
+            self.env.sleep(pause.max(LEAST_LINK_CHECK_PAUSE)).await;
+        }
+    }
+
+    /// Waits for it in clients' stead, by calls of no importance, until it is heard or has long been down.
     async fn await_silent_owner(self: Arc<Self>, peer: Peer) {
-        while self.has_route_to(peer.address()) {
+        let mut was_up_at = self.env.now();
+        while self.env.now() < was_up_at + DOWN_HOST_CALLED_FOR {
             self.env.count("relay_called_silent_owner");
             let sent = self.env.now();
+            if self.other_hosts().contains(peer.address()) {
+                was_up_at = sent;
+            }
             if !peer.call(&GetRoutes).await.is_err_and(|error| self.was_silence(&peer, &error, sent)) {
                 break;
             }
         }
+        peer.disconnect();
         self.relay.silent.lock().remove(peer.address());
     }
 

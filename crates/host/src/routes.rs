@@ -8,23 +8,23 @@ use std::sync::Arc;
 
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::Env;
-use anabranch_wire::calls::events::{RouteRefresh, WATCH_LASTS, WatchRoutes};
+use anabranch_wire::calls::events::{GetRoutes, RouteRefresh, WATCH_LASTS, WatchRoutes};
 use anabranch_wire::calls::orders::Assign;
 use anabranch_wire::routes::{RouteChanges, RouteMap, Routes};
-use anabranch_wire::rpc::Inbound;
+use anabranch_wire::rpc::{Inbound, Peer};
 use tokio::sync::watch;
 
 use crate::host::Host;
 
 /// It has a lock of its own, since writes are answered while the host's assignments are locked.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RouteTable(watch::Sender<Table>);
 
 #[derive(Default)]
 struct Table {
     routes: Routes,
     map: RouteMap,
-    /// The version of the last assignment, which may be later than that of the routes.
+    /// The version of the last assignment that is known of, which may be later than that of the routes.
     assigned: u64,
     /// Every host that has ever been in the routes, with the version in which its entry last changed.
     changed_in: BTreeMap<Address, u64>,
@@ -45,6 +45,9 @@ impl RouteTable {
     /// That holds only if none was skipped. A client may have the routes of one in between, and must be told of later ones.
     fn replace(&self, routes: Routes) {
         self.0.send_if_modified(|table| {
+            if routes.version <= table.assigned {
+                return false;
+            }
             let changes = table.map.changes_to(&routes);
             let has_skipped = std::mem::replace(&mut table.assigned, routes.version) + 1 != routes.version;
             let is_changed = has_skipped
@@ -57,6 +60,21 @@ impl RouteTable {
             }
             is_changed
         });
+    }
+
+    pub fn version(&self) -> u64 {
+        self.0.borrow().routes.version
+    }
+
+    /// Fetches another host's routes, if their `version` is later than any that the leader has sent here.
+    ///
+    /// A host that is cut off from the leader alone is left out of the routes, and nothing else would tell its clients.
+    pub fn catch_up_with(&self, env: &Env, other: &Peer, version: u64) {
+        if version > self.0.borrow().assigned {
+            let (table, answer) = (self.clone(), other.call(&GetRoutes));
+            env.spawn(async move { answer.await.into_iter().for_each(|routes| table.replace(routes)) })
+                .detach();
+        }
     }
 
     pub fn get(&self, env: &Env) -> Result<Routes> {

@@ -31,6 +31,8 @@ pub(crate) struct Tenancies {
     leaders: BTreeSet<(OwnerEpoch, BootId)>,
     /// Where other hosts' containers are.
     routes: FxHashMap<ContainerId, Address>,
+    /// A drained or sick host relays nothing for clients, so that they ask for routes, and find another gateway.
+    is_listed: bool,
     own: BTreeMap<ContainerId, Tenancy>,
     successors: BTreeMap<ContainerId, Successor>,
     /// With whether they were started for a sick host.
@@ -106,15 +108,24 @@ impl Host {
     }
 
     pub fn route(&self, id: ContainerId) -> Option<Address> {
+        let tenancies = self.tenancies.lock();
+        tenancies.routes.get(&id).filter(|_| tenancies.is_listed).cloned()
+    }
+
+    /// A host with a verdict may be the only one that reaches both ends of a pull.
+    pub fn route_for_pulls(&self, id: ContainerId) -> Option<Address> {
         self.tenancies.lock().routes.get(&id).cloned()
     }
 
-    /// Any host that relays, but for this one and the container's owner. It need not have a container of its own.
-    pub fn third_host(&self, id: ContainerId) -> Option<Address> {
+    /// A host that this one reaches, other than the container's owner. Those that are sick or drained are tried only if
+    /// `any_will_do`. It need not have a container of its own.
+    pub fn third_host(&self, id: ContainerId, any_will_do: bool) -> Option<Address> {
         let Tenancies { routes, assigned, .. } = &*self.tenancies.lock();
         let owner = routes.get(&id)?;
-        let others = assigned.hosts.iter().filter(|it| it.is_listed() && it.host != self.name);
-        let others = Vec::from_iter(others.map(|it| &it.address).filter(|address| *address != owner));
+        let others =
+            assigned.hosts.iter().filter(|it| (any_will_do || it.is_listed()) && it.host != self.name);
+        let is_of_use = |address: &&Address| *address != owner && !self.relay.is_silent(address);
+        let others = Vec::from_iter(others.map(|it| &it.address).filter(is_of_use));
         others.get(self.env.random() as usize % others.len().max(1)).copied().cloned()
     }
 
@@ -122,8 +133,10 @@ impl Host {
         self.tenancies.lock().assigned.hosts.len()
     }
 
-    pub fn has_route_to(&self, host: &Address) -> bool {
-        self.tenancies.lock().routes.values().any(|owner| owner == host)
+    /// Those that are up, be they sick or drained.
+    pub fn other_hosts(&self) -> BTreeSet<Address> {
+        let hosts = &self.tenancies.lock().assigned.hosts;
+        hosts.iter().filter(|it| it.host != self.name).map(|it| it.address.clone()).collect()
     }
 
     /// A host that the controller can reach, and yet leaves out, has been drained.
@@ -174,8 +187,11 @@ impl Host {
         }
         let routes =
             others.iter().flat_map(|host| host.containers.iter().map(|(id, _)| (*id, host.address.clone())));
-        // A drained or sick host relays nothing, so that its terminals ask for routes, and find another home.
-        tenancies.routes = routes.filter(|_| is_listed).collect();
+        let routes = FxHashMap::from_iter(routes);
+        if tenancies.routes != routes {
+            self.probes.probe_storage_now();
+        }
+        (tenancies.routes, tenancies.is_listed) = (routes, is_listed);
         for former in tenancies.assigned.hosts.iter().filter(|host| host.is_listed()) {
             if assign.hosts.iter().all(|host| host.address != former.address || !host.is_listed()) {
                 self.relay.abandon(&former.address);

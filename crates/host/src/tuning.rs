@@ -58,6 +58,10 @@ pub const RELAY_LEADS_PER_BEAT: u32 = 4;
 pub const MAX_RELAY_LANE_BYTES: u64 = 8 << 20;
 /// While its lanes are full, a relay still takes appends that are within their share, up to this many times its limit.
 pub const RELAY_OVERDRAFT: u64 = 4;
+/// A relay checks its link to each other host once in a timeout, but in a large cluster only one link in this time.
+pub const LEAST_LINK_CHECK_PAUSE: Duration = Duration::from_millis(100);
+/// It goes on calling a silent host for this long after that was declared down. One that returns may get containers at once.
+pub const DOWN_HOST_CALLED_FOR: Duration = Duration::from_secs(3);
 /// A relay that cannot keep to the beat sends this often, so that it adds about a millisecond.
 pub const HASTY_CALLS_PER_BEAT: u32 = 8;
 /// It tries the beat again after this long. Each try that fails makes a few calls late, which must not show in a p99.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::calls::health::{Component, LinkReport, PROBE_PADDING, Probe, ProbeReply};
+use crate::calls::health::{Component, LinkReport, PROBE_PADDING, Probe, ProbeReply, RoutesSummary};
 use crate::rpc::Inbound;
 
 /// The least pause between two timed calls on a link. It is the grain of failure detection, and sets its cost.
@@ -160,7 +160,8 @@ impl Drop for Sample {
 }
 
 /// A node that is replaced for being busy only makes the others busier, so the reply goes ahead of its backlog.
-pub fn answer_probe(env: &Env, Inbound { responder, .. }: Inbound<Probe>) {
+pub fn answer_probe(env: &Env, routes: Option<RoutesSummary>, Inbound { responder, .. }: Inbound<Probe>) {
     responder.hasten();
-    responder.reply_with(&ProbeReply { cpu_time: env.cpu_time() }, &[Bytes::from_static(&PROBE_PADDING)]);
+    responder
+        .reply_with(&ProbeReply { cpu_time: env.cpu_time(), routes }, &[Bytes::from_static(&PROBE_PADDING)]);
 }

@@ -117,7 +117,8 @@ impl Hosts {
             match step {
                 Step::Ask => _ = env.timeout(LATE_AFTER, post.send(env, &enquiry, &expected)).await,
                 Step::GiveUp => {
-                    let health = &mut self.state.lock().health;
+                    let State { health, watches, .. } = &mut *self.state.lock();
+                    watches.discount(&expected.host);
                     health.record_round_trip(health.timeout(now), now);
                     health.stop_datagrams(&expected.host, now);
                     post.abandon(|host, _| *host == expected.host);

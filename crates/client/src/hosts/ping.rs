@@ -87,6 +87,7 @@ impl Hosts {
             let due = if now < silent_at {
                 silent_at
             } else {
+                self.state.lock().watches.discount(peer.address());
                 self.refresh_routes(peer.address(), Connect::ForThisWatch)
             };
             self.pause_unless_moved(due - now, version).await;

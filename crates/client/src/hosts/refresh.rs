@@ -36,12 +36,34 @@ pub enum Connect {
 /// The watches for routes later than the client's.
 #[derive(Default)]
 pub struct Watches {
-    /// Where each is, and when it ends.
-    live: Vec<(Address, Instant)>,
+    /// Oldest first.
+    live: Vec<Watch>,
     next_at: Option<Instant>,
     /// When the routes were last asked for because their changes did not fit in a datagram.
     fetched_at: Option<Instant>,
     pub search: Option<Search>,
+}
+
+struct Watch {
+    host: Address,
+    ends: Instant,
+    is_at_silent_host: bool,
+}
+
+impl Watches {
+    /// The watch at a host that has fallen silent will tell nothing, and must not take the place of one that would.
+    pub fn discount(&mut self, silent: &Address) {
+        self.live.iter_mut().filter(|it| it.host == *silent).for_each(|it| it.is_at_silent_host = true);
+    }
+
+    /// When there will be room for another, if there is none now. All hosts are silent to a client whose own link is
+    /// down, so only so many watches are replaced.
+    fn room_at(&mut self, now: Instant) -> Option<Instant> {
+        self.live.retain(|it| it.ends > now);
+        let of_use = self.live.iter().filter(|it| !it.is_at_silent_host).count();
+        let is_full = of_use >= HOSTS_CONSULTED || self.live.len() >= 2 * HOSTS_CONSULTED;
+        self.live.first().filter(|_| is_full).map(|it| it.ends)
+    }
 }
 
 impl Hosts {
@@ -49,10 +71,8 @@ impl Hosts {
     /// call this again, if the trouble lasts.
     pub(super) fn refresh_routes(self: &Arc<Self>, suspect: &Address, connect: Connect) -> Instant {
         let (mut state, now) = (self.state.lock(), self.env.now());
-        let Watches { live, next_at, .. } = &mut state.watches;
-        live.retain(|(_, ends)| *ends > now);
-        let room_at = live.first().filter(|_| live.len() >= HOSTS_CONSULTED).map(|(_, ends)| *ends);
-        let due = room_at.max(*next_at).map_or(state.offline_until, |due| due.max(state.offline_until));
+        let due = state.watches.room_at(now).max(state.watches.next_at);
+        let due = due.map_or(state.offline_until, |due| due.max(state.offline_until));
         if now < due {
             return due;
         }
@@ -75,7 +95,7 @@ impl Hosts {
             );
         }
         self.env.count("routes_watched");
-        state.watches.live.push((host, now + WATCH_LASTS));
+        state.watches.live.push(Watch { host, ends: now + WATCH_LASTS, is_at_silent_host: false });
         *state.watches.next_at.insert(now + LATE_FLOOR)
     }
 
@@ -228,7 +248,7 @@ impl State {
         has_datagrams: bool,
         dice: u64,
     ) -> Option<Address> {
-        let is_free = |host: &&Address| self.watches.live.iter().all(|(watcher, _)| watcher != *host);
+        let is_free = |host: &&Address| self.watches.live.iter().all(|watch| watch.host != **host);
         let is_sound = |host: &&Address| !self.health.has_failed(host);
         let is_connected = |host: &&Address| self.peers.contains_key(host) && is_sound(host);
         let is_at_hand = |host: &&Address| {

@@ -76,6 +76,25 @@ fn appends_resume_within_three_seconds_when_several_hosts_freeze_at_once() {
     appends_resume_in_time_among(9, |cluster| cluster.hosts[..3].iter().for_each(|host| host.pause()));
 }
 
+/// With so few left, some client is sure to choose a frozen host for its gateway, and the other two for its watches.
+#[test]
+fn clients_get_new_routes_though_their_gateway_and_their_first_watches_are_at_frozen_hosts() {
+    run_with(false, 5, 3, async |cluster| {
+        let mut loads = Vec::new();
+        for name in (0..40).map(|index| format!("terminal-{index}")) {
+            let client = cluster.client(&name).await;
+            let stream = client.create_stream(&name, 5, StreamSettings::default()).await.unwrap();
+            loads.push(longest_stall(&cluster, stream, MILLISECOND * 100));
+        }
+        let strike = async {
+            cluster.world.sleep(SECOND * 2).await;
+            cluster.hosts[..3].iter().for_each(|host| host.pause());
+        };
+        let longest = futures::join!(join_all(loads), strike).0.into_iter().max().unwrap();
+        assert!(longest < STALL_LIMIT, "{longest:?}");
+    });
+}
+
 #[test]
 fn terminals_whose_home_freezes_with_several_owners_soon_get_new_routes_elsewhere() {
     run_with(true, 9, 3, async |cluster| {

@@ -1,6 +1,6 @@
 //! Acts on what is heard from hosts, and on what is not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, NodeName};
@@ -36,13 +36,15 @@ impl Hosts {
         let meter = Meter::new(&state.streams);
         let mut quarantine = Quarantine::new(around.settings.settle_time);
         state.placement.sick.keys().for_each(|node| quarantine.record_unwell(node, around.env.now()));
+        let mut roster = Roster::new(&around.settings, around.machine.clone(), around.env.now());
+        roster.unheard_before = around.silent_witnesses.send_replace(BTreeSet::new());
         Self {
             health: Health::new(&around.settings),
             judged: around.env.now(),
             quarantine,
             lacks_an_owner: false,
             flights: Flights::new(4 * around.settings.settle_time),
-            roster: Roster::new(&around.settings, around.machine.clone(), around.env.now()),
+            roster,
             spread: Spread::measure(&state.streams, &meter),
             meter,
             monitors: BTreeMap::new(),

@@ -28,7 +28,7 @@ mod transactions;
 mod unreadable;
 mod verdicts;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
@@ -78,6 +78,8 @@ pub struct Surroundings {
     /// Of the leader's next snapshot, as the registry last had it.
     pub snapshot_bytes: Arc<AtomicU64>,
     pub verdict_on_predecessor: Option<Verdict>,
+    /// The hosts that this controller has long asked in vain for reports while it stood by.
+    pub silent_witnesses: watch::Sender<BTreeSet<NodeName>>,
 }
 
 /// Each task that sends these waits for something between two of them, which bounds their queue.

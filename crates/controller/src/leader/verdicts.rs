@@ -56,6 +56,8 @@ impl Leader {
             accused.iter().copied().filter(|it| evidence.is_suspect(it)).cloned().collect();
         let is_doubted = |node: &&Component| !evidence.votes(node).are_in_favour();
         hosts.roster.doubted = accused.iter().copied().filter(is_doubted).cloned().collect();
+        hosts.roster.without_storage =
+            accused.iter().copied().filter(|it| evidence.waits_for_storage(it)).cloned().collect();
         hosts.roster.shortage_grace = hosts.health.shortage_grace();
         for node in accused.into_iter().filter(|node| !placement.sick.contains_key(node)) {
             let is_allowed =

@@ -16,6 +16,8 @@ use super::health::{Link, is_late};
 const TOLERATED_COMPLAINTS: usize = 2;
 /// With fewer, chance alone would too often reach what is tolerated.
 const LEAST_OBSERVERS_COUNTED: usize = 3;
+/// Two bad links may meet at a sound node by chance.
+const LEAST_OTHER_ENDS: usize = 3;
 /// Each of a node's links may also complain this many times as often as the cluster's others do.
 const NOISE_FACTOR: f64 = 6.0;
 /// Where links commonly have more complaints than this, a short silence means little.
@@ -141,13 +143,21 @@ impl<'a> Evidence<'a> {
         let of_kind = |kind| {
             let nodes =
                 self.inbound.iter().filter(|(it, _)| it.link_kind() == kind && !self.sick.contains(it));
-            let mut drawn = Vec::from_iter(nodes.map(|(&node, edges)| {
-                (Reverse(edges.iter().map(|edge| edge.link.complaints.len()).sum::<usize>()), node)
-            }));
+            // Those against it count twice, so that a host which watches two slow ones does not take the place of either.
+            let against = |edges: &[Edge<'_>]| edges.iter().map(|it| it.link.complaints.len()).sum::<usize>();
+            let mut drawn = Vec::from_iter(
+                nodes.map(|(&node, edges)| (Reverse(self.complaints_at(node) + against(edges)), node)),
+            );
             drawn.sort_unstable();
             drawn.into_iter().take(limit).map(|(_, node)| node)
         };
         TIMED.into_iter().flat_map(of_kind).collect()
+    }
+
+    /// Those of its own probes count too, or they would pass for the background against which it is judged.
+    fn complaints_at(&self, node: &Component) -> usize {
+        let own = self.outbound.get(node).into_iter().flatten().filter(|it| it.kind() == LinkKind::Probes);
+        self.inbound.get(node).into_iter().flatten().chain(own).map(|it| it.link.complaints.len()).sum()
     }
 
     /// From now on its links count only against itself.
@@ -222,6 +232,21 @@ impl<'a> Evidence<'a> {
         }
     }
 
+    /// Whether long-term storage keeps it waiting, and has answered most other hosts meanwhile. That is too little
+    /// for a verdict.
+    pub fn waits_for_storage(&self, node: &Component) -> bool {
+        most(&self.outbound(node, LinkKind::Storage), 1, |edge| {
+            let age = edge.link.report.unanswered_age.filter(|age| *age >= 2 * self.silence_timeout);
+            let Some(since) = edge.ago(age) else { return false };
+            // Hosts probe it together after a move.
+            let is_answered = |it: &Edge<'_>| {
+                it.ago(it.link.report.answered_age)
+                    .is_some_and(|sent| sent + self.suspicion_timeout() >= since)
+            };
+            most(&self.inbound(&Component::Storage), 1, is_answered)
+        })
+    }
+
     /// A few connections can stall by chance, so this takes twice as long unless nothing at all is heard from the node.
     fn is_silent(&self, node: &Component) -> bool {
         let inbound = self.inbound(node);
@@ -263,8 +288,18 @@ impl<'a> Evidence<'a> {
             && edges.iter().any(has_lasted)
             && delay > self.shortage_grace
             && is_late(delay, usual.max(self.common_stall))
-            && most(&inbound, 2, |it| self.accuses(it));
+            && (most(&inbound, 2, |it| self.accuses(it)) || self.is_common_end(node, &edges));
         is_slow.then_some(Verdict::Slow { delay, usual })
+    }
+
+    /// Whether its links to several nodes complain, while those have far less against them. Lost packets strike links
+    /// by chance, and may spare most of its observers for seconds.
+    fn is_common_end(&self, node: &Component, edges: &[Edge<'_>]) -> bool {
+        let bad = edges.iter().filter(|it| !it.link.complaints.is_empty() && self.accuses(it));
+        let other_ends = bad.map(|it| if it.observer == node { it.subject() } else { it.observer });
+        let own = self.complaints_at(node);
+        BTreeSet::from_iter(other_ends.filter(|it| 2 * self.complaints_at(it) <= own)).len()
+            >= LEAST_OTHER_ENDS
     }
 
     /// Whether a link is doing plainly worse than the background, though perhaps not badly enough for a verdict.

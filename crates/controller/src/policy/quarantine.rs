@@ -3,6 +3,7 @@
 //! A node without load may look well and be sick again as soon as it has some. So each relapse doubles the time.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::time::{Duration, Instant};
 
 use anabranch_wire::calls::health::Component;
@@ -18,7 +19,8 @@ pub struct Quarantine {
 struct Term {
     ends: Instant,
     doublings: u32,
-    has_recovered: bool,
+    has_looked_well: bool,
+    was_lifted: bool,
 }
 
 impl Quarantine {
@@ -30,9 +32,11 @@ impl Quarantine {
     pub fn record_unwell(&mut self, node: &Component, now: Instant) {
         let shortest = self.shortest;
         self.terms.retain(|_, term| now < term.ends + shortest * (1 << MOST_DOUBLINGS));
-        let first = Term { ends: now + shortest, doublings: 0, has_recovered: false };
+        let first = Term { ends: now + shortest, doublings: 0, has_looked_well: false, was_lifted: false };
         let term = self.terms.entry(node.clone()).or_insert(first);
-        if std::mem::take(&mut term.has_recovered) {
+        // Evidence that comes and goes within one quarantine is one lasting fault, and counts as one relapse at most.
+        let (has_looked_well, was_lifted) = (take(&mut term.has_looked_well), take(&mut term.was_lifted));
+        if was_lifted || (has_looked_well && term.doublings == 0) {
             term.doublings = MOST_DOUBLINGS.min(term.doublings + 1);
         }
         // Observers take one such span to forget their complaints, and that counts toward the time.
@@ -42,8 +46,8 @@ impl Quarantine {
     /// Returns whether its quarantine is over.
     pub fn record_well(&mut self, node: &Component, now: Instant) -> bool {
         self.terms.get_mut(node).is_none_or(|term| {
-            term.has_recovered = true;
-            now >= term.ends
+            (term.has_looked_well, term.was_lifted) = (true, now >= term.ends);
+            term.was_lifted
         })
     }
 }

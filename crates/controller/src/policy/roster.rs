@@ -33,8 +33,12 @@ pub struct Roster {
     pub suspects: BTreeSet<Component>,
     /// Those, and the others that most observers have something against. They are given containers last.
     pub doubted: BTreeSet<Component>,
+    /// The hosts that may soon be found cut off from long-term storage. A new owner needs that to serve readers.
+    pub without_storage: BTreeSet<Component>,
     /// See [`super::Health::shortage_grace`].
     pub shortage_grace: Duration,
+    /// The hosts that had long been silent toward this controller when it took over. They have had their time to answer.
+    pub unheard_before: BTreeSet<NodeName>,
     settings: Settings,
     own_machine: Machine,
     began: Instant,
@@ -115,7 +119,9 @@ impl Roster {
             caution,
             suspects,
             doubted,
+            without_storage: BTreeSet::new(),
             shortage_grace: Duration::ZERO,
+            unheard_before: BTreeSet::new(),
             settings: settings.clone(),
             own_machine,
             began: now,
@@ -244,8 +250,12 @@ impl Roster {
     /// Who could condemn a host that has not answered since `asked`, by answering now.
     pub fn witnesses(&self, host: &NodeName, asked: Instant, now: Instant) -> Vec<&HostRecord> {
         let grace = self.caution.grace(now);
+        let link = self.contacts.get(host).map(|it| it.link);
+        // Its chance to answer came while this controller stood by, and heard the others.
+        let has_had_its_chance = matches!(link, Some(Link::Untried)) && self.unheard_before.contains(host);
+        let asked = if has_had_its_chance { now } else { asked };
         let suspect = self.contacts.get(host).is_some_and(|contact| match contact.link {
-            Link::Untried => now - self.began >= self.settings.patience,
+            Link::Untried => has_had_its_chance || now - self.began >= self.settings.patience,
             Link::Sound { .. } => false,
             // A shortage of CPU may silence a host, but closes no connection.
             Link::Broken if contact.broke_at >= contact.reported_at + self.settings.patience => {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use anabranch_model::{Address, NodeName};
+use anabranch_model::{Address, BootId, NodeName};
 use serde::{Deserialize, Serialize};
 
 crate::service! {
@@ -24,6 +24,17 @@ pub struct Probe;
 pub struct ProbeReply {
     /// What the thread that replies has used so far. It tells a node that is working from one that is starved.
     pub cpu_time: Duration,
+    /// By this a host that has lost the leader finds that its own routes are old. A controller has none.
+    pub routes: Option<RoutesSummary>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RoutesSummary {
+    pub version: u64,
+    pub boot: BootId,
+    /// The leader that the host follows. A process that has shared one with the caller is of its cluster, and not of a
+    /// copy, which has the same id.
+    pub leader: BootId,
 }
 
 /// A stream of a host's reports on all its links: one every `interval`, and more while any link is overdue.

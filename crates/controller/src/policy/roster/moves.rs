@@ -100,9 +100,10 @@ impl Roster {
             _ if is_stuck => other().map(Plan::FailOver),
             _ if self.is_out_of_reach(container, seat, now) => {
                 let successor = other().filter(|it| is_overdue || !has_failed(placement, it))?;
-                // The owner may be rolling to other servers, where a takeover might have to wait for a missing one.
+                // An owner that has the registry may be rolling to other servers, where a takeover might have to wait for
+                // a missing one.
                 let may_recover = phase == Some(Phase::WithoutQuorum)
-                    && !(has_owner_failed || is_overdue)
+                    && !(has_owner_failed || is_overdue || self.contacts[&seat.host].lacks_registry)
                     && self.contacts[&successor].reach.get(&container) != Some(&Reach::ALL);
                 Some(if may_recover { Plan::Prepare(successor) } else { hand_over(successor) })
             }
@@ -115,9 +116,13 @@ impl Roster {
             Some(Phase::Serving) if !is_fit(&seat.host) && may_leave => {
                 other().filter(is_fit).map(Plan::HandOver)
             }
+            Some(Phase::Serving) if seat.host != seat.home && may_leave && self.lacks_storage(&seat.host) => {
+                other().filter(|it| is_fit(it) && !self.lacks_storage(it)).map(Plan::HandOver)
+            }
             Some(Phase::Serving)
                 if seat.host != seat.home
                     && may_leave
+                    && !self.lacks_storage(&seat.home)
                     && is_fit(&seat.home)
                     && self.has_settled(&seat.home, now)
                     && !self.contacts[&seat.home].lacks_registry =>
@@ -204,6 +209,10 @@ impl Roster {
             && self.settings.max_sick_hosts > 0
             && self.caution.grace(now).is_zero()
             && self.lacked_quorum.is_none_or(|at| now > at + 2 * self.settings.patience)
+    }
+
+    fn lacks_storage(&self, host: &NodeName) -> bool {
+        self.without_storage.contains(&Component::Host(host.clone()))
     }
 
     /// Hosts notice at different moments that the registry has gone, or is back. That is no difference between them.
@@ -333,7 +342,7 @@ impl Roster {
                 has_failed(placement, host),
                 self.is_recent(missed(host), now),
                 placement.verdict_on(host).is_some(),
-                self.doubted.contains(&Component::Host((*host).clone())),
+                (self.lacks_storage(host), self.doubted.contains(&Component::Host((*host).clone()))),
                 placement.draining.contains(*host),
                 missed(host),
                 Some(*host) != seat.successor.as_ref(),

@@ -102,6 +102,21 @@ fn host_on_a_slow_network_is_found_and_those_that_it_accuses_are_not() {
     assert_eq!(Ring::new().run(10 * SECOND, link), [(host(2), slow)]);
 }
 
+/// Packets that a host loses may by chance be those of its own probes, for seconds.
+#[test]
+fn host_whose_own_probes_are_late_is_found_before_most_of_its_observers_complain() {
+    let is_late =
+        |from, to: &Component| (from == 2 && matches!(to, Component::Host(_))) || (from, to) == (1, &host(2));
+    let link = |from, to: &Component| Some(if is_late(from, to) { 40 } else { 0 });
+    assert_eq!(nodes(Ring::new().run(2 * SECOND, link)), [host(2)]);
+}
+
+#[test]
+fn host_that_watches_three_slow_hosts_is_not_blamed_for_them() {
+    let link = |_, to: &Component| Some(if [3, 4, 5].map(host).contains(to) { 40 } else { 0 });
+    assert!(!nodes(Ring::new().run(10 * SECOND, link)).contains(&host(2)));
+}
+
 #[test]
 fn two_small_hiccups_or_one_large_are_forgiven_and_the_next_is_not() {
     for (hiccup_ms, forgiven) in [(50, 2), (200, 1)] {
@@ -144,4 +159,15 @@ fn each_relapse_lengthens_the_quarantine_up_to_a_limit() {
         length
     });
     assert_eq!(lengths, [5, 5, 15, 35, 35]);
+}
+
+#[test]
+fn evidence_that_comes_and_goes_within_one_quarantine_is_one_relapse() {
+    let (mut quarantine, mut now) = (Quarantine::new(5 * SECOND), some_instant());
+    for _ in 0..10 {
+        quarantine.record_unwell(&host(0), now);
+        assert!(!quarantine.record_well(&host(0), now + SECOND));
+        now += 2 * SECOND;
+    }
+    assert!(quarantine.record_well(&host(0), now + 3 * SECOND));
 }

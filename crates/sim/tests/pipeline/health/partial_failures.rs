@@ -9,7 +9,7 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Impairment, Node};
 
 use super::load::LARGE_BYTES;
-use super::trial::{Trial, at_seeds};
+use super::trial::{Trial, at_many_seeds, at_seeds};
 use super::waits::WRITES;
 use crate::rig::SECOND;
 
@@ -125,10 +125,11 @@ fn break_random_links(trial: &Trial) {
     }
 }
 
+/// Few seeds miss a limit, and any change to the store moves those. So it goes on until one does.
 #[test]
-#[should_panic(expected = "after 3.0s, over")] // Known bug 67
+#[should_panic(expected = " took ")] // Known bug 67
 fn load_finds_the_nodes_that_still_work_when_random_links_break() {
-    at_seeds(12, async |trial| {
+    at_many_seeds(400, async |trial| {
         break_random_links(trial);
         require_healing(trial, 12 * SECOND).await;
     });
@@ -141,6 +142,71 @@ fn no_container_is_left_unserved_when_random_links_break() {
         break_random_links(trial);
         trial.world.sleep(12 * SECOND).await;
         trial.require_waits_under(&WRITES, SECOND * 3 / 2, &trial.since(HEALS_WITHIN));
+    });
+}
+
+#[test]
+fn a_container_that_goes_home_stalls_no_client_of_a_gateway_that_cannot_reach_it_there() {
+    at_seeds(4, async |trial| {
+        let [host, gateway] = [0, 1].map(|next| trial.host(trial.victim() + next).node.clone());
+        host.pause();
+        trial.world.sleep(2 * SECOND).await;
+        trial.world.cut(&host, &gateway);
+        host.resume();
+        require_healing(trial, 12 * SECOND).await;
+    });
+}
+
+#[test]
+fn the_clients_of_a_host_that_has_lost_only_the_controllers_soon_get_the_new_routes() {
+    at_seeds(4, async |trial| {
+        let host = trial.host(trial.victim()).node.clone();
+        trial.all("controller").iter().for_each(|controller| trial.world.cut(&host, controller));
+        trial.world.sleep(5 * SECOND).await;
+        trial.require_waits_under(&WRITES, SECOND * 2 / 5, &trial.since(Duration::ZERO));
+    });
+}
+
+/// No successor reaches all of its log's servers, and the owner cannot roll to others.
+#[test]
+fn load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_server_is_down() {
+    at_seeds(3, async |trial| {
+        let host = trial.host(trial.victim()).node.clone();
+        trial.log_server(0).pause();
+        [trial.log_server(1), trial.world.node("registry")].iter().for_each(|it| trial.world.cut(&host, it));
+        trial.world.sleep(8 * SECOND).await;
+        trial.require_waits_under(&WRITES, 4 * SECOND, &trial.since(Duration::ZERO));
+    });
+}
+
+/// Cuts the victim off from the standbys and `more`, and a little later kills the leader.
+async fn leave_behind_by_a_new_leader(trial: &Trial, more: &[Node]) {
+    let (host, leader) = (trial.host(trial.victim()).node.clone(), trial.rig.leader().await);
+    let standbys = trial.all("controller").into_iter().filter(|it| *it != leader.node);
+    standbys.chain(more.iter().cloned()).for_each(|it| trial.world.cut(&host, &it));
+    trial.world.sleep(3 * SECOND).await;
+    let terms = trial.world.count("controller_took_over");
+    leader.crash();
+    while trial.world.count("controller_took_over") == terms {
+        trial.world.sleep(SECOND / 100).await;
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_wait_again_for_a_host_that_it_could_not_hear_as_a_standby() {
+    at_seeds(3, async |trial| {
+        leave_behind_by_a_new_leader(trial, &[]).await;
+        trial.world.sleep(SECOND * 3 / 10).await;
+        trial.require(trial.world.count("host_declared_down") == 1, || "the host is not down yet".into());
+    });
+}
+
+#[test]
+fn the_clients_of_a_host_that_cannot_learn_of_the_new_leader_soon_get_the_new_routes() {
+    at_seeds(3, async |trial| {
+        leave_behind_by_a_new_leader(trial, &trial.all("registry")).await;
+        trial.world.sleep(3 * SECOND).await;
+        trial.require_waits_under(&WRITES, SECOND * 2 / 5, &trial.since(3 * SECOND));
     });
 }
 
