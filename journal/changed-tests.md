@@ -106,3 +106,4 @@ These have not been checked by anyone else yet.
 - `load_finds_the_nodes_that_still_work_when_random_links_break` is still expected to fail. Twelve seeds would now often all pass by chance, so it goes on to further ones until one fails, and any missed time limit counts as that failure.
 - `work_goes_on_whenever_a_working_set_is_left` has the same seeds and faults, and shares its body with a new test.
 - The planted bugs `pull-never-relayed` and `routes-watched-at-one-host` follow the lines that they edit.
+Without it, 850 `pipeline` seeds and 230 `redelivery` seeds, from 650000 and 660000, all passed. That is too few to meet the [stalls of the harshest draws](bugs/23-reserve.md), which remain, and now fail a soak.
