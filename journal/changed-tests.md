@@ -102,7 +102,7 @@ It has the same fault, still requires the object to be named and every event to 
 
 These have not been checked by anyone else yet.
 
-- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` has the same seeds, fault and limits, and runs four seeds at a time. Its fault is now a function that another test shares.
+- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` is still expected to fail. It has the same fault and limits, runs four seeds at a time, and goes on past its 120 seeds until one fails. Its fault is now a function that another test shares.
 - `load_finds_the_nodes_that_still_work_when_random_links_break` is still expected to fail. Twelve seeds would now often all pass by chance, so it goes on to further ones until one fails, and any missed time limit counts as that failure.
 - `work_goes_on_whenever_a_working_set_is_left` has the same seeds and faults, and shares its body with a new test.
 - The planted bugs `pull-never-relayed` and `routes-watched-at-one-host` follow the lines that they edit.

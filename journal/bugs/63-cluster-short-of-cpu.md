@@ -1,5 +1,7 @@
 # Bug 63: when the whole cluster is short of CPU, nodes are found sick in turn
 
+This bug is **open** in part.
+
 ## How it showed
 
 Eight hosts and eight log servers shared three cores with 120 spinning processes. With no fault, there were 6 to 13 takeovers in 50 s.
@@ -19,7 +21,7 @@ A node is slow only if its delays pass the grace. It is silent, cut off from log
 
 In `cargo test --workspace --test pipeline`:
 
-- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` failed at 3 of 63 seeds before the fix. It runs 120.
+- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` is still expected to fail, and goes on until a seed does. It failed at 3 of 63 seeds before the fix. After it, the first to fail was seed 23, so the simulator has not shown that the rate fell.
 - `a_host_that_fails_is_replaced_though_the_whole_cluster_is_short_of_cpu` holds the grace to its limit.
 
 The case that showed the bug was run again on real processes, on a machine that was overloaded besides. One run before the fix had 3 verdicts and 3 takeovers, and one after it had none.
@@ -30,7 +32,9 @@ While the cluster is short of CPU, a host that freezes, loses power or is cut of
 
 ## What failed on the way
 
-Nothing. The rule does not cover a leader that is both flooded with calls and starved, while the hosts are not starved. It is on its CPU too little to be excused as busy, and can be replaced as slow.
+At seed 23 a standby found the leader silent 2 s after the shortage began. The likely cause is that most hosts had not yet reported three late intervals, so there was no grace. That has not been confirmed.
+
+Nor does the rule cover a leader that is both flooded with calls and starved, while the hosts are not starved. It is on its CPU too little to be excused as busy, and can be replaced as slow.
 An independent check saw leaders replaced in a flood of `OpenStream` on an overloaded machine, before this fix. That may be this case, and was not run again.
 
 ## Attempt to break it
