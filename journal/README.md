@@ -26,7 +26,6 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [writer-generations](writer-generations.md): forgetting a named writer, when any call may come late.
 - [sharing-a-container](sharing-a-container.md): why each token has its own stamps, and how clients share a container's room.
 - [cheap-requests](cheap-requests.md): what each call can make a host hold, and what bounds it.
-- [suspected-interfaces](suspected-interfaces.md): suspicions about the HTTP API and the command, and what became of them.
 - [one-record-scales](one-record-scales.md): why a scale seals in one record, and how commits and scales avoid starving each other.
 - [unsealed-shadows](unsealed-shadows.md): why a transaction may go on writing beside a sealed segment.
 - [carrying-or-duplicate-epochs](carrying-or-duplicate-epochs.md): two ways to commit across a scale, both built and measured.
@@ -38,7 +37,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [request-ids](request-ids.md): making a copy of an administrative call harmless however late it arrives.
 - [autoscaling](autoscaling.md): following the load without flapping.
 - [placement-by-load](placement-by-load.md): moving segments off a hot host, without moving a steady load for ever.
-- [old-segments](old-segments.md): what it costs never to forget a sealed segment, and why that stays.
+- [old-segments](old-segments.md): what it cost never to forget a sealed segment, and a first design for doing so.
 
 ## Using and running it
 
@@ -55,6 +54,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 ## Speed
 
 - [benchmark](benchmark.md): the load, and a checker that is exact.
+- [baseline](baseline.md): the first runs of the whole pipeline, before anything was tuned.
 - [floor](floor.md): the program with no logic that the score is measured against.
 - [kafka-comparison](kafka-comparison.md): running Kafka fairly, and the search for its settings.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
@@ -93,8 +93,9 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [bugs/](bugs): a file for each bug that independent reviews and checks have found since, fixed or open.
 - [suspected-client](suspected-client.md): faults of the clients that reviews suspected from reading, and what became of each.
 - [suspected-controller](suspected-controller.md): what a review of the controller concluded only from reading, and what became of it.
-- [older-limits](older-limits.md): which of the limits that were known at 52adcb5 turned out to be bugs, and why the others are not.
 - [suspected-host](suspected-host.md): faults that reading the host suggested, and what became of each.
+- [suspected-interfaces](suspected-interfaces.md): suspicions about the HTTP API and the command, and what became of them.
+- [suspected-security](suspected-security.md): security holes that were only suspected, and what became of each.
+- [older-limits](older-limits.md): which of the limits that were known at 52adcb5 turned out to be bugs, and why the others are not.
 - [changed-tests](changed-tests.md): older tests that those fixes changed, and how each change was checked.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what those fixes cost in speed and availability, and which formats they changed.
-- [suspected-security](suspected-security.md): security holes that were only suspected, and what became of each.

@@ -74,7 +74,6 @@ What it was, what found it, and why earlier tests had not. The tests of carrying
 - Until it had found the badge, a host still read from its storage. With the wrong one, it could have told a reader that an object was missing for good, or served another cluster's object of the same name. And one unreachable file store in its list could hide that the others were wrong. Reading the code found both: the only test gave storage that answered at once. Reads now need the badge too, and each place is looked at by itself.
 - A writer could be told "refused" of an event that was stored and had been read. Its datagram's answer was lost, the stream was deleted, and a copy of the datagram reached a host that had restarted, or came over a second late. Found by reading, in an independent check; `an_event_that_has_been_read_is_not_called_refused_because_a_copy_is`. The rules guarded "stale" against an earlier copy, but took a refusal to hold for all copies, when it holds only for later ones. No test had placed a copy at a chosen moment.
 - A terminal whose last write had been slow waited up to 16 s for an owner that had since died, however long ago that write was. Nothing was lost. Found by reading, in an independent check; `a_slow_spell_does_not_keep_a_terminal_waiting_for_a_host_that_is_lost_soon_or_long_after`. What it knew of slow writes faded only with answers, and no test had a slow spell and then a failure.
-- A terminal whose last write had been slow waited up to 16 s for an owner that had since died, however long ago that write was. Nothing was lost. Found by reading, in an independent check; `a_slow_spell_does_not_keep_a_terminal_waiting_for_a_host_that_is_lost_soon_or_long_after`. What it knew of slow writes faded only with answers, and no test had a slow spell and then a failure.
 - A takeover could hold 512 MiB of heads at once, whatever the host's `--memory`. It read four stretches of 256 entries ahead, and counted only entries, but a snapshot's heads are 512 KiB each. So a large snapshot, and the records after it, lay in memory whole beside the copy being put together. Nothing was lost. Found by reading, in an independent check; `a_large_snapshot_is_replayed_in_order_without_being_held_whole` held 526 MB without the bound. No test had looked at a replay's memory. A stretch now stops at 8 MiB until that has been replayed.
 - When two `drop` faults overlapped on a client, the later one's end ended both, though the report showed each at its full length. Found by reading the benchmark beside its format; `a_short_disconnection_does_not_end_a_longer_one`. No test had disconnected a client twice.
 - The benchmark allowed each terminal one socket, but datagrams had made it two. With more clients in a process than half its limit on open files, it ran out, could not read the servers' CPU time, and passed with none counted. Found by reading; `a_load_is_spread_over_enough_processes_that_no_client_goes_without_a_socket`. No test had come near the limit, and no workload here does at 20,000 files. A server that cannot be measured now ends the run.

@@ -41,7 +41,6 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 - It also waits if all the members have restarted, and two other log servers stay away ([73](bugs/73-no-witness.md)).
 - A host does not start on storage that is newer than the registry. A node that has met a copy of the cluster, and then loses the registry, refuses nodes that start later ([74](bugs/74-copy-of-a-running-cluster.md)). The hello is longer, and the registry has a record of boots for each node, which every node lists every 5 s.
 - In a salvage, a log that has been truncated since the backup waits for every log server ([68](bugs/68-accepted-stale-registry.md)).
-- A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). A container's tiering stops at its next takeover if a stream's newest object is lost ([11](bugs/11-old-copy-of-storage.md)).
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). A container's tiering stops once it notices that any of its objects is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A wiped log server cannot rejoin while any log lacks a quorum without it ([9](bugs/09-empty-folders.md)).
 - A cluster that accepts a stale registry can only be copied, and no longer used ([68](bugs/68-accepted-stale-registry.md)). A rolling restart onto a copy of long-term storage is refused once anything has been tiered ([11](bugs/11-old-copy-of-storage.md)).
@@ -89,11 +88,11 @@ A build reads only its own versions, so a build with the fixes can neither join 
 - A relay makes more and smaller calls, and its full lanes may hold four times what they did ([41](bugs/41-relay-couples-streams.md)).
 - A stage can no longer skip a result by ignoring the error of its write ([4](bugs/04-position-past-unwritten-output.md), [5](bugs/05-python-write-swallowed.md)).
 - `write --txn` never exits with 3 ([12](bugs/12-commit-without-a-failed-write.md)), and one other case exits with 1 where it exited with 3 ([20](bugs/20-try-again-for-ever.md)).
-- A container accepts one writer's name for every 8 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md)).
+- A container accepts one writer's name for every 16 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md), [16](bugs/16-used-numbers.md)).
 - A log server needs a budget of eight journal files, where four were enough ([23](bugs/23-reserve.md)).
 - `stream epochs` leaves out the epochs that retention has emptied. That changed the protocol, the controller's log and a container's log ([65](bugs/65-old-segments.md)).
 - Hosts that share a folder as long-term storage must run under one user id ([48](bugs/48-files-open-to-all.md)).
 - An administrator's workers cannot join a reader's group until `client free` passes it on ([49](bugs/49-squatted-group.md)).
-- A proxy that passes another name on to a node without security needs `--insecure` ([51](bugs/51-web-page.md)).
+- A proxy that passes another name on to a node without security needs `--http-name` ([51](bugs/51-web-page.md)).
 
 Each bug's file has its smaller costs, under "Cost".

@@ -42,7 +42,7 @@ enum Action {
     /// Shows a stream and its present segments
     #[command(alias = "show")]
     Describe { stream: StreamName },
-    /// Shows every scale that a stream has been through
+    /// Shows the scales that a stream has been through, but for those whose segments retention has emptied
     Epochs { stream: StreamName },
     /// Changes a stream's retention or automatic scaling. What is not given stays as it is
     Configure {
