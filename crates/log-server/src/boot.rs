@@ -88,7 +88,7 @@ pub async fn boot(
     let mark_file = MarkFile::allocate(&*disk).await.map_err(disk_failed)?;
 
     let Recovered { mut journal, index, damaged, .. } = recovered;
-    let max_files = gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;
+    gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;
     let identity = noted.mark.identity;
     let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
     logs.into_iter().for_each(|(log, snapshot_bytes)| store.expect_snapshot(log, snapshot_bytes));
@@ -173,15 +173,14 @@ async fn settle_lineage(
     }
 }
 
-/// Takes on the files that the manifest does not list, as far as the budget allows. Gives the limit on files.
-async fn gather_free_files(
-    folder: &Folder,
-    journal: &mut Journal,
-    mut max_files: usize,
-) -> io::Result<usize> {
+/// Takes on the files that the manifest does not list, as far as the budget allows.
+/// If that might leave no reserve it takes them all, and the running server deletes them when it can (`budget`).
+async fn gather_free_files(folder: &Folder, journal: &mut Journal, mut max_files: usize) -> io::Result<()> {
     let slots = folder.slots();
-    if journal.files.used_count() >= max_files && slots.len() > max_files {
-        tracing::warn!("the journal needs more than its budget, which applies from a start at which it fits");
+    if journal.files.used_count() > max_files / 2 && slots.len() > max_files {
+        tracing::warn!(
+            "the journal is larger than its budget, so it takes no events until it has room within that"
+        );
         max_files = slots.len();
     }
     while journal.files.take_free().is_some() {}
@@ -195,7 +194,7 @@ async fn gather_free_files(
             folder.remove(slot).await?;
         }
     }
-    Ok(max_files)
+    Ok(())
 }
 
 async fn register(registry: &Registry, settings: &Settings, identity: Identity) -> Result<()> {

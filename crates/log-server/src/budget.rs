@@ -2,6 +2,9 @@
 //!
 //! A tenth or more is kept in reserve, both of the budget and of the files that exist so far. So when the file system
 //! fills before the budget does, there is still room for the writes that let logs be truncated.
+//!
+//! A server may start with more files than a lowered budget allows. It then takes no data until the journal fits. Other
+//! writes may use the files that it has, since they are what frees room. The surplus files are then deleted.
 
 use std::collections::BTreeMap;
 
@@ -54,7 +57,7 @@ impl Budget {
 
     pub fn fit(&self, journal: &Journal, after: Usage, urgency: Urgency) -> Fit {
         let fits = |files| self.room_bytes(journal, files, after, urgency).is_some();
-        if !fits(self.file_limit(journal)) {
+        if !fits(self.file_limit(journal, urgency)) {
             Fit::No
         } else if fits(journal.files.count()) {
             Fit::Now
@@ -69,8 +72,8 @@ impl Budget {
         Room {
             free_bytes: self.free_bytes(journal, Urgency::Data),
             control_bytes: self.free_bytes(journal, Urgency::Control),
-            total_bytes: room(self.file_limit(journal), unused),
-            budget_bytes: self.file_limit(journal) as u64 * journal.geometry().file_bytes,
+            total_bytes: room(self.file_limit(journal, Urgency::Data), unused),
+            budget_bytes: self.file_limit(journal, Urgency::Data) as u64 * journal.geometry().file_bytes,
             // Logs are truncated until half is free, and data must fit in that twice. A full disk may be cleared.
             largest_event_bytes: room(self.max_files, unused) / 4,
         }
@@ -78,6 +81,12 @@ impl Budget {
 
     pub fn allows_another_file(&self, journal: &Journal) -> bool {
         journal.files.count() < self.max_files
+    }
+
+    /// How many files to delete now. None goes until the reserve is whole without it.
+    pub fn surplus_files(&self, journal: &Journal) -> usize {
+        let surplus = journal.files.count().saturating_sub(self.max_files);
+        if surplus > 0 && self.free_bytes(journal, Urgency::Data) > 0 { surplus } else { 0 }
     }
 
     /// Whether a write may soon have to wait for a file.
@@ -112,11 +121,17 @@ impl Budget {
     }
 
     fn free_bytes(&self, journal: &Journal, urgency: Urgency) -> u64 {
-        self.room_bytes(journal, self.file_limit(journal), journal.usage_after([]), urgency).unwrap_or(0)
+        self.room_bytes(journal, self.file_limit(journal, urgency), journal.usage_after([]), urgency)
+            .unwrap_or(0)
     }
 
-    fn file_limit(&self, journal: &Journal) -> usize {
-        if self.disk_is_full { journal.files.count() } else { self.max_files }
+    fn file_limit(&self, journal: &Journal, urgency: Urgency) -> usize {
+        let present = journal.files.count();
+        match urgency {
+            _ if self.disk_is_full => present,
+            Urgency::Data => self.max_files,
+            _ => self.max_files.max(present),
+        }
     }
 
     fn reserve_bytes(&self, all_bytes: u64) -> u64 {

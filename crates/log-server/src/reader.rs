@@ -111,8 +111,10 @@ impl Span {
     /// What cannot be read comes back empty, and so counts as damaged.
     async fn read(self, folder: &Folder) -> Vec<Bytes> {
         let span_bytes = (self.end - self.start) as usize;
-        let bytes = match folder.file(self.slot).read(self.start, span_bytes).await {
-            Ok(bytes) if bytes.len() == span_bytes => bytes,
+        // A file that has been truncated away meanwhile may have been deleted.
+        let read = async { folder.find(self.slot)?.read(self.start, span_bytes).await.ok() };
+        let bytes = match read.await {
+            Some(bytes) if bytes.len() == span_bytes => bytes,
             _ => return vec![Bytes::new(); self.cuts.len()],
         };
         // A few heads must not keep all that lay between them in memory.

@@ -148,6 +148,7 @@ impl Shared {
         let state = &mut *self.state.lock();
         state.store.confirmed = *self.confirmed.borrow();
         change(state);
+        state.store.shrink_to_budget();
         state.queue.advance(&self.env, &mut state.store);
         if state.store.journal.has_jobs() {
             self.job_queued.notify_one();

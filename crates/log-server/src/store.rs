@@ -197,6 +197,13 @@ impl Store {
         self.budget.room(&self.journal)
     }
 
+    pub fn shrink_to_budget(&mut self) {
+        let surplus = self.budget.surplus_files(&self.journal);
+        if surplus > 0 {
+            self.journal.delete_files(surplus);
+        }
+    }
+
     pub fn wants_file(&self) -> bool {
         let needed =
             self.needs_file || self.budget.disk_is_full || self.budget.is_short_of_files(&self.journal);

@@ -38,6 +38,13 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
                 limit.earn(&shared.env, 2 * buffer.len()).await;
                 manifests.write(buffer).await?;
             }
+            Job::Delete(slots) => {
+                for slot in slots {
+                    shared.folder.remove(slot).await?;
+                }
+                tracing::info!("the journal is within its budget");
+                shared.update(|_| {});
+            }
         }
     }
 }

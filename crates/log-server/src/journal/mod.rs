@@ -3,7 +3,8 @@
 //! Recovery rests on the order of that queue, and on each job being durable before the next begins:
 //! - only the last batch can be torn, and it shares no block with an earlier one;
 //! - a file's summary is durable before a manifest names it;
-//! - a file is written only once both manifests list its new turn, and no longer its old one.
+//! - a file is written only once both manifests list its new turn, and no longer its old one;
+//! - a file is deleted only once neither lists it.
 
 mod batch;
 mod cursor;
@@ -33,6 +34,7 @@ pub enum Job {
     Batch { slot: Slot, offset: u64, batch: Batch },
     Summary { slot: Slot, offset: u64, buffer: AlignedBuffer },
     Manifest(AlignedBuffer),
+    Delete(Vec<Slot>),
 }
 
 /// What an entry is filed under.
@@ -145,6 +147,17 @@ impl Journal {
             self.buffers.push(batch.buffer);
         }
         batch.records
+    }
+
+    /// Gives up so many of the free files.
+    pub fn delete_files(&mut self, count: usize) {
+        if self.open.is_some() {
+            self.cursor.seal_batch();
+            self.seal_batch();
+        }
+        let slots = (0..count).map_while(|_| self.files.take_free()).collect();
+        let manifest = self.next_manifest();
+        self.jobs.extend([Job::Manifest(manifest), Job::Delete(slots)]);
     }
 
     pub fn next_manifest(&mut self) -> AlignedBuffer {

@@ -220,6 +220,30 @@ fn a_lower_budget_applies_once_the_journal_fits_in_it() {
 }
 
 #[test]
+fn a_server_that_starts_above_its_budget_takes_no_data_until_it_fits_and_then_shrinks_without_a_restart() {
+    for seed in 0..10 {
+        with_server(seed, async |rig| {
+            let end = rig.fill(PEN, 0).await;
+            rig.truncate(PEN, end / 4).await;
+            rig.settings.budget_bytes = BUDGET_BYTES / 2;
+            assert!(rig.power_cycle().await);
+            assert!(matches!(rig.append(PEN, end).await, Stored::Full(_)), "data was taken above the budget");
+            rig.store(CONTROL, end..end + 5).await;
+            assert_eq!(rig.read(PEN, end / 4..end + 5).await, PEN.entries(end / 4..end + 5));
+
+            rig.truncate(PEN, end).await;
+            // This comes after the deletions, and begins no file, so only they can have written a manifest.
+            rig.store(PEN, end + 5..end + 6).await;
+            assert!(rig.disk.used_bytes() <= BUDGET_BYTES / 2, "the folder is above its budget");
+            assert!(rig.power_cycle().await, "a deleted file was taken for damage");
+            let full = rig.fill(PEN, end + 6).await;
+            assert!(full > end + 50);
+            assert_eq!(rig.read(PEN, end..full).await, PEN.entries(end..full));
+        });
+    }
+}
+
+#[test]
 fn tiny_entries_fill_the_budget_before_their_index_fills_memory() {
     with_server(9, async |rig| {
         rig.node.crash();
