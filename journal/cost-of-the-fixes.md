@@ -44,6 +44,7 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). A container's tiering stops once it notices that any of its objects is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). Every container's tiering stops once any notices that an object is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A log server that starts above a lowered budget takes no events until its journal fits ([97](bugs/97-lowered-budget.md)).
+- A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). Every container's tiering stops once any notices that an object is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A wiped log server cannot rejoin while any log lacks a quorum without it ([9](bugs/09-empty-folders.md)).
 - A cluster that accepts a stale registry can only be copied, and no longer used ([68](bugs/68-accepted-stale-registry.md)). A rolling restart onto a copy of long-term storage is refused once anything has been tiered ([11](bugs/11-old-copy-of-storage.md)).
 
@@ -67,6 +68,7 @@ Some things take longer:
 - A client that works in another's group is refused new members, and commits that add places to its position, once the owner holds half of its limit. The controller's log changed ([90](bugs/90-one-client-uses-up-anothers-room.md)).
 - A lost datagram is sent again half a round trip later than before ([91](bugs/91-overtaken-answer.md)).
 - Each put of an object waits for up to four small reads, and the first after a takeover for a listing. `ObjectCheck`, in the protocol, has a new case ([11](bugs/11-old-copy-of-storage.md)).
+- A container's puts wait for listings for up to a fiftieth of the time. After a takeover they wait up to 10 s for the other containers' checks, for which the registry has a new record ([11](bugs/11-old-copy-of-storage.md)).
 - A pulled event that no longer fits in the log waits for long-term storage, and the other pulls from its holder wait with it. A container's log has a new kind of record ([43](bugs/43-large-event-never-pulled.md)).
 - A host whose put has failed makes a trial put of the same size at most every 2 s, until one succeeds ([71](bugs/71-read-only-storage.md)).
 

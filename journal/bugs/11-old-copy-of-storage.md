@@ -21,19 +21,41 @@ While any object is missing, the container puts nothing, `status` names the obje
 A check that the storage does not answer holds `node wait` for ten seconds, and `status` then says `OBJECTS NOT CHECKED`.
 
 A copy can also be swapped in under a running host. So before each put, and every five seconds, an owner looks for the few objects that a copy is likeliest to lack: its latest, and its last by name (`spot_check.rs`).
-Any other is missed by the first read of it, or by the collector's listing, which comes every ten minutes. Whichever finds one missing stops the puts, and starts the full check.
+A put also waits for a listing of all the container's objects, unless listings would then take more than a fiftieth of the time.
+Reads and the collector's listing, which comes every ten minutes, can miss an object too. Whichever finds one missing stops the puts, and starts the full check.
 
-**A part of this bug is open.** In two cases, objects are still put into an incomplete copy. The missing objects are then still in the other place, and `status` names them, so events are lost only if an operator discards either place before bringing the two together.
+The containers share the storage, so each owner writes the outcome of its check to the registry, and every host follows those records (`verdicts.rs`). While any container lacks an object, none puts anything.
+A new owner's first put waits until every other container's present owner has given its verdict, for ten seconds at most.
 
-- A copy that lacks only an older object, and is swapped in under a running host, is used until a read or a listing misses that object. To close this, every put would need a listing of all the container's objects, and the storage could still be swapped just after that.
-- Each container judges by itself, so one whose objects are all in the copy goes on there. To close this, every put after a takeover would have to wait for the checks of all containers, and so for every host and the controller. That has not been tried.
+## What remains
+
+**A part of this bug is open.** In two cases, objects are still put into an incomplete copy. The missing objects are then still in the other place, and `status` names them once they are missed, so events are lost only if an operator discards either place before bringing the two together.
+
+**1. A copy that lacks only an older object is swapped in under a running host, between a listing and a put.** That interval is up to fifty times what the last listing took.
+
+No rule can keep every put out of such a copy. The storage can be swapped after the last answer that the host gets and before its put arrives, and a put can be made conditional on one other object at most.
+A rule can keep such a put from *counting*, though: the log is truncated only once a listing that began after the put has shown all the objects together.
+We built a listing before and after every put. It passed the tests in `containers`, and those of bypassing and collection in `pipeline`, but they have few objects. Each put then costs two listings of all that the container has ever kept, so tiering slows without limit as data accumulates.
+With 100,000 objects in a bucket, that is 200 requests in sequence for each put. We judged that to be a new bug for every cluster, and did not keep it.
+Two fixes are left to try. One listing could confirm many puts at once, if objects that wait for it did not stay in memory. Or a folder and a file store could say when their folder has been replaced by another.
+
+**2. The container that lacks an object has not said so,** because it cannot be taken over, is cut off from the registry, or has yet to look. The others then go on. No fix can close this and keep the promises. Take containers A and B:
+
+| | the whole copy | the old copy |
+| --- | --- | --- |
+| first | A's host and its log servers are cut off from all but the storage, and the storage is copied | the same |
+| next | A is idle | A takes appends until its log has been filled, tiered and truncated, as P3 of the [promises](../../docs/promises.md) requires |
+| then | A's host and log servers lose power. B's owner, which has other log servers, starts on the copy | the same |
+
+B's owner sees the same copy, registry and running nodes in both runs, so it puts in both or in neither. If it does not, its log fills and its appends stop, only because another container is away. That breaks P1 and P3.
 
 ## Tests
 
 - `moving_the_storage_as_the_runbook_says_loses_nothing`, in `cargo test -p anabranch-cli --test operators storage::`, unchanged.
 - `cargo test -p anabranch-host --lib badge`: an old copy, a fresh one, two copies in use at once, a host that hears of no renewal, and a registry that has gone back.
 - `cargo test -p anabranch-sim --test containers incomplete_storage`, and `a_copy_that_was_interrupted_after_its_badges_is_found_out_and_can_be_finished` in `operators`: copies that have the current badge.
-- Expected to fail: `nothing_is_put_into_a_copy_that_is_swapped_in_under_a_running_host_and_lacks_only_an_old_object` and `nothing_is_put_into_a_copy_that_lacks_only_another_containers_object`.
+- In the same module, `nothing_is_put_into_a_copy_that_is_swapped_in_under_a_running_host_and_lacks_only_an_old_object` and `nothing_is_put_into_a_copy_that_lacks_only_another_containers_object` were expected to fail, and pass unchanged.
+- Expected to fail: `nothing_is_put_into_a_copy_that_lacks_only_an_old_object_and_is_swapped_in_soon_after_a_slow_listing` and `nothing_is_put_into_a_copy_that_lacks_only_an_object_of_a_container_that_cannot_be_taken_over`. The second has a control, in which the copy is whole and tiering must go on.
 
 ## Cost
 
@@ -41,7 +63,9 @@ While objects are being put, the cluster makes about one registry write every 2 
 A rolling restart onto a copy is refused once anything has been tiered. The registry's format changed (`Badge`), and so did the badges' names.
 
 After a takeover, a container's tiering waits for one small read for each stream that has objects there, 32 at a time, and so for every file store that holds one of those. It also waits for a listing, for up to ten seconds. Each put waits for up to four reads of one byte, and each round of collection makes a few more. `ContainerReport` has a new field.
-If any object is really lost, its container's tiering stops once that is noticed, until an operator acts or retention releases the object. The shared logs fill meanwhile, and then all writers wait.
+A container's puts wait for listings for up to a fiftieth of the time, and a bucket charges for those. Each takeover makes one more registry write (`StorageVerdict`), which every host reads. Its first put waits ten seconds if another container has no working owner.
+A host that has heard of a missing object needs the registry to hear that it is back.
+If any object is really lost, every container's tiering stops once that is noticed, until an operator acts or retention releases the object. The shared logs fill meanwhile, and then all writers wait.
 
 ## What failed on the way
 
@@ -61,4 +85,4 @@ An independent review found four holes, which are fixed.
 A second review tried to make the check of objects stop tiering wrongly, and could not. Objects are numbered without gaps, and collection deletes only below the oldest that is in use, so the newest is never deleted while it is looked for.
 In the simulator it cut the power of every host 300 times, on 12 seeds, amid changes of retention, aborts, deletions of streams and collection every half second. No object was called missing, and tiering resumed each time.
 
-Of the checks under a running host, and the stop for an older object: none yet.
+Of the checks under a running host, the stop for an older object, and the verdicts: none yet.

@@ -36,6 +36,7 @@ use crate::tenancy::Tenancies;
 use crate::tickets::Tickets;
 use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
 use crate::unsent::Unsent;
+use crate::verdicts::Verdicts;
 
 pub(crate) struct Host {
     pub env: Env,
@@ -96,6 +97,7 @@ pub async fn run(
             env: env.clone(),
             settings: settings.clone(),
             storage: storage.clone(),
+            verdicts: Arc::new(Verdicts::new(&registry)),
             cache_bytes: Arc::default(),
             turns: Arc::new(Turns::new(env)),
             rounds: Arc::new(Rounds::new(env, settings.gather)),
@@ -152,6 +154,7 @@ pub async fn run(
         never = host.check_relay_links() => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),
         never = storage.keep_current(&registry, renewal_interval, || host.hosts_up(), is_current) => Ok(never),
+        never = host.surroundings.verdicts.follow(env) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
     }
 }

@@ -28,6 +28,7 @@ mod tenancy;
 mod tickets;
 mod tuning;
 mod unsent;
+mod verdicts;
 mod write;
 
 pub use host::run;

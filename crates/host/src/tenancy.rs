@@ -151,6 +151,7 @@ impl Host {
         }
         // First, so that the writes that fail here are answered with their new owner.
         self.routes.publish(&assign, self.tickets.is_some());
+        self.surroundings.verdicts.note_owners(&assign);
         self.surroundings.voucher_key.send_replace(assign.voucher_key);
         self.tickets.iter().for_each(|tickets| tickets.set_keys(&assign.master_keys));
         let (own, others): (Vec<_>, Vec<_>) = assign.hosts.iter().partition(|host| host.host == self.name);

@@ -143,6 +143,8 @@ pub const ROUNDS_PER_LISTING: u32 = 120;
 /// After a takeover, tiering waits this long for the listing that shows every object to be there. The log has room for that.
 /// `node wait` waits as long for a check that the storage does not answer.
 pub const LONGEST_WAIT_FOR_CHECK: Duration = Duration::from_secs(10);
+/// A container's puts wait for listings for at most one part in this many of the time.
+pub const LISTING_SHARE: u32 = 50;
 /// So many of a container's latest objects are looked for before a put. The very latest may have gone into a copy already.
 pub const LATEST_OBJECTS_CHECKED: usize = 2;
 /// They are looked for again after a put that took longer than this, beside which another look costs little.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anabranch_model::formats::STORED;
 use anabranch_model::{
-    Address, BootId, ClusterId, Error, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch,
+    Address, BootId, ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch,
 };
 use anabranch_wire::calls::log_server::{Identity, LogStart, MarkNumber};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,18 @@ impl Badge {
 impl Record for Badge {
     const FOLDER: &str = "long-term/";
     type Key = str;
+}
+
+/// Whether a container's owner has found, in long-term storage, the objects that its log refers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageVerdict {
+    pub epoch: OwnerEpoch,
+    pub lacks_objects: bool,
+}
+
+impl Record for StorageVerdict {
+    const FOLDER: &str = "storage-verdicts/";
+    type Key = ContainerId;
 }
 
 /// Written by a log server each time that it starts, before it answers anyone.

@@ -41,7 +41,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_ledger::{Progress, Replicated, Stopped, Urgency};
 use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
@@ -66,6 +66,7 @@ use crate::Settings;
 use crate::rounds::Rounds;
 use crate::state::State;
 use crate::tuning::{BLOCK_FETCHES, THROTTLED_PULL_TIME};
+use crate::verdicts::Verdicts;
 use crate::write::Pending;
 
 /// What a host gives each of its containers.
@@ -74,6 +75,7 @@ pub(crate) struct Surroundings {
     pub env: Env,
     pub settings: Arc<Settings>,
     pub storage: Arc<dyn LongTerm>,
+    pub verdicts: Arc<Verdicts>,
     /// Each container's share, which changes with their number.
     pub cache_bytes: Arc<AtomicU64>,
     pub turns: Arc<Turns>,
@@ -93,6 +95,7 @@ pub(crate) struct Container {
     env: Env,
     settings: Arc<Settings>,
     storage: Arc<dyn LongTerm>,
+    verdicts: Arc<Verdicts>,
     turns: Arc<Turns>,
     /// Its own, since it must keep up however many readers are behind.
     tiering_turns: Turns,
@@ -118,6 +121,12 @@ pub(crate) struct Container {
     object_check: Mutex<ObjectCheck>,
     /// Whether long-term storage has shown that it has the container's objects.
     may_put: watch::Sender<bool>,
+    /// Whether objects are missing, once this owner knows.
+    verdict: watch::Sender<Option<bool>>,
+    /// The other containers have given their verdicts since the takeover, or have had their time for that.
+    has_heard_others: SetOnce<()>,
+    /// When a put next has to wait for a listing.
+    next_listing: tokio::sync::Mutex<Instant>,
     sample: Mutex<spot_check::Sample>,
     unreadable: Mutex<unreadable::Unreadable>,
     fetches: Fetches,
@@ -132,6 +141,7 @@ impl Container {
             env,
             settings,
             storage,
+            verdicts,
             cache_bytes,
             turns,
             rounds,
@@ -163,6 +173,9 @@ impl Container {
             tiering_error: Mutex::default(),
             object_check: Mutex::new(object_check),
             may_put: watch::Sender::new(false),
+            verdict: watch::Sender::new(None),
+            has_heard_others: SetOnce::new(),
+            next_listing: env.now().into(),
             sample: Mutex::default(),
             unreadable: Mutex::default(),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
@@ -172,6 +185,7 @@ impl Container {
             env,
             settings,
             storage,
+            verdicts,
             turns,
             rounds,
         }
@@ -185,6 +199,7 @@ impl Container {
         let _changing = (!self.is_read_only).then(|| {
             [
                 self.env.spawn(object_check::check_objects(this())),
+                self.env.spawn(object_check::exchange_verdicts(this())),
                 self.env.spawn(tiering::tier(this())),
                 self.env.spawn(collect::collect(this())),
                 self.env.spawn(expiry::expire_marks(this())),

@@ -5,6 +5,8 @@
 //!
 //! An old copy lacks some stream's newest object, so nothing is put until each of those has been found. The older ones
 //! need a listing, which may take long or fail. Puts wait a while for that too, and for as long as any is known to be missing.
+//!
+//! The containers share the storage, so each also goes by what the others have found (`verdicts`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -14,6 +16,7 @@ use std::time::Instant;
 use anabranch_ledger::Urgency;
 use anabranch_model::{Error, Result, StreamId};
 use anabranch_platform::Backoff;
+use anabranch_registry::records::StorageVerdict;
 use anabranch_wire::calls::orders::ObjectCheck;
 
 use super::Container;
@@ -48,6 +51,23 @@ pub(super) async fn check_objects(container: Arc<Container>) {
         let barrier = container.durably(Urgency::Control, |_| Ok(()));
         container.env.timeout(container.settings.patience, barrier).await;
     }
+}
+
+pub(super) async fn exchange_verdicts(container: Arc<Container>) {
+    let Container { id, epoch, env, verdicts, .. } = &*container;
+    let hear = async {
+        env.timeout(LONGEST_WAIT_FOR_CHECK, verdicts.await_others(*id)).await;
+        container.has_heard_others.set(()).expect("they are waited for once");
+    };
+    let tell = async {
+        let (mut own, mut told) = (container.verdict.subscribe(), None);
+        loop {
+            told = *own.wait_for(|it| *it != told).await.expect("the container has the sender");
+            let lacks_objects = told == Some(true);
+            verdicts.publish(*id, StorageVerdict { epoch: *epoch, lacks_objects }).await;
+        }
+    };
+    futures::join!(hear, tell);
 }
 
 /// Never ends.
@@ -171,6 +191,9 @@ impl Check<'_> {
     }
 
     fn report(&self, check: ObjectCheck) {
+        if matches!(check, ObjectCheck::Missing(_) | ObjectCheck::NoneKnownMissing) {
+            self.container.verdict.send_replace(Some(check != ObjectCheck::NoneKnownMissing));
+        }
         if std::mem::replace(&mut *self.container.object_check.lock(), check.clone()) != check {
             self.container.report_due.notify_waiters();
         }

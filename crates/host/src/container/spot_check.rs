@@ -1,8 +1,8 @@
 //! Notices that a running host's storage has been replaced by a copy that has the badge, and lacks objects.
 //!
-//! Listing everything before each put would cost too much. So an owner looks for the few objects that a copy is
-//! likeliest to lack: an old copy lacks the latest, and an unfinished one the last by name. It does so before each put
-//! and in each round of collection. Any other object is missed by the first read of it, or by the collector's next listing.
+//! An owner lists all its objects before a put. That takes longer the more there are, so it gets only a share of the time.
+//! It always looks for the few objects that a copy is likeliest to lack: an old copy lacks the latest, and an unfinished
+//! one the last by name. It does so before each put and in each round of collection. Reads and the collector may miss others.
 //! Whichever finds one missing stops the puts, and has everything checked as after a takeover (`object_check`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,9 +13,10 @@ use futures::StreamExt;
 
 use super::Container;
 use super::collect::surely_in_use;
-use super::object_check::ObjectId;
+use super::object::ObjectName;
+use super::object_check::{ObjectId, unlisted};
 use crate::state::ObjectNumber;
-use crate::tuning::{BLOCK_FETCHES, LATEST_OBJECTS_CHECKED};
+use crate::tuning::{BLOCK_FETCHES, LATEST_OBJECTS_CHECKED, LISTING_SHARE, LONGEST_WAIT_FOR_CHECK};
 
 #[derive(Default)]
 pub(super) struct Sample {
@@ -45,10 +46,34 @@ impl Sample {
 }
 
 impl Container {
+    /// Stops the puts if the listing lacks anything. As after a takeover, one that fails or is very slow does not.
+    pub(super) async fn list_before_put(&self) {
+        // Other puts wait here for the outcome.
+        let mut due = self.next_listing.lock().await;
+        let began = self.env.now();
+        if began < *due {
+            return;
+        }
+        let (in_use, folder) = (self.inspect(surely_in_use), ObjectName::folder(self.id));
+        if !in_use.is_empty()
+            && let Some(Ok(listing)) =
+                self.env.timeout(LONGEST_WAIT_FOR_CHECK, self.storage.list(&folder)).await
+        {
+            let names = listing.keys().filter_map(|name| ObjectName::parse(self.id, name));
+            self.note_missing(unlisted(self, &in_use, names));
+        }
+        *due = began + (self.env.now() - began) * LISTING_SHARE;
+    }
+
     /// Fails unless the storage seems to be the one that has this container's objects.
     pub(super) async fn check_before_put(&self, stream: StreamId) -> Result<()> {
         let newest = self.inspect(|state| state.shelves().get(&stream)?.next_object().0.checked_sub(1));
-        self.spot_check(newest.map(|number| (stream, ObjectNumber(number)))).await
+        self.spot_check(newest.map(|number| (stream, ObjectNumber(number)))).await?;
+        self.verdicts.objector(self.id).map_or(Ok(()), |other| {
+            Err(Error::Unavailable(format!(
+                "long-term storage lacks objects of container {other}, so it may be an old or unfinished copy"
+            )))
+        })
     }
 
     pub(super) async fn check_new_objects(&self) {

@@ -193,6 +193,7 @@ async fn upload(
     while container.inspect(|state| state.shelves().contains_key(&stream)) {
         let attempt = async {
             may_put.wait_for(|may_put| *may_put).await.map(drop).expect("the container has the sender");
+            container.has_heard_others.wait().await;
             if object.blocks.is_empty() {
                 object = assemble(&container, &plan, &held, name).await?;
                 held.clear();
@@ -219,6 +220,7 @@ async fn upload(
 
 /// The log is truncated on the strength of this, so the object must have gone where the container's others are.
 async fn put(container: &Container, name: ObjectName, object: &Object) -> Result<()> {
+    container.list_before_put().await;
     container.check_before_put(name.stream).await?;
     let checked = container.env.now();
     container.storage.put_with_checksums(&name.to_string(), object.blocks.clone(), &object.checksums).await?;

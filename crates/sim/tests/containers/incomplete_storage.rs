@@ -1,15 +1,19 @@
 //! Hosts are started on a copy of the storage that has the current badge, and lacks objects, or are given one as they run.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_client::{Retention, StreamSettings};
+use anabranch_model::KeyHash;
+use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::{Conditions, Draft, Shelf};
 use anabranch_wire::calls::orders::ObjectCheck;
 use anabranch_world::World;
 use bytes::Bytes;
 
-use crate::rig::{Rig, SECOND, tiering_soon};
+use crate::rig::{AGES, Rig, SECOND, tiering_soon};
 
 const KEYS: u32 = 10;
 
@@ -174,7 +178,6 @@ fn a_copy_that_does_not_answer_at_first_is_not_called_whole_and_one_that_stays_s
 }
 
 #[test]
-#[should_panic(expected = "an object was put into storage that lacks")] // Known bug 11
 fn nothing_is_put_into_a_copy_that_is_swapped_in_under_a_running_host_and_lacks_only_an_old_object() {
     World::run(0, async |world| {
         let (rig, objects) = start(&world).await;
@@ -186,6 +189,21 @@ fn nothing_is_put_into_a_copy_that_is_swapped_in_under_a_running_host_and_lacks_
 
 #[test]
 #[should_panic(expected = "an object was put into storage that lacks")] // Known bug 11
+fn nothing_is_put_into_a_copy_that_lacks_only_an_old_object_and_is_swapped_in_soon_after_a_slow_listing() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 1).await;
+        for latency in [Duration::ZERO, Duration::ZERO, SECOND / 2] {
+            rig.deployment.set_storage(Conditions { latency, ..Conditions::default() }).await;
+            write_and_tier(&rig).await;
+        }
+        rig.deployment.set_storage(Conditions::default()).await;
+        let oldest = rig.deployment.objects().pop_first().unwrap();
+        rig.deployment.shelf.lose(&oldest.0);
+        require_refused_until_restored(&rig, &oldest).await;
+    });
+}
+
+#[test]
 fn nothing_is_put_into_a_copy_that_lacks_only_another_containers_object() {
     World::run(0, async |world| {
         let rig = Rig::start(&world, tiering_soon(), 3).await;
@@ -196,6 +214,76 @@ fn nothing_is_put_into_a_copy_that_lacks_only_another_containers_object() {
         restart_hosts_without(&rig, &objects[..1]).await;
         require_refused_until_restored(&rig, &objects[0]).await;
     });
+}
+
+/// Three containers have objects. Gives the owner of one, that one's newest object, and a key of another host's.
+async fn start_three(world: &World, tuning: Tuning) -> (Rig, Arc<Process>, (String, Bytes), u32) {
+    let rig = Rig::start(world, tuning, 3).await;
+    for _ in 0..3 {
+        write_and_tier(&rig).await;
+    }
+    let segments = rig.segments().await;
+    let folder = format!("/container-{}/", segments[0].container);
+    let object = rig.deployment.objects().into_iter().rfind(|(name, _)| name.contains(&folder)).unwrap();
+    let key = (0..KEYS).find(|key| segments[1].range.contains(KeyHash::of(&key.to_le_bytes()))).unwrap();
+    let owner = rig.owner_of(segments[0].container).await;
+    assert_ne!(owner.name(), rig.owner_of(segments[1].container).await.name());
+    (rig, owner, object, key)
+}
+
+/// Writes under `key`, and tells whether any object is put in the next 30 s.
+async fn is_tiered(rig: &Rig, key: u32) -> bool {
+    let (before, mut writer) = (rig.deployment.objects(), rig.stream.writer());
+    rig.deployment.finish("a write", rig.send(&mut writer, key..key + 1, 10).await).await;
+    rig.world.sleep(30 * SECOND).await;
+    rig.deployment.objects() != before
+}
+
+#[test]
+fn a_running_host_stops_for_another_hosts_missing_object_also_after_that_host_has_died_and_goes_on_when_it_is_back()
+ {
+    World::run(0, async |world| {
+        let (rig, owner, (name, object), key) = start_three(&world, tiering_soon()).await;
+        rig.deployment.shelf.lose(&name);
+        world.sleep(10 * SECOND).await;
+        assert!(!is_tiered(&rig, key).await, "an object was put into storage that lacks {name}");
+        owner.lose_power();
+        assert!(!is_tiered(&rig, key).await, "an object was put into storage that lacks {name}");
+        put(&rig, &name, &object).await;
+        rig.await_tiering().await;
+        assert_eq!(rig.audit().await, 3 * KEYS as usize + 2);
+    });
+}
+
+/// The hosts restart, and one container cannot be taken over. Tells whether another's events are tiered.
+fn is_tiered_beside_a_container_without_its_log(lacks_its_object: bool) -> bool {
+    World::run(0, async |world| {
+        let mut tuning = tiering_soon();
+        let controller = &mut tuning.controller;
+        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        let (rig, owner, object, key) = start_three(&world, tuning).await;
+        rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
+        if lacks_its_object {
+            rig.deployment.shelf.lose(&object.0);
+        }
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        is_tiered(&rig, key).await
+    })
+}
+
+#[test]
+#[should_panic(expected = "an object was put into storage that lacks")] // Known bug 11
+fn nothing_is_put_into_a_copy_that_lacks_only_an_object_of_a_container_that_cannot_be_taken_over() {
+    assert!(
+        !is_tiered_beside_a_container_without_its_log(true),
+        "an object was put into storage that lacks one"
+    );
+}
+
+#[test]
+fn control_a_container_that_cannot_be_taken_over_does_not_stop_the_tiering_of_others() {
+    assert!(is_tiered_beside_a_container_without_its_log(false));
 }
 
 #[test]
