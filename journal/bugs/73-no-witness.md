@@ -46,14 +46,24 @@ Long-term storage is a witness too. A host stops as it starts if the storage's b
 | at last | the links are mended. The registry, the storage, a host and a controller start. D, E and F stay down | the same |
 
 Every node that runs at the end sees the same in both runs: the same registry, byte for byte, the same storage, and the same disks and memory on A, B and C. So the takeover goes on in both or in neither.
-To make it wait in the quiet run, the rule above would have to hold for every server that has been out of touch with the registry, and so after every outage of the registry. Two dead log servers would then stop all takeovers until an operator came.
-That has not been tried. It would still miss servers that joined after the backup, since the stale registry does not name them. Only a second store, which every new ledger had to wait for, could tell of those.
+If it goes on, the busy run loses acknowledged events. If it waits, the quiet run breaks "Progress" in the [guarantees](../../docs/guarantees.md), since the registry is sound and all the ledger's servers answer and have kept running.
+A fix could only change the busy run, by refusing to acknowledge on D, E and F until A, B, C or the storage had been told. That run has the registry, a quorum and a host, so this breaks "Progress" too. So no fix keeps both promises.
+
+We also built the stricter rule, by which every takeover waits for witnesses, whether or not its members have restarted. The test of this case then passed. But `no_container_is_left_unserved_when_random_links_break`, an older test, failed:
+writes stalled for 4 s where 1.5 s is allowed. And any two dead log servers, even of 80, would stop every takeover until an operator came. It would still miss servers that joined after the backup. We did not keep it.
 
 Servers that have been written to on a stale registry in this way refuse the newest, since they may hold acknowledged events that it lacks. What is left is [a salvage](../../docs/runbook.md#salvaging-a-cluster).
 
 **Of case 2** needs the controller's log to go back unnoticed, so either the above or a loss of under two seconds. Besides, no running host has had a leader that was lost, no container that took the commit's events had an order in the lost time,
 and those that had one are out of the leader's reach. The commit is then acknowledged, and is never merged. The leader sees just what it sees in the test's control, where the commit must not wait for that container.
-The commit is in the log and its events are in shadows, so `salvage` could be made to print it. That has not been built.
+
+No fix keeps all the promises. Let the lost time hold a stage's commit, which moved a group's position from *p* to *q* and was merged by container X. Every node that saw any of that is now out of the leader's reach. The leader has the position at *p*, so a worker does that input again, and commits.
+The leader cannot tell this from a run in which nothing was lost and X is merely away. There P5 of the [promises](../../docs/promises.md) requires an answer, so it answers here too. Both commits are now acknowledged. Merging the second stores each result twice, against promise 4, and not merging it breaks promise 1.
+
+We also built the stricter rule, by which a commit waits until each of its containers has answered the present leader. The test of this case then passed, and
+`control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has_gone_back` failed: on a sound cluster, a commit was not answered in 60 s because one host was out of reach. That breaks P5, so we did not keep it.
+
+Two things would lessen the harm, and have not been built. `salvage` could print such a commit, since it is in the log and its events are in shadows. And a takeover could notice a lost roll if a log server that answers it holds acknowledged entries of the later ledger, as the servers in the test do.
 
 ## Tests
 

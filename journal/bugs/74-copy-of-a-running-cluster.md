@@ -29,10 +29,23 @@ Otherwise it admits the caller, and closes the connection if the registry, once 
 
 ## What remains
 
-1. A node that has lost the registry admits a copy that is about as new as its last read. It sees exactly what it sees when one of its own cluster's nodes has just restarted,
-   and that takeover must go on. Asking other nodes would narrow this to the case in which they all lack the registry. It has not been built.
-2. A copy that is given the original's own storage, against the documents, is not stopped if the original has renewed the badge less than twice since. If it cannot reach the original,
-   it sees exactly what a cluster sees that has been restored in place, and that one must be able to delete objects.
+**1. A node that has lost the registry admits a copy that is about as new as its last read.**
+
+No fix keeps both this and progress. Cut a ledger's servers off from every node but one new process, which asks to take over. In one run that process is the cluster's own, and has registered in its registry.
+In the other it is a copy's, and has registered in a snapshot of that registry, which was taken as the links were cut. The snapshot has every key and record, so the process can send the same bytes in both runs, and the servers have no one else to ask.
+They admit it in both or in neither. The first run has the registry, a quorum of log servers and a host, so P1 of the [promises](../../docs/promises.md) requires that they do. Asking other nodes would only narrow the case to this one.
+
+We also built the stricter rule, by which a node refuses every caller that it has not seen listed. The test of this case then passed. But on a sound cluster, a restarted host could take no log over while the log servers were cut off from the registry,
+and no commit was answered under a restarted controller while the hosts were. `control_a_new_process_takes_over_on_log_servers_that_lack_the_registry` and `control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has_gone_back` failed so.
+That breaks P1, if "with the registry" does not mean that every node reaches it, so we did not keep it. Those controls came with the fixes of bugs 73 and 74. Of the older tests we ran about 110, and none failed.
+
+**2. A copy that is given the original's own storage, against the documents, is not stopped if the original has renewed the badge less than twice since.**
+
+No fix keeps both this and the collection of objects. Stop a cluster, take snapshots of its disks, start nodes from those on the same storage, and delete a stream. In one run the first disks have been destroyed, so this is a restore.
+In the other they have not, and the original is started again later. Until then the runs differ only in disks that are switched off, so the stream's objects are deleted in both or in neither.
+O11 and O13 of the promises require that they are in the first, and the original then lacks them in the second. The same holds for an original that is paused, or cut off from the storage.
+
+A claim in the storage that a running original renews would narrow this to those cases. It has not been built. It would cost every idle cluster a put every few seconds, and the documents ask for a backup to be made with every node stopped, when no claim is renewed.
 
 A process that is cloned with its memory has the original's boot, and is not told apart. A copy's status page asks the leader that its registry names, so it shows the original until the copy has a leader. It changes nothing.
 
