@@ -27,4 +27,5 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+An independent review broke it. The wait was half the time since the enquiry, with no limit, so a client that was paused for 6 s in that moment waited about 3 s more after it woke.
+It is now no longer than the time after which a datagram may have been lost (`a_terminal_that_is_paused_while_it_asks_after_a_lost_datagram_sends_it_again_as_soon_as_it_wakes`).

@@ -134,7 +134,8 @@ impl Hosts {
                         biased;
                         answer = expected.answer() => answer,
                         _ = &mut not_held => {
-                            env.timeout(enquiries.reordering_window(env.now()), expected.answer()).await.flatten()
+                            let window = enquiries.reordering_window(&self.state.lock().health, env.now());
+                            env.timeout(window, expected.answer()).await.flatten()
                         }
                         _ = self.pause_unless_moved(due - now, version) => continue,
                     };

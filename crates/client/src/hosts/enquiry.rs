@@ -83,9 +83,9 @@ impl Enquiries {
     }
 
     /// A host no longer holds a write that it has answered, and its word of that can overtake the answer. So the answer gets
-    /// half a round trip more.
-    pub fn reordering_window(&self, now: Instant) -> Duration {
-        (now - self.asked_at) / 2
+    /// half a round trip more. The enquiry's own says nothing if either side was paused in it.
+    pub fn reordering_window(&self, health: &Health, now: Instant) -> Duration {
+        ((now - self.asked_at) / 2).min(health.loss_timeout(now))
     }
 
     pub fn refund(&mut self, budget: &mut EnquiryBudget) {

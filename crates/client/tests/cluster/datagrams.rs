@@ -97,6 +97,30 @@ fn a_terminal_on_a_slow_network_soon_waits_long_enough_and_keeps_to_datagrams() 
 }
 
 #[test]
+fn a_terminal_that_is_paused_while_it_asks_after_a_lost_datagram_sends_it_again_as_soon_as_it_wakes() {
+    run_with(true, 3, 1, async |cluster| {
+        cluster.stream("events", 1).await;
+        let world = &cluster.world;
+        world.set_time_limit(3600 * SECOND);
+        world.set_conditions(Conditions { latency: 5 * MILLISECOND, ..Conditions::default() });
+        for step in 0..40 {
+            let terminal = world.node(&format!("terminal-{step}"));
+            let stream = cluster.client(terminal.name()).await.stream("events").await.unwrap();
+            trickle(&cluster, &stream, 0..3).await;
+            cluster.hosts.iter().for_each(|host| world.cut_one_way(&terminal, host));
+            let saved = stream.writer().write("card", "12.50").await.unwrap();
+            world.sleep(10 * MILLISECOND).await;
+            world.heal();
+            world.sleep(step * 4 * MILLISECOND).await;
+            terminal.pause();
+            world.sleep(6 * SECOND).await;
+            terminal.resume();
+            world.env().timeout(2 * SECOND, saved).await.expect("it waited for half its pause").unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_terminal_hears_of_a_takeover_from_other_hosts_and_never_waits_for_the_lost_one() {
     run_with(true, 3, 3, async |cluster| {
         cluster.stream("all", 6).await;
