@@ -49,7 +49,7 @@ impl Stored {
         let series = || all().flat_map(|it| it.used.series());
         let highest = marks.iter().map(|(_, mark)| *mark).chain(series().map(Series::last)).max();
         let term = all().map(|it| it.term.number).max().unwrap_or(0);
-        let term_to_outbid = (term > 0 || segments.len() > 1).then_some(term);
+        let term_to_outbid = (term > 0 || segments.len() + forgotten_keys.len() > 1).then_some(term);
 
         let forgotten: BTreeMap<_, _> =
             registrations.iter().map(|(container, it)| (*container, it.used.forgotten_through())).collect();
@@ -121,4 +121,20 @@ fn index(all: impl Iterator<Item = Series>) -> (Vec<(Sequence, Sequence)>, Vec<S
         touches
     });
     (ranges, long_series)
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::{Segment, SegmentId};
+
+    use super::*;
+
+    /// All the segments of an old map may be forgotten. Without a term, it would send to several at once.
+    #[test]
+    fn an_opening_needs_a_term_though_only_the_first_segment_is_remembered() {
+        let (container, range) = (ContainerId(0), KeyRange::ALL);
+        let segments = vec![Segment { id: SegmentId(1), container, range }];
+        let history = History { segments, forgotten_keys: vec![(container, range)] };
+        assert_eq!(Stored::new(Vec::new(), &[], &history).term_to_outbid, Some(0));
+    }
 }
