@@ -54,3 +54,6 @@ The review itself added one to `cluster/errors.rs`, and made the test of a commi
 
 A second review checked two more changes. `a_worker_whose_commit_is_in_doubt_says_so_until_the_store_answers` only gained `finish_batch`.
 `a_commit_in_the_middle_of_a_batch_is_refused_and_spoils_nothing` is stricter: it names the error, requires it at the last event too, and still requires a commit for each batch.
+
+A third review stopped a stage at 60 random moments in each of 40 seeds, and then went on, committed, cancelled a commit or left. The stage used plain loops and streams, and with `explicit_finish` also copies, `peekable` and `buffered`. Each input had one output.
+From reading only: a stage that keeps totals in memory and writes them at each tick has said that its batches are dealt with, so `leave` commits its position. It must write them first, or call `abort`.

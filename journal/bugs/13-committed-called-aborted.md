@@ -27,3 +27,6 @@ Nothing.
 ## Attempt to break it
 
 An independent review read every path from `flush`, `commit` and `abort` after the receipt, and found none that calls a committed transaction aborted. It ran only the existing tests.
+
+A later review ran 1,000 transactions in the simulator, each with 16 random calls, some cancelled, under short deadlines, lost answers, delays and outages. A third of them were asked again after 700 s.
+None that was called aborted had an event in the stream, and each that was called committed had all of them.

@@ -28,3 +28,6 @@ The first fix said "aborted" at once, and told the controller in the background.
 ## Attempt to break it
 
 An independent review read the paths by which a transaction is given up, and ran the existing tests. It found nothing beyond [bug 72](72-aborted-and-then-open.md).
+
+A later review ran 1,000 transactions in the simulator, each with 16 random calls, some cancelled, under short deadlines, lost answers, delays and outages. A third of them were asked again after 700 s.
+Once the faults had ended, no commit went on saying "try again".

@@ -27,3 +27,5 @@ Nothing.
 ## Attempt to break it
 
 An independent review read the change and ran its tests. It found nothing.
+
+A later review ran the test of changed IP addresses with seven other ways of dealing them out, some to nobody. The terminal wrote each time. The other two cases were not varied.

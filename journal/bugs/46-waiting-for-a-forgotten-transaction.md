@@ -27,3 +27,6 @@ Nothing.
 ## Attempt to break it
 
 An independent review read the change, which is in the retry loop that all queries share, and ran its tests. It found nothing.
+
+A later review ran 1,000 transactions in the simulator, each with 16 random calls, some cancelled, under short deadlines, lost answers, delays and outages. A third of them were asked again after 700 s.
+`wait_until_readable` was among the calls, and every call ended.

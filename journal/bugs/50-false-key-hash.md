@@ -34,3 +34,5 @@ Nothing.
 
 An independent review only read. Writers, shadows, detours, pulled pieces and appends that bypass the log all pass through `check_events`. The one exception is a loss marker in a pulled piece, which a client of a secure cluster may not send.
 It checked the changed test of the loss marker too: its event still has the marker's lengths and checksum, and its steps and assertions are as they were.
+
+A later review only read `check_events` again.

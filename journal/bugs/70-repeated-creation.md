@@ -28,3 +28,6 @@ Nothing.
 ## Attempt to break it
 
 An independent review only read the change and the routes, and found nothing. It holds the changed test to be as strict as it was: that requires one exact answer, and now also that the stream stays deleted.
+
+A later review repeated a creation, a change of settings, a scale and a deletion through another host, on real processes, while the stream was gone, after its name was taken again, and after the ids had expired.
+Every 504 was final, and the new stream was not scaled or deleted.

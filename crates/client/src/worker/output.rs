@@ -130,7 +130,8 @@ impl Worker {
     /// [`Error::Aborted`] it has left too, and the input that is not committed comes to the group's next worker.
     ///
     /// The stage may have been stopped in the middle of its last batch, as by a `select!`. So unless a later call, such
-    /// as [`Worker::finish_batch`], has said that this batch has been dealt with, the commit is an abort.
+    /// as [`Worker::finish_batch`], has said that this batch has been dealt with, the commit is an abort. A stage that
+    /// holds output back until a tick must first write it, or call [`Worker::abort`].
     pub async fn leave(mut self) -> Result<()> {
         if self.batch.take().is_some() {
             self.work().is_incomplete = true;
