@@ -54,7 +54,7 @@ These have not been checked by anyone else yet.
 - `restored_copy.rs` has two helpers in place of the same lines, and the simulator's tap knows the longer hello.
 ## Terms of named writers (bug 16)
 
-These have not been checked by anyone else yet. No seed or limit has changed.
+An independent review read the changes to the writers' and the container's tests, and holds them to be as strict as they were. It did not check those to the storms and the planted bug. No seed or limit has changed.
 
 - The model of the store in the writers' tests has terms and used numbers, and a life that asks for a term is given one before it sends.
 - `lives_that_write_at_once_count_exactly_unless_they_are_too_many_and_never_count_too_much` requires that some event is left uncounted, and with terms none was. It runs as before, with shared marks.
@@ -64,6 +64,8 @@ These have not been checked by anyone else yet. No seed or limit has changed.
 - The storms give any replayed number another key, where they gave it only to a flushed one among the last eight. An event that got two keys before it was saved may appear under either, once, and is left out of the check that
   an author's events for a key are in order. A refusal as too old is excused only for a number that has had two keys.
 - The planted bug `open-marks-not-asked-for` is replaced by `used-numbers-ignored`, since an opening no longer goes by the marks of a stream of several segments.
+
+For bug 95, and not checked by anyone else yet: a flush names its opening in two tests of the container and in the fuzzer's client, and the model of the store tells its used numbers which opening is writing.
 ## Write permits and streams' names (bug 36)
 
 Not checked by anyone else yet. Tests that build a shadow's append or an `Enlisted` give it an empty permit, so the controller is asked as before. Those that build `Order::Create` give it no name.

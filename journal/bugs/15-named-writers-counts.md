@@ -55,3 +55,5 @@ It found that the limit on names no longer kept snapshots within a log server's 
 Three full containers would have had snapshots of four fifths of the budget, where a log may stop above a quarter. The limit is lower now. `three_containers_that_are_full_of_the_largest_names_fit_in_a_log_servers_budget` fails with the old one.
 
 The review also checked the model of the store in the writers' tests. It has gained counters, and its rules on marks and the tests' seeds are as they were.
+
+With terms, a second review required that the counts of three racing processes add up, through faults and scales, and found none wrong. See [bug 16](16-used-numbers.md). Events that [bug 95](95-numbers-of-their-own.md) lost were counted as skipped.

@@ -89,4 +89,11 @@ Claims on ranges of numbers were considered in place of terms. They would let tw
 
 ## Attempt to break it
 
-Not yet made for terms.
+An independent review ran terms in the simulator, with and without datagrams. It did not run them with security, over HTTP or on real processes.
+
+- Three processes replayed the same 3,000 numbers in bursts, reopening as they went, with consecutive, evenly spaced and irregular numbers, and with true or random keys. Hosts were killed and paused, clients were paused and cut off one way or both,
+  and the stream was scaled. Over 30 seeds each number was stored once, keys stayed in order, and the counts added up. So they did with 40,000 irregular numbers and two crashes.
+- A writer with events in doubt came back after all its segments had been forgotten ([bug 65](65-old-segments.md)), and after a stale opening, a new one or both had taken its term. All eight cases were exact, and the name could then be forgotten and used again.
+- Processes with numbers of their own **lost events**: [bug 95](95-numbers-of-their-own.md). A distant process never got a turn: [bug 96](96-no-turn.md).
+- From reading only: an opening with a map so old that only the stream's first segment was remembered took the stream for undivided, and might have hung once it began a term. Forgotten segments now count too
+  (`an_opening_needs_a_term_though_only_the_first_segment_is_remembered`).

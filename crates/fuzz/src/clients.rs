@@ -178,7 +178,12 @@ impl<'a> Scene<'a> {
                     register,
                     register,
                     WriterChange::Forget { before: WriterGeneration(1) },
-                    WriterChange::Flushed { generation, through, used: Some(Series::one(through)) },
+                    WriterChange::Flushed {
+                        generation,
+                        opening: Default::default(),
+                        through,
+                        used: Some(Series::one(through)),
+                    },
                     WriterChange::Fence { generation, term },
                     WriterChange::Enlist { generation, term, container, segment },
                 ]);

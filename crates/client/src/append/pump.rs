@@ -119,7 +119,7 @@ impl<A: Appender> Pump<A> {
             if let Some(named) = self.named.as_ref().filter(|_| takeover.is_terminated())
                 && let Some(bid) = self.look(A::bid)
             {
-                takeover = named.begin_term(bid, contention.pause(&hosts.env)).boxed().fuse();
+                takeover = named.begin_term(bid, contention.timing(&hosts.env, bid)).boxed().fuse();
             }
             let wake_at = due.into_iter().chain(check_at).min();
             if wake_at != alarm_at || alarm.is_terminated() {

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{
-    ClientId, ContainerId, Epoch, Error, KeyRange, Result, Segment, SegmentId, Sequence, WriterGeneration,
-    WriterId, WriterName,
+    ClientId, ContainerId, Epoch, Error, KeyRange, OpeningId, Result, Segment, SegmentId, Sequence,
+    WriterGeneration, WriterId, WriterName,
 };
 use anabranch_wire::calls::control::{GetSegments, History};
 use anabranch_wire::calls::events::{
@@ -179,12 +179,12 @@ impl Named {
     /// `crowded` containers are told once, only so that they need not go on keeping many numbers.
     pub async fn record_flush(
         &self,
-        (through, used): (Sequence, Option<Series>),
+        (opening, through, used): (OpeningId, Sequence, Option<Series>),
         is_divided: bool,
         mut crowded: BTreeMap<ContainerId, SegmentId>,
     ) -> Result<()> {
         let (name, change) =
-            (&self.name, WriterChange::Flushed { generation: self.generation, through, used });
+            (&self.name, WriterChange::Flushed { generation: self.generation, opening, through, used });
         let Hosts { env, settings, waits, .. } = &**name.hosts();
         crowded.retain(|container, _| !is_divided || *container != name.primary.0);
         let relieve = join_all(crowded.into_iter().map(|place| name.change(place, change)));

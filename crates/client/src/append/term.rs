@@ -6,6 +6,9 @@
 //!
 //! A term enlists a container before its first append there, which the primary allows only to the latest term. So an
 //! earlier term is either stopped by a fence or cannot enlist, and what it stored before that is in the answers.
+//!
+//! An opening that is near the hosts could take the term back each time before a distant one has stored anything. So one
+//! that has got nowhere asks for a *grace*, in the last bits of its term's number, and others wait that long before they bid.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +26,11 @@ use super::registration::Place;
 use super::{Named, Stored};
 use crate::hosts::{Wait, retry_query};
 use crate::tuning::{LONGEST_TERM_PAUSE, LONGEST_TERM_PAUSE_TAKEOVERS};
+
+/// A term's number, divided by this, leaves 0 or one more than the binary logarithm of its grace in milliseconds.
+const GRACE_CODES: u64 = 16;
+/// A bid passes over at most so many terms.
+const LONGEST_LEAD: u64 = 1 << 16;
 
 /// The containers that a term may write to. What holds for one term must not let through an append of an earlier one.
 pub(super) type Enlisted = Mutex<BTreeMap<(Term, ContainerId), Arc<OnceCell<()>>>>;
@@ -43,16 +51,27 @@ pub(super) struct Contention {
     began: Option<Instant>,
     took: Duration,
     pause_takeovers: u32,
+    /// Its oldest event at its last bid.
+    oldest: Option<Sequence>,
+}
+
+/// How long to wait before a bid, and how long others are asked to wait after it.
+pub(super) struct Timing {
+    pause: Duration,
+    grace: Duration,
 }
 
 impl Contention {
-    /// How long to wait before the next takeover. There is no wait before the first.
-    pub fn pause(&mut self, env: &Env) -> Duration {
+    /// For the next takeover. There is no wait before the first, unless the holder has asked for one.
+    pub fn timing(&mut self, env: &Env, bid: Bid) -> Timing {
         let longest = (self.took * self.pause_takeovers).min(LONGEST_TERM_PAUSE);
         let pause = if longest.is_zero() { longest } else { longest.mul_f64(env.random_fraction()) };
+        let is_stuck = self.oldest.replace(bid.oldest) == Some(bid.oldest);
+        let (pause, grace) =
+            (pause.max(grace_of(bid.above)), if is_stuck { longest } else { Duration::ZERO });
         self.pause_takeovers = (2 * self.pause_takeovers).clamp(2, LONGEST_TERM_PAUSE_TAKEOVERS);
         self.began = Some(env.now() + pause);
-        pause
+        Timing { pause, grace }
     }
 
     pub fn note_ended(&mut self, now: Instant) {
@@ -62,13 +81,17 @@ impl Contention {
 
 impl Named {
     /// Waits for as long as it takes. Gives the term, and all that was stored before it.
-    pub(super) async fn begin_term(&self, bid: Bid, pause: Duration) -> Result<(Term, Stored)> {
+    pub(super) async fn begin_term(
+        &self,
+        bid: Bid,
+        Timing { pause, grace }: Timing,
+    ) -> Result<(Term, Stored)> {
         let (name, hosts) = (&self.name, self.name.hosts());
         if !pause.is_zero() {
             hosts.env.count("named_writer_contended");
             hosts.env.sleep(pause).await;
         }
-        let (term, primary) = self.outbid(bid).await?;
+        let (term, primary) = self.outbid(bid, grace).await?;
         // If another has outbid it since, the answers are still true, and its appends will be fenced.
         let fences = primary.enlisted.iter().map(|&place| self.fence(place, term));
         let mut found = try_join_all(fences.collect::<Vec<_>>()).await?;
@@ -86,15 +109,24 @@ impl Named {
         Ok((term, Stored::new(Vec::new(), &found, &history)))
     }
 
-    async fn outbid(&self, Bid { opening, mut above, .. }: Bid) -> Result<(Term, Registration)> {
+    async fn outbid(
+        &self,
+        Bid { opening, mut above, .. }: Bid,
+        grace: Duration,
+    ) -> Result<(Term, Registration)> {
+        let mut lead = 1;
         loop {
             let used_up = || Error::Invalid("this writer's terms are used up; forget it".into());
-            let term = Term { number: above.checked_add(1).ok_or_else(used_up)?, opening };
+            let term = Term { number: number_above(above, lead, grace).ok_or_else(used_up)?, opening };
             let (_, primary) = self.fence(self.name.primary, term).await?;
             if primary.term == term {
                 return Ok((term, primary));
             }
-            above = primary.term.number.max(term.number);
+            // Others may be beginning several terms in each of this one's round trips.
+            (above, lead) = (primary.term.number.max(term.number), (2 * lead).min(LONGEST_LEAD));
+            if !grace_of(above).is_zero() {
+                self.name.hosts().env.sleep(grace_of(above)).await;
+            }
         }
     }
 
@@ -133,4 +165,13 @@ impl Named {
         let enlisted = self.enlisted.lock().entry((term, container)).or_default().clone();
         enlisted.get_or_try_init(enlist).await.copied()
     }
+}
+
+fn number_above(above: u64, lead: u64, grace: Duration) -> Option<u64> {
+    let code = if grace.is_zero() { 0 } else { 1 + grace.as_millis().next_power_of_two().ilog2() };
+    (above / GRACE_CODES + lead).checked_mul(GRACE_CODES).map(|number| number + u64::from(code))
+}
+
+fn grace_of(number: u64) -> Duration {
+    Duration::from_millis((1 << (number % GRACE_CODES)) / 2).min(LONGEST_TERM_PAUSE)
 }

@@ -38,7 +38,7 @@ impl Numbers {
             // Some containers will not have been told how far the opening that this one follows had come.
             let series = self.used.latest().is_none().then(|| earlier.range_through(Sequence(number.0 - 1)));
             self.used.acknowledge(number, series.flatten());
-            self.used.add(Series::one(number));
+            self.used.acknowledge(number, Some(Series::one(number)));
         }
         self.used.latest().filter(|series| series.steps > 1)
     }

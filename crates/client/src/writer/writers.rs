@@ -106,12 +106,15 @@ impl Writers {
         self.queues.values().all(|queue| needed <= queue.before_oldest())
     }
 
-    /// For a named writer all of whose events are saved. Gives its last number and the latest series of used ones, and
-    /// the containers that may be keeping many of its numbers.
-    pub fn note_flushed(&mut self) -> ((Sequence, Option<Series>), BTreeMap<ContainerId, SegmentId>) {
-        let Terrain { numbers, layout, .. } = &mut self.terrain;
+    /// For a named writer all of whose events are saved. Gives its id, its last number and the latest series of used ones,
+    /// and the containers that may be keeping many of its numbers.
+    pub fn note_flushed(
+        &mut self,
+    ) -> ((OpeningId, Sequence, Option<Series>), BTreeMap<ContainerId, SegmentId>) {
+        let Terrain { tally, numbers, layout, .. } = &mut self.terrain;
+        let opening = tally.as_ref().expect("the writer is named").id;
         let used = numbers.acknowledge(Sequence(u64::MAX), &layout.named);
-        ((numbers.acknowledged(), used), numbers.take_crowded())
+        ((opening, numbers.acknowledged(), used), numbers.take_crowded())
     }
 
     /// Whether the stream has only ever had one segment, as far as is known. Its mark then speaks for every key.

@@ -144,8 +144,9 @@ impl State {
             }
             outcome => return Ok(Verdict { record: None, outcome }),
         };
+        let mut displaces_others = false;
         if let WriterId::Named(name, _) = append.writer {
-            named.require_room_for(
+            displaces_others = named.require_room_for(
                 (stream, name),
                 id,
                 append,
@@ -153,7 +154,9 @@ impl State {
             )?;
         }
         let events = count_events()?;
-        let record = Record::Append { segment: id, mark: MarkUpdate::new(caller, append, events) };
+        let mut mark = MarkUpdate::new(caller, append, events);
+        mark.displaces_others = displaces_others;
+        let record = Record::Append { segment: id, mark };
         let counter = counter.map(|before| Counter { stored: before.stored + events, ..before });
         let outcome = Outcome::Mark(Mark { sequence: append.last, sealed, stored: true, counter });
         Ok(Verdict { record: Some(record), outcome })

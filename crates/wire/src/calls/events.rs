@@ -163,6 +163,7 @@ impl Opening {
 /// All openings share the lowest for as long as a stream has only ever had one segment, whose mark speaks for every key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Term {
+    /// Its last few bits ask others to leave the term alone for a while. Containers only compare it.
     pub number: u64,
     pub opening: OpeningId,
 }
@@ -311,7 +312,7 @@ pub enum WriterChange {
     Forget { before: WriterGeneration },
     /// One opening has had all its events up to `through` acknowledged, and knows these numbers to be used. That stays
     /// true for the rest of the generation, and nothing happens in any other.
-    Flushed { generation: WriterGeneration, through: Sequence, used: Option<Series> },
+    Flushed { generation: WriterGeneration, opening: OpeningId, through: Sequence, used: Option<Series> },
     /// Begins a term, unless the container has heard of a higher one. So a late copy does nothing.
     Fence { generation: WriterGeneration, term: Term },
     /// Tells the primary that a term is about to write to another container. Nothing happens unless that term is the

@@ -4,6 +4,7 @@
 //! written, such as one that a writer passed over. And an event under any other number is stored, so they must leave
 //! none out without saying so.
 
+mod aside;
 mod gaps;
 mod series;
 #[cfg(test)]
@@ -11,7 +12,7 @@ mod tests;
 
 use std::collections::VecDeque;
 
-use anabranch_model::Sequence;
+use anabranch_model::{OpeningId, Sequence};
 use serde::{Deserialize, Serialize};
 
 pub use self::gaps::Gaps;
@@ -29,9 +30,13 @@ pub const WINDOW_EVENTS: usize = 16_384;
 pub struct UsedNumbers {
     /// Some opening has had all its events up to this one acknowledged.
     acknowledged: Sequence,
-    /// Series that end above that, in the order of their ends. A crash may have left any number among them unsaved, and
-    /// a replay must find out which. So they are never forgotten.
+    /// The one that has last written.
+    opening: OpeningId,
+    /// Series that end above what it has had acknowledged, in the order of their ends. A crash may have left any number
+    /// among them unsaved, and a replay must find out which. So they are never forgotten.
     recent: VecDeque<Series>,
+    /// Those that other openings have left, the oldest opening first.
+    aside: Vec<(OpeningId, Vec<Series>)>,
     /// The highest of the others, in the same order. They may overlap.
     history: Vec<Series>,
     forgotten_through: Sequence,
@@ -39,7 +44,7 @@ pub struct UsedNumbers {
 
 impl UsedNumbers {
     pub fn series(&self) -> impl Iterator<Item = Series> {
-        self.history.iter().chain(&self.recent).copied()
+        self.history.iter().chain(&self.recent).chain(self.aside.iter().flat_map(|(_, all)| all)).copied()
     }
 
     pub fn acknowledged(&self) -> Sequence {
@@ -56,15 +61,7 @@ impl UsedNumbers {
         self.history.last().copied()
     }
 
-    /// How many series would be recent if everything up to `acknowledged` were.
-    pub fn recent_above(&self, acknowledged: Sequence) -> usize {
-        self.recent.len() - self.recent.partition_point(|series| series.last() <= acknowledged)
-    }
-
     pub fn add(&mut self, series: Series) {
-        if series.last() <= self.acknowledged {
-            return self.add_to_history(series);
-        }
         let place = self.recent.partition_point(|kept| kept.last() <= series.last());
         match place.checked_sub(1).and_then(|before| self.recent[before].join(series)) {
             Some(joined) => self.recent[place - 1] = joined,
@@ -76,13 +73,15 @@ impl UsedNumbers {
     /// series takes the place of the scattered parts of it that a container has stored.
     pub fn acknowledge(&mut self, through: Sequence, used: Option<Series>) {
         self.acknowledged = self.acknowledged.max(through);
-        if let Some(used) = used.filter(|used| used.is_sound() && used.last() <= through) {
+        let used = used.filter(|used| used.is_sound() && used.last() <= through);
+        if let Some(used) = used {
             self.add_to_history(used);
         }
-        while let Some(series) = self.recent.front().copied().filter(|it| it.last() <= self.acknowledged) {
+        while let Some(series) = self.recent.front().copied().filter(|it| it.last() <= through) {
             self.recent.pop_front();
             self.add_to_history(series);
         }
+        self.prune_aside(used);
         if self.recent.capacity() > 2 * self.recent.len() + 8 {
             self.recent.shrink_to_fit();
         }

@@ -56,6 +56,34 @@ fn no_number_is_made_up_and_none_is_left_out_without_saying_so() {
 }
 
 #[test]
+fn openings_that_take_turns_make_no_number_up_and_leave_no_more_than_was_foreseen() {
+    for seed in 0..500 {
+        let (mut rng, mut used, mut truth) = (Rng::with_seed(seed), UsedNumbers::default(), BTreeSet::new());
+        for round in 0..300 {
+            let (first, steps) = (Sequence(rng.u64(1..20 + 8 * round)), [0, 0, 1, 2, 9][rng.usize(..5)]);
+            let (series, opening) =
+                (Series { first, step: rng.u64(1..7), steps }, OpeningId(rng.u64(..1 + seed % 12)));
+            truth.extend(series.numbers());
+            let mut foreseen = used.recent_after(opening, series.last());
+            used.turn_to(opening);
+            if rng.u8(..30) == 0 {
+                foreseen = used.recent_above(series.last());
+                used.take_all_back();
+            }
+            if rng.u8(..4) == 0 {
+                used.acknowledge(series.last(), Some(series));
+                assert!(used.recent_above(Sequence(0)) <= foreseen, "seed {seed}");
+            } else {
+                used.add(series);
+            }
+        }
+        let known = BTreeSet::from_iter(used.series().flat_map(Series::numbers));
+        assert!(known.is_subset(&truth), "seed {seed}");
+        assert!(truth.difference(&known).all(|number| *number <= used.forgotten_through()), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_scattered_part_of_numbers_at_equal_intervals_comes_to_one_series() {
     for step in [1, 10] {
         let (mut rng, mut used) = (Rng::with_seed(step), UsedNumbers::default());

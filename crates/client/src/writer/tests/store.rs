@@ -108,6 +108,7 @@ impl Store {
         memory.marks.insert(segment, append.last);
         if let Some(opening) = append.opening {
             memory.term = opening.term();
+            memory.used.turn_to(opening.id);
             memory.used.acknowledge(append.acknowledged, opening.used);
             opening.gaps.numbers(append.first, append.last).into_iter().for_each(|it| memory.used.add(it));
             let (number, events) = (memory.counter(opening.id).number as usize, parcel.body.len() as u64);

@@ -35,6 +35,8 @@ pub(crate) struct MarkUpdate {
     writer: WriterId,
     /// With the number of its first event, and how many it stores.
     opening: Option<(Opening, Sequence, u64)>,
+    /// There is no room to go on keeping the acknowledged numbers that other openings have left.
+    pub displaces_others: bool,
     mark: Sequence,
     acknowledged: Sequence,
     stamp: Timestamp,
@@ -48,6 +50,7 @@ impl MarkUpdate {
             caller,
             writer: append.writer,
             opening,
+            displaces_others: false,
             mark: append.last,
             acknowledged: append.acknowledged,
             stamp,

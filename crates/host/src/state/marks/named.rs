@@ -92,17 +92,24 @@ impl NamedWriters {
         Ok(writer.ok_or(Error::WriterForgotten)?.marks.mark(segment))
     }
 
+    /// Tells whether the numbers that other openings have left must give way to it.
     pub fn require_room_for(
         &self,
         key: Key,
         segment: SegmentId,
         append: &Sequenced,
         limit: Limit,
-    ) -> Result<()> {
-        let Some(writer) = self.writers.get(&key) else { return Ok(()) };
+    ) -> Result<bool> {
+        let Some(writer) = self.writers.get(&key) else { return Ok(false) };
         let new = append.opening.map_or(0, |opening| opening.gaps.numbers(append.first, append.last).len());
-        let entries = writer.used.recent_above(append.acknowledged) + new + writer.enlisted.len();
-        self.require_room_to_grow(writer, writer.marks.weight_with(segment, append), entries, limit)
+        let (opening, of_marks) =
+            (append.opening.unwrap_or_default().term().opening, writer.marks.weight_with(segment, append));
+        let require_room =
+            |kept| self.require_room_to_grow(writer, of_marks, kept + new + writer.enlisted.len(), limit);
+        match require_room(writer.used.recent_after(opening, append.acknowledged)) {
+            Ok(()) => Ok(false),
+            Err(_) => require_room(writer.used.recent_above(append.acknowledged)).map(|()| true),
+        }
     }
 
     fn require_room_to_grow(
@@ -130,9 +137,13 @@ impl NamedWriters {
         let (generation, seen) = match change {
             WriterChange::Register { generation, seen } => (generation, seen),
             WriterChange::Forget { .. } => return Ok(true),
-            WriterChange::Flushed { generation, through, .. } => {
+            WriterChange::Flushed { generation, opening, through, .. } => {
                 let flushed = writer.filter(|writer| writer.generation == generation);
-                return Ok(flushed.is_some_and(|writer| writer.used.acknowledged() < through));
+                return Ok(flushed.is_some_and(|writer| {
+                    let (used, opening) = (&writer.used, writer.apart(opening));
+                    used.acknowledged() < through
+                        || used.recent_after(opening, through) < used.recent_above(Sequence(0))
+                }));
             }
             WriterChange::Fence { generation, term } => {
                 return Ok(current(generation).is_some_and(|writer| writer.term < term));
@@ -167,8 +178,11 @@ impl NamedWriters {
                 self.held.change(client, 0, writer.weight());
                 self.writers.insert(key, writer)
             }
-            WriterChange::Flushed { through, used, .. } => {
-                return self.modify(key, |writer| writer.used.acknowledge(through, used));
+            WriterChange::Flushed { opening, through, used, .. } => {
+                return self.modify(key, |writer| {
+                    writer.used.turn_to(writer.apart(opening));
+                    writer.used.acknowledge(through, used);
+                });
             }
             WriterChange::Fence { term, .. } => return self.modify(key, |writer| writer.hear_of(term)),
             WriterChange::Enlist { container, segment, .. } => {
@@ -189,6 +203,10 @@ impl NamedWriters {
             if let Some((opening, first, events)) = update.opening {
                 writer.hear_of(opening.term());
                 writer.counters.add(opening.id, events, update.mark);
+                writer.used.turn_to(opening.term().opening);
+                if update.displaces_others {
+                    writer.used.take_all_back();
+                }
                 writer.used.acknowledge(update.acknowledged, opening.used);
                 opening
                     .gaps
@@ -234,10 +252,16 @@ impl Writer {
             if self.term == Term::default() {
                 // Without terms there was one segment, whose mark stood for a flush.
                 let mark = self.used.series().map(Series::last).max().unwrap_or_default();
+                self.used.take_all_back();
                 self.used.acknowledge(mark, None);
             }
             (self.term, self.marks) = (term, WriterMarks::default());
         }
+    }
+
+    /// Openings that share the marks share their numbers too.
+    fn apart(&self, opening: OpeningId) -> OpeningId {
+        if self.term == Term::default() { OpeningId::default() } else { opening }
     }
 
     fn entries(&self) -> usize {

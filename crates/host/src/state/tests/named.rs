@@ -121,7 +121,8 @@ fn a_late_append_is_refused_after_its_writer_is_forgotten_and_in_the_names_next_
 fn a_late_flush_uses_up_no_number_of_the_names_next_use() {
     let mut bench = Bench::with_segments(1);
     let (through, used) = (Sequence(9), Some(Series::between(Sequence(1), Sequence(9), 1)));
-    let late = WriterChange::Flushed { generation: bench.open(TILL).unwrap(), through, used };
+    let late =
+        WriterChange::Flushed { generation: bench.open(TILL).unwrap(), opening: OpeningId(1), through, used };
     bench.change(TILL, late).unwrap();
     bench.restart_from_snapshot();
     assert_eq!(bench.registration(TILL).used.latest(), used);
@@ -189,10 +190,34 @@ fn numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are() {
     (1..=1000).for_each(|step| assert!(bench.offer(1, in_term(generation, 1, step * step)).1));
     assert_eq!(bench.state.marks().named.held().total(), 12);
     bench
-        .change(TILL, WriterChange::Flushed { generation, through: Sequence(1_000_000), used: None })
+        .change(
+            TILL,
+            WriterChange::Flushed {
+                generation,
+                opening: term(1).opening,
+                through: Sequence(1_000_000),
+                used: None,
+            },
+        )
         .unwrap();
     assert_eq!(bench.state.marks().named.held().total(), 1);
     assert!(codec::encode(bench.state.marks()).len() < 300);
+}
+
+#[test]
+fn another_openings_scattered_numbers_are_kept_unless_the_room_is_needed() {
+    let mut bench = Bench::with_segments(1);
+    let generation = bench.open(TILL).unwrap();
+    (1..=1000).for_each(|step| assert!(bench.offer(1, in_term(generation, 1, step * step)).1));
+    let go_on = |bench: &mut Bench, step: u64| {
+        let Source::Writer(append) = in_term(generation, 2, 2_000_000 + step * step) else { unreachable!() };
+        assert!(bench.offer(1, Source::Writer(Sequenced { acknowledged: Sequence(2_000_000), ..append })).1);
+        bench.registration(TILL).used.forgotten_through()
+    };
+    assert_eq!(go_on(&mut bench, 1), Sequence(0));
+    let mut others = (1..u128::MAX).map(|name| WriterName(name.to_le_bytes()));
+    others.find(|name| bench.open(*name).is_err());
+    assert!((2..200).map(|step| go_on(&mut bench, step)).max() > Some(Sequence(0)));
 }
 
 #[test]

@@ -1,0 +1,109 @@
+//! Openings of one name that take the term from each other.
+
+use anabranch_client::{NamedWriter, ScalePlan, Sequence, Stream, WriteCounts};
+use anabranch_world::Impairment;
+use futures::future::join_all;
+
+use crate::cluster::{Cluster, run};
+use crate::events::{key, payload, read};
+use crate::{MILLISECOND, SECOND};
+
+async fn stream_on(cluster: &Cluster, node: &str) -> Stream {
+    cluster.client(node).await.stream("events").await.unwrap()
+}
+
+/// Processes write at once, with no fault. Each has numbers of its own, at equal intervals.
+fn require_all_stored(processes: u64, nth: fn(u64, u64) -> u64) {
+    for first_segments in [1, 8] {
+        run(3, async |cluster| {
+            let (admin, world) = (cluster.stream("events", first_segments).await, &cluster.world);
+            admin.scale(ScalePlan::To(6)).await.unwrap();
+            let race = async |process: u64| {
+                let (stream, mut rng) = (stream_on(&cluster, &format!("till-{process}")).await, world.rng());
+                let mut writer = stream.named_writer("till").await.unwrap();
+                for number in (0..2000).map(|step| nth(process, step)) {
+                    writer.write(Sequence(number), key(rng.u64(..)), payload(number)).await.unwrap();
+                    if rng.u32(..200) == 0 {
+                        world.sleep(rng.u32(..5) * MILLISECOND).await;
+                    }
+                }
+                writer.flush().await.unwrap();
+                assert_eq!(writer.counts(), WriteCounts { stored: 2000, skipped: 0 });
+            };
+            join_all((0..processes).map(race)).await;
+            assert_eq!(read(&admin).await.len() as u64, 2000 * processes);
+        });
+    }
+}
+
+#[test]
+fn processes_that_have_every_second_or_fifth_number_each_store_all_their_events() {
+    require_all_stored(2, |process, step| 1 + process + 2 * step);
+    require_all_stored(5, |process, step| 1 + process + 5 * step);
+}
+
+#[test]
+fn processes_that_each_have_a_range_of_numbers_store_all_their_events() {
+    require_all_stored(2, |process, step| 1 + 2000 * process + step);
+}
+
+#[test]
+fn a_replay_stores_what_a_crash_left_unsaved_below_numbers_that_are_flushed() {
+    run(5, async |cluster| {
+        let (admin, world) = (cluster.stream("events", 8).await, &cluster.world);
+        let write = async |writer: &mut NamedWriter, numbers: std::ops::Range<u64>| {
+            for number in numbers {
+                writer.write(Sequence(number), key(number), payload(number)).await.unwrap();
+            }
+        };
+        let mut later = admin.named_writer("till").await.unwrap();
+        write(&mut later, 2000..3000).await;
+        later.flush().await.unwrap();
+        let mut earlier = stream_on(&cluster, "till").await.named_writer("till").await.unwrap();
+        write(&mut earlier, 1..100).await;
+        earlier.flush().await.unwrap();
+        world.cut(&world.node("till"), &cluster.hosts[world.rng().usize(..cluster.hosts.len())]);
+        write(&mut earlier, 100..2000).await;
+        world.sleep(30 * MILLISECOND).await;
+        world.node("till").crash();
+        write(&mut later, 3000..4000).await;
+        later.flush().await.unwrap();
+        let mut replay = admin.named_writer("till").await.unwrap();
+        write(&mut replay, 1..2000).await;
+        replay.flush().await.unwrap();
+        assert_eq!(read(&admin).await.len(), 3999);
+    });
+}
+
+#[test]
+fn a_distant_process_gets_its_turn_while_nearer_ones_keep_writing() {
+    for near_processes in [1, 3] {
+        run(3, async |cluster| {
+            let (_admin, world) = (cluster.stream("events", 8).await, &cluster.world);
+            let mut far = stream_on(&cluster, "far").await.named_writer("till").await.unwrap();
+            for host in &cluster.hosts {
+                let slow = Impairment { delay: 40 * MILLISECOND, ..Default::default() };
+                world.impair(host, &world.node("far"), slow);
+                world.impair(&world.node("far"), host, slow);
+            }
+            let trickle = async |process: u64| {
+                let stream = stream_on(&cluster, &format!("near-{process}")).await;
+                let mut near = stream.named_writer("till").await.unwrap();
+                for number in (1 + process..).step_by(near_processes) {
+                    near.write(Sequence(number), key(number), payload(number)).await.unwrap().await.unwrap();
+                    world.sleep(20 * MILLISECOND).await;
+                }
+            };
+            let once = async {
+                world.sleep(SECOND).await;
+                let saved = far.write(Sequence(1 << 30), key(0), payload(0)).await.unwrap();
+                world.env().timeout(10 * SECOND, saved).await.expect("it never got a turn").unwrap();
+            };
+            tokio::select! {
+                biased;
+                () = once => {}
+                _ = join_all((0..near_processes as u64).map(trickle)) => {}
+            }
+        });
+    }
+}
