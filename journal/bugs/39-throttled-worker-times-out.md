@@ -32,3 +32,5 @@ Renewing alone failed `a_worker_that_falls_behind_on_a_throttled_log_soon_commit
 
 An independent review read the renewals and the flush on growth, ran their tests, and found nothing. It checked the changed test in `little_room.rs`: the workload, seed and limits are the same,
 and it still requires both that some transaction is lost and that the whole backlog is committed. Its new neighbour requires that none is lost otherwise.
+
+A later review ran the throttled backlog with a timeout of 25 s in place of 60, and no transaction was lost. With 5 s, which is less than the interval between commits, seven timed out, and the backlog was still committed.
