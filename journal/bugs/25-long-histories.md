@@ -45,3 +45,5 @@ Nothing.
 An independent review only read this fix, and found nothing to mend. It went through every use of a stream's history in the controller, and both replays, a successor's and a new owner's.
 The new fields are all in the snapshot, and `head_and_size_agree_with_going_through_the_whole_history` applies every record to a decoded snapshot too, and compares the two states.
 One `Retain` still visits every segment that the head passes in that round, but no segment is passed twice.
+
+A second review found the same fault in a new record, the one that [forgets old segments](65-old-segments.md#attempt-to-break-it). It made no other attack.

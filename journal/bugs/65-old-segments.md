@@ -30,7 +30,7 @@ All are in `cargo test -p anabranch-sim --test control`.
 
 The storms of `pipeline` and `redelivery` now forget segments within a second, in three seeds of four. But their clients seldom come back to one, and they cannot see what retention has removed.
 So `no_event_is_lost_repeated_or_reordered_while_segments_are_forgotten_in_storms` has clients that are idle or cut off for seconds, and a stage that copies every event before it is removed.
-Writers meet a forgotten segment about forty times in each of its seeds, of which 135 were run and passed. It runs without security.
+Writers meet a forgotten segment about forty times in each of its seeds, of which 135 were run and passed. From seed 10 on, every other one is secure.
 
 ## Cost
 
@@ -38,7 +38,6 @@ Writers meet a forgotten segment about forty times in each of its seeds, of whic
 - A writer needs the controller once to get past a forgotten segment, as it does to follow any scale. A write to a deleted stream now needs it too, to be refused.
 - A transaction whose map is over a minute old waits up to 3 s for a new one. A worker that used to keep its map asks once a minute.
 - A transaction that stays open holds up the forgetting for every stream, for as long as its timeout allows.
-- A worker whose uncommitted position is in a segment that has been forgotten has that commit aborted, and goes back to its group's position.
 - `salvage` starts from the segments that the controller knows. If its log has been put back to before some were forgotten, it does not find those that came after them.
 
 ## What failed on the way
@@ -47,4 +46,12 @@ The [first design](../old-segments.md) let an event that is in doubt fail as too
 
 ## Attempt to break it
 
-Not yet made.
+An independent review read the fix, and ran the storm on 40 more seeds, half of them secure. No event was lost, repeated or reordered. It found two faults, and both are fixed.
+
+- **A stage could keep aborting.** A group that has been stopped for long may have to pass forgotten segments with some keys, while others have events at once. A commit that was made meanwhile was refused, and the worker went back
+  to where it had to pass them again. A stage that commits after every batch had up to 40 aborts in 20 commits, and got past only by chance. The controller now takes such a position as it takes a reader's:
+  it stands for the start of the oldest segments that are left, if it has missed nothing. The test is `a_stage_that_commits_after_every_batch_gets_past_forgotten_segments`.
+- **One record forgot a history of any length,** which is the fault of [bug 25](25-long-histories.md). That is just what happens when a full stream is given a retention. A record now forgets about 16,000 segments at most,
+  and the next follows in five seconds. The test is `a_long_history_is_forgotten_in_steps`. It counts the segments. Each took a microsecond, so the two million that fit in the default limits would have taken 2 s; a leader that falls silent was not shown on real processes.
+
+HTTP positions, old cuts, `salvage`, and a deletion in the middle of the forgetting were only read.

@@ -1,10 +1,11 @@
 //! Moves a group's committed position: only from where it is, only forward, and only for the member that holds the keys.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use anabranch_model::Resource::MetadataBytes;
-use anabranch_model::{AbortReason, Result, StreamId};
-use anabranch_wire::calls::control::Advance;
+use anabranch_model::{AbortReason, Position, Result, StreamId};
+use anabranch_wire::calls::control::{Advance, Membership};
 use rangemap::RangeSet;
 
 use super::accounts::Purpose;
@@ -31,6 +32,8 @@ impl State {
             let holder =
                 self.groups.member(member).map_err(|_| Conflict::Certain(AbortReason::MemberReplaced))?;
             let group = &self.groups.groups[&member.group];
+            let renewed = |position| self.renewed_for(member, position).map_err(|_| CONFLICT);
+            let (from, to) = (&*renewed(from)?, &*renewed(to)?);
             for position in [from, to] {
                 self.streams.require_position(group.stream, position).map_err(|_| CONFLICT)?;
             }
@@ -65,7 +68,8 @@ impl State {
     ) -> Result<()> {
         let mut moved = BTreeMap::<_, Spots>::new();
         for Advance { member, to, .. } in advances {
-            moved.entry(&member.group).or_default().extend(spots_of(to).map(|it| (span(it.0), it.1)));
+            let to = self.renewed_for(member, to)?;
+            moved.entry(&member.group).or_default().extend(spots_of(&to).map(|it| (span(it.0), it.1)));
         }
         let mut added = BTreeMap::<_, u64>::new();
         for (group, spots) in moved.iter().filter_map(|(name, it)| Some((self.groups.groups.get(*name)?, it)))
@@ -86,9 +90,17 @@ impl State {
     }
 
     pub(super) fn advance(&mut self, advance: &Advance) {
+        let to =
+            self.renewed_for(&advance.member, &advance.to).expect("a commit's advances have been checked");
         let committed = &mut self.groups.group_mut(&advance.member.group).committed;
-        committed.extend(spots_of(&advance.to).map(|(range, spot)| (span(range), spot)));
+        committed.extend(spots_of(&to).map(|(range, spot)| (span(range), spot)));
         self.charge_group(&advance.member.group);
+    }
+
+    /// A worker may commit while some of its keys are on their way through forgotten segments. To refuse that would send
+    /// it back to where it must pass them again.
+    fn renewed_for<'a>(&self, member: &Membership, position: &'a Position) -> Result<Cow<'a, Position>> {
+        self.streams.renewed(self.streams.get(self.groups.groups[&member.group].stream)?, position)
     }
 }
 

@@ -5,11 +5,12 @@
 //! | who may still name one | what it gets |
 //! | --- | --- |
 //! | a reader, or a new group | the start of the first epoch if it has missed nothing, and otherwise that it is truncated |
-//! | a group | the segments of its committed position are kept |
+//! | a group | the segments of its committed position are kept. A commit that names others is treated as a reader is |
 //! | a writer | its final mark, by way of the stream's first segment in that container, which is kept |
 //! | a named writer | the same. The segments of epoch 0 are kept too, since they say which container is a name's primary |
 //! | a transaction | nothing is forgotten that the map which it began with can have had. With an older map it is aborted |
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -27,6 +28,9 @@ use super::{Bounds, Record, State, Stream, Streams, Uptime};
 
 /// Beyond this many ranges, the latest end stands for all keys. Some readers that have missed nothing are then refused.
 const MAX_ENDS: usize = 16_384;
+/// One record forgets about this many segments at most. A leader or a host that took all of a long history at once would
+/// fall silent, and so would its successor.
+const MAX_FORGOTTEN_AT_ONCE: usize = 16_384;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Expired {
@@ -108,21 +112,22 @@ impl Streams {
     }
 
     /// The same position, without any segment that has been forgotten. One that is out of order is left for its check.
-    pub(super) fn renewed(&self, stream: &Stream, position: &Position) -> Result<Position> {
+    pub(super) fn renewed<'a>(&self, stream: &Stream, position: &'a Position) -> Result<Cow<'a, Position>> {
+        let is_forgotten = |id| self.has_expired(stream, id) && self.segment(id).is_none();
         if position.stream != stream.id()
+            || !position.places.iter().any(|place| is_forgotten(place.segment.id))
             || !position.places.is_sorted_by(|a, b| a.range.end() <= b.range.start())
         {
-            return Ok(position.clone());
+            return Ok(Cow::Borrowed(position));
         }
         let mut places = Vec::new();
         for place in &position.places {
-            if self.segment(place.segment.id).is_some() || !self.has_expired(stream, place.segment.id) {
-                places.push(*place);
-                continue;
+            match is_forgotten(place.segment.id) {
+                true => places.extend(starts(self.successors_of_expired(stream, place)?, place.range)),
+                false => places.push(*place),
             }
-            places.extend(starts(self.successors_of_expired(stream, place)?, place.range));
         }
-        Ok(Position { places, ..*position })
+        Ok(Cow::Owned(Position { places, ..*position }))
     }
 }
 
@@ -154,7 +159,9 @@ impl State {
             now.since(at) >= wait
                 && oldest_began.is_none_or(|began| began > at && began.since(at) >= memory.least)
         });
-        let &(_, epoch) = due.last()?;
+        let &(_, due) = due.last()?;
+        let too_far = stream.segments.get(MAX_FORGOTTEN_AT_ONCE).and_then(|&id| self.streams.segment(id));
+        let epoch = too_far.map_or(due, |life| life.created.clamp(stream.expired.first_epoch.next(), due));
         (!self.cuts.is_under_way_before(stream.id(), epoch)).then(|| Record::Forget(stream.id(), epoch))
     }
 

@@ -4,6 +4,7 @@
 //! starts from the committed position. A commit may move that position only from where it is, and only for the
 //! holder. So each event is behind exactly one commit, whatever members do.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -225,7 +226,7 @@ impl State {
         }
         let existing = self.groups.groups.get(&request.group);
         let start = request.start.as_ref().filter(|_| existing.is_none());
-        let start = start.map(|start| self.streams.renewed(stream, start)).transpose()?;
+        let start = start.map(|start| self.streams.renewed(stream, start)).transpose()?.map(Cow::into_owned);
         match (existing, &start) {
             (Some(group), _) if group.stream != request.stream => {
                 return invalid(format!("reads {}", self.streams.get(group.stream)?.name));

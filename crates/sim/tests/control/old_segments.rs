@@ -21,7 +21,11 @@ fn keeping_for(age: Option<Duration>) -> StreamSettings {
 
 /// The stream keeps events for a second. None of its present segments is one of those that are never forgotten.
 fn with_short_retention(scenario: impl AsyncFn(&Rig)) {
-    World::run(0, async |world| {
+    with_short_retention_at(0, scenario);
+}
+
+fn with_short_retention_at(seed: u64, scenario: impl AsyncFn(&Rig)) {
+    World::run(seed, async |world| {
         let mut tuning = sized(3, 3);
         tuning.controller.segment_memory.usual = MEMORY;
         // So that takeovers start from snapshots, and containers report about what theirs take.
@@ -206,6 +210,40 @@ fn a_group_can_be_made_at_an_old_position_that_has_missed_nothing() {
         assert_eq!(work(rig, "up-to-date", Start::At(up_to_date)).await, Ok(()));
         assert!(matches!(work(rig, "behind", Start::At(behind)).await, Err(Error::Truncated { .. })));
     });
+}
+
+/// Half of the keys never leave their segment, so they have events for the worker while the others are still on their way
+/// through forgotten ones.
+#[test]
+fn a_stage_that_commits_after_every_batch_gets_past_forgotten_segments() {
+    for seed in 0..3 {
+        with_short_retention_at(seed, async |rig| {
+            let options = WorkerOptions { start: Start::Tail, commit_every: AGES, ..Default::default() };
+            rig.stream.worker("scoring", options.clone()).await.unwrap().leave().await.unwrap();
+            for _ in 0..8 {
+                let half = rig.segments().await.into_iter().take(4);
+                let (seal, ranges) = half.map(|segment| (segment.id, segment.range)).unzip();
+                rig.stream.scale(ScalePlan::Replace { seal, ranges }).await.unwrap();
+            }
+            rig.world.sleep(2 * MEMORY).await;
+            rig.stream.configure(keeping_for(None)).await.unwrap();
+            rig.write(200, 10).await.unwrap();
+
+            let sink = rig.client.create_stream("scored", 1, Default::default()).await.unwrap();
+            let options = WorkerOptions { max_batch_events: 10, ..options };
+            let (mut worker, mut done) = (rig.stream.worker("scoring", options).await.unwrap(), 0);
+            while done < 200 {
+                for event in worker.next_batch().await.unwrap() {
+                    worker.write_event(&sink, &event).await.unwrap();
+                    done += 1;
+                }
+                worker.commit().await.unwrap();
+            }
+            worker.leave().await.unwrap();
+            rig.world.sleep(SECOND).await;
+            assert_eq!((done, rig.client.group("scoring").await.unwrap().lag_bytes), (200, 0));
+        });
+    }
 }
 
 #[test]

@@ -12,8 +12,8 @@ use anabranch_client::{
     StreamSettings, WorkerOptions,
 };
 use anabranch_controller::SegmentMemory;
-use anabranch_model::{Event, Sequence};
-use anabranch_sim::{Chance, Storm};
+use anabranch_model::{Event, Grant, Principal, Right, Secret, Sequence};
+use anabranch_sim::{Chance, Credential, Storm};
 use anabranch_world::World;
 use fastrand::Rng;
 
@@ -34,6 +34,8 @@ fn key(author: &str, number: u64) -> String {
 
 struct Scene {
     rig: Rig,
+    /// In a secure cluster.
+    token: Option<Secret>,
     is_over: Cell<bool>,
     /// What must be in the copy.
     written: RefCell<Numbers>,
@@ -44,7 +46,13 @@ impl Scene {
         let hosts = Vec::from_iter(self.rig.deployment.hosts().iter().map(|host| host.node.address(7400)));
         let (write_deadline, call_deadline, datagrams) = (None, None, rng.bool());
         let settings = Settings { write_deadline, call_deadline, datagrams, ..Settings::default() };
-        let client = Client::connect_with(&self.rig.world.node(node).env(), &hosts, settings).await.unwrap();
+        let env = self.rig.world.node(node).env();
+        let env = if self.token.is_some() {
+            env.with_shield(self.token.as_ref().map(Credential::bearer))
+        } else {
+            env
+        };
+        let client = Client::connect_with(&env, &hosts, settings).await.unwrap();
         let stream = client.stream("payments").await.unwrap();
         (client, stream)
     }
@@ -213,7 +221,15 @@ async fn set_the_scene(world: &World, rng: &mut Rng) -> (Scene, Stream) {
     rig.stream.worker("copier", WorkerOptions::default()).await.unwrap().leave().await.unwrap();
     let retention = Retention { age: Some(Duration::ZERO), bytes: None };
     rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
-    (Scene { rig, is_over: Cell::new(false), written: RefCell::default() }, sink)
+    let mut token = None;
+    if world.env().is_shielded() {
+        let grants =
+            [Right::Read, Right::Write].map(|right| Grant { right, prefix: "payments".into() }).into();
+        token = Some(
+            rig.client.create_token(Principal { client: "till".parse().unwrap(), grants }).await.unwrap(),
+        );
+    }
+    (Scene { rig, token, is_over: Cell::new(false), written: RefCell::default() }, sink)
 }
 
 async fn run(world: &World) {
@@ -259,14 +275,17 @@ async fn run(world: &World) {
     }
 }
 
-/// For more: `SEEDS=100..2000 cargo test -p anabranch-sim --test control in_storms`.
+/// From seed 10 on, every other cluster is secure. For more: `SEEDS=100..2000 cargo test -p anabranch-sim --test control in_storms`.
 #[test]
 fn no_event_is_lost_repeated_or_reordered_while_segments_are_forgotten_in_storms() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..10".into());
+    let seeds = std::env::var("SEEDS").unwrap_or("0..13".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let mut counts = BTreeMap::<_, u64>::new();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         World::run(seed, async |world| {
+            if seed >= 10 && seed % 2 == 0 {
+                world.set_shield(Credential::node());
+            }
             run(&world).await;
             world.counts().into_iter().for_each(|(event, count)| *counts.entry(event).or_default() += count);
         });

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use super::accounts::in_pieces;
 use super::retention::{retaining, round};
 use super::*;
-use crate::state::merge_cheapest;
+use crate::state::{SegmentMemory, merge_cheapest};
 
 thread_local! {
     static SEGMENT_VISITS: Cell<usize> = const { Cell::new(0) };
@@ -44,6 +44,26 @@ fn retention_costs_no_more_after_a_long_history() {
         story.scale(stream, 4);
         (0..4).for_each(|_| drop(round(story, stream)));
     });
+}
+
+/// As when a stream that has kept every event for years is given a retention.
+#[test]
+fn a_long_history_is_forgotten_in_steps() {
+    let (mut story, id) = retaining(Retention { age: Some(Duration::from_secs(1)), bytes: None });
+    story.skips_takeovers = true;
+    (0..40).for_each(|scale| drop(story.scale(id, [4096, 1][scale % 2])));
+    (0..4).for_each(|_| drop(round(&mut story, id)));
+    let memory = SegmentMemory { usual: Duration::ZERO, least: Duration::ZERO };
+    while let Some(record) =
+        story.state.admit_forget(story.stream(id), story.state.clock.uptime, memory, &story.bounds())
+    {
+        let before = story.stream(id).segments.len();
+        story.apply(record);
+        let forgotten = before - story.stream(id).segments.len();
+        assert!(forgotten < 25_000, "one record forgot {forgotten} segments");
+        story.obey_all();
+    }
+    assert!(story.stream(id).segments.len() < 5);
 }
 
 /// The status page lists every stream once a second.
