@@ -85,4 +85,5 @@ An independent review read the fix and ran these in the simulator. The new tests
 
 A second review checked that the simulator's operator asks the registry again. It still raises budgets only if the snapshots have outgrown them, by the same measure, so no other stall is excused.
 
-No one has yet tried to break points 4 to 7. The simulator [no longer raises budgets](../changed-tests.md#no-second-try-with-a-larger-budget).
+A third review attacked points 4 to 7. It restarted hosts, controllers and log servers 400 times on a full log, with 9, 32 and 64 files, and snapshots of up to 28% of the budget that were made of transactions or of segments.
+All four runs recovered, within their budgets. It also found [bug 101](101-deletion-after-a-change-of-leader.md). The simulator [no longer raises budgets](../changed-tests.md#no-second-try-with-a-larger-budget).

@@ -28,3 +28,6 @@ Nothing.
 ## Attempt to break it
 
 An independent review only read the change, and found nothing. The entry gets an administrator's share of the reserve, and only with security. Polls get the smaller share of listings.
+
+A second review drained and undrained hosts again and again on a full log of 2 MB, with and without restarts of the controllers. The first seven to nine drains ended, and then their polls had used up the listings' share, as designed.
+An undrain was still answered. But after a change of leader, a deletion was not. That is [bug 101](101-deletion-after-a-change-of-leader.md).

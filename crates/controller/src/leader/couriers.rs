@@ -9,6 +9,8 @@
 //!
 //! The next leader must know which orders were held back, or it would take the container's word for them. So the log says
 //! that they are withheld before it has any of them, and that they are released before any is sent.
+//!
+//! A container whose log is full cannot answer. If a deletion is among the withheld orders, it is asked again, urgently.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -64,6 +66,7 @@ struct Courier {
     is_in_step: Option<bool>,
     /// No call has left since this leader learned of the container's present owner.
     is_unasked: bool,
+    has_asked_urgently: bool,
     /// The orders whose results were in the latest answer, and those whose results the container need not keep. Each is
     /// named, because an earlier order may wait for a pull for any length of time.
     reported: BTreeSet<OrderNumber>,
@@ -167,8 +170,14 @@ impl Couriers {
         let (env, route) =
             (self.around.env.clone(), self.couriers.entry(container).or_default().route.subscribe());
         let epoch = route.borrow().as_ref().map(|(_, epoch)| *epoch).unwrap_or_default();
-        let request =
-            Obey { container, epoch, first: Obey::UNNUMBERED, orders: vec![order], logged: Vec::new() };
+        let request = Obey {
+            container,
+            epoch,
+            first: Obey::UNNUMBERED,
+            orders: vec![order],
+            logged: Vec::new(),
+            is_urgent: false,
+        };
         async move { drop(insist(&env, route, &request).await) }
     }
 
@@ -234,7 +243,9 @@ impl Couriers {
                     };
                     let (first, orders) = (queue.accepted().next(), queue.batch(through, weight));
                     let epoch = state.placement.seats[&container].epoch;
-                    let request = Obey { container, epoch, first, orders, logged: courier.logged.clone() };
+                    let (logged, is_urgent) = (courier.logged.clone(), courier.must_ask_urgently(queue));
+                    courier.has_asked_urgently |= is_urgent;
+                    let request = Obey { container, epoch, first, orders, logged, is_urgent };
                     courier.obey(&self.around, &self.events, request, now);
                     self.pace.spend(1, now);
                 }
@@ -246,6 +257,11 @@ impl Couriers {
 }
 
 impl Courier {
+    /// Once is enough, since a call is repeated until it is answered.
+    fn must_ask_urgently(&self, queue: &Queue) -> bool {
+        self.is_in_step.is_none() && !self.has_asked_urgently && queue.withholds_relief()
+    }
+
     /// Each call repeats the orders that are not known to be accepted, so calls may arrive in any order.
     fn orders_due(&self, queue: &Queue, now: Instant) -> Option<Instant> {
         match self.obeying.is_empty() {
@@ -258,6 +274,7 @@ impl Courier {
             false if self.sent.max(queue.accepted()) < self.durable && !self.was_full => {
                 self.obeying.next_at(now)
             }
+            false if self.must_ask_urgently(queue) => self.obeying.next_at(now),
             _ => None,
         }
     }

@@ -24,6 +24,8 @@ pub struct Queue {
     accepted: OrderNumber,
     /// No leader has sent an order after this one, and none may until a record releases them.
     withheld_after: Option<OrderNumber>,
+    /// The latest order that frees room.
+    last_relief: OrderNumber,
     /// Those that are not complete, each with the bytes that it merges.
     orders: BTreeMap<OrderNumber, (Order, u64)>,
     total: Backlog,
@@ -77,6 +79,10 @@ impl Queue {
         self.withheld_after.is_some()
     }
 
+    pub fn withholds_relief(&self) -> bool {
+        self.last_relief > self.last_released()
+    }
+
     pub fn oldest_unmerged(&self) -> Option<TxnId> {
         self.orders.values().find_map(|(order, _)| match order {
             Order::Merge { pieces, .. } => Some(pieces[0].shadow.txn),
@@ -99,6 +105,9 @@ impl Queue {
 
     fn push(&mut self, order: Order, bytes: u64) -> OrderNumber {
         self.last = self.last.next();
+        if order.frees_room() {
+            self.last_relief = self.last;
+        }
         for backlog in [&mut self.total, self.by_stream.entry(merged_stream(&order)).or_default()] {
             backlog.weight += weight(&order) as u64;
             backlog.bytes += bytes;

@@ -33,7 +33,7 @@ impl Container {
         let (env, slice_ends) = (self.env.clone(), self.env.now() + self.settings.time_slice);
         let is_unnumbered = self.is_read_only && obey.first == Obey::UNNUMBERED;
         self.merges_accepted.notify_one();
-        self.durably(Urgency::Control, move |core| {
+        self.durably(if obey.is_urgent { Urgency::Relief } else { Urgency::Control }, move |core| {
             if let (true, [Order::GiveUp(pieces)]) = (is_unnumbered, &obey.orders[..]) {
                 core.propose(Record::GiveUp(pieces.clone()), Urgency::Control);
                 return Ok(core.state().results());
@@ -83,7 +83,7 @@ fn carry_out(core: &mut Core, order: Order) {
         _ => Vec::new(),
     };
     let (seals, scans) = (matches!(order, Order::Seal { .. }), matches!(order, Order::FreeClient(_)));
-    let frees_room = matches!(order, Order::Delete { .. } | Order::FreeClient(_));
+    let frees_room = order.frees_room();
     let lsn = core.propose(Record::Order(order), if frees_room { Urgency::Relief } else { Urgency::Control });
     if scans {
         core.note_scan();

@@ -185,8 +185,14 @@ fn an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one(
             pieces: vec![Piece { shadow, segment, holder: container, length: Offset(1) }],
         };
         // One of these is the next that it expects.
-        let obey =
-            Obey { container, epoch, first: OrderNumber(1), orders: vec![merge; 100], logged: Vec::new() };
+        let obey = Obey {
+            container,
+            epoch,
+            first: OrderNumber(1),
+            orders: vec![merge; 100],
+            logged: Vec::new(),
+            is_urgent: false,
+        };
         let answer = peer_of(&world, &former).call(&obey);
         world.sleep(SECOND).await;
         former.resume();

@@ -50,7 +50,8 @@ fn a_container_keeps_no_results_of_later_cuts_for_as_long_as_a_pull_takes() {
             rig.deployment.finish("the neighbour's cut", neighbour.tail()).await;
         }
         let (epoch, logged) = Default::default();
-        let question = Obey { container, epoch, first: OrderNumber(0), orders: Vec::new(), logged };
+        let question =
+            Obey { container, epoch, first: OrderNumber(0), orders: Vec::new(), logged, is_urgent: false };
         let results = peer_at(&rig, &*rig.owner_of(container).await).call(&question).await.unwrap().lengths;
         assert!(results.len() <= 4, "{} results are kept", results.len());
 

@@ -143,8 +143,14 @@ pub async fn call<C: Call>(rig: &Rig, request: &C) -> Result<C::Reply> {
 
 /// Offers the container an order in the place of the controller's next one, as a bug might.
 pub async fn slip_in(owner: &Peer, container: ContainerId, order: &Order) -> Result<Obeyed> {
-    let obey =
-        |first, orders| Obey { container, epoch: Default::default(), first, orders, logged: Vec::new() };
+    let obey = |first, orders| Obey {
+        container,
+        epoch: Default::default(),
+        first,
+        orders,
+        logged: Vec::new(),
+        is_urgent: false,
+    };
     let next = owner.call(&obey(OrderNumber(0), Vec::new())).await?.through.next();
     owner.call(&obey(next, vec![order.clone()])).await
 }

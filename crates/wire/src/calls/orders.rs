@@ -192,12 +192,20 @@ pub struct Obey {
     pub orders: Vec<Order>,
     /// The controller's log has the results of these orders, which are sorted, so the container may forget them.
     pub logged: Vec<OrderNumber>,
+    /// An order that frees room is withheld until this is answered, so the answer may use the log's reserve.
+    pub is_urgent: bool,
 }
 
 impl Obey {
     /// As `first`, in a read-only cluster, where a container's orders may be out of step with the controller's. Only
     /// [`Order::GiveUp`] is then carried out, and it takes no number. It names its pieces, so a repeat changes nothing.
     pub const UNNUMBERED: OrderNumber = OrderNumber(0);
+}
+
+impl Order {
+    pub fn frees_room(&self) -> bool {
+        matches!(self, Self::Delete { .. } | Self::FreeClient(_))
+    }
 }
 
 /// An order cannot be refused. A container *accepts* orders in sequence. A seal, merge, measurement or opening is

@@ -1,0 +1,34 @@
+# Bug 101: after a change of leader, a deletion on a full log was never carried out
+
+## How it showed
+
+In the simulator, in a secure cluster whose storage had stopped and whose logs were full, the controllers were restarted. An administrator's deletion of a stream then had no answer in ten minutes, and freed nothing.
+That breaks X17 of [the promises](../../docs/promises.md). An independent review of [bug 76](76-drain-on-a-full-log.md) found it.
+
+## Cause
+
+Since [bug 68](68-accepted-stale-registry.md), a new leader sends a container no order of its own until the container has answered once. The answer waits for an entry in the container's log, which is full.
+The order to delete would have been given the reserve, but was never sent.
+
+## Fix
+
+If an order that frees room is being withheld, the leader asks the container once more, and that answer may use the reserve. Other first answers still may not, or every takeover would use some of it up.
+
+## Tests
+
+`an_administrator_can_delete_a_stream_on_a_full_log_after_the_leader_has_changed`, in `control`. Twelve deletions in a row, each after more restarts of hosts and controllers, all failed before and all succeeded afterwards, with budgets of 8 and 32 MB.
+
+## Cost
+
+The call `Obey` and the controller's snapshot each have one more field.
+
+An administrator's share of the reserve can still run out. With no change of leader, a fourth deletion had no answer in two minutes after 80 restarts of hosts with a budget of 2 MB, and a twelfth after 360 with 8 MB.
+Those streams were empty, so deleting them freed nothing. This was not diagnosed further.
+
+## What failed on the way
+
+Nothing.
+
+## Attempt to break it
+
+None yet.
