@@ -64,6 +64,7 @@ Some things take longer:
 - Replacing a leader can take some seconds more ([27](bugs/27-stuck-claimant.md), [30](bugs/30-moves-restart-a-wait.md), [78](bugs/78-sound-leader-deposed.md)). A container that has been moved several times without being served waits up to 25 s for its next move ([29](bugs/29-slow-registry.md)).
 - `node wait` lasts until a verdict on a sick node is lifted, which is 5 to 40 s after the node is well ([19](bugs/19-whole-when-it-is-not.md)). After a broken link is mended, it or a drain may take up to 80 s more ([26](bugs/26-parted-hosts.md)).
 - A transaction whose map is over a minute old waits up to 3 s for a new one, and is aborted if it gets none and writes to a segment that has been forgotten. A write to a deleted stream needs the controller to be refused ([65](bugs/65-old-segments.md)).
+- On a throttled log, large transactions get less while anything is being pulled ([94](bugs/94-cuts-behind-pulls.md)). A pulled event that does not fit in such a log waits for storage, and so do the other pulls from its holder ([43](bugs/43-large-event-never-pulled.md)).
 - On a full log, containers stay away from their preferred hosts ([23](bugs/23-reserve.md)), and the status page and the metrics list no streams, groups or transactions if that log is the controller's ([64](bugs/64-status-page-reserve.md)).
 - A node accepts at most half as many TLS connections a second as before ([57](bugs/57-unknown-tokens-cost-much.md)).
 - With security, an append to a transaction is about 10 bytes longer, and a host's first check of a segment whose container is silent takes 100 ms more. The protocol and both kinds of log changed ([36](bugs/36-secure-appends-need-the-controller.md), [83](bugs/83-voucher-for-other-keys.md)).
@@ -95,6 +96,8 @@ A build reads only its own versions, so a build with the fixes can neither join 
 - A stage can no longer skip a result by ignoring the error of its write ([4](bugs/04-position-past-unwritten-output.md), [5](bugs/05-python-write-swallowed.md)).
 - `write --txn` never exits with 3 ([12](bugs/12-commit-without-a-failed-write.md)), and one other case exits with 1 where it exited with 3 ([20](bugs/20-try-again-for-ever.md)).
 - A container accepts one writer's name for every 16 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md), [16](bugs/16-used-numbers.md)).
+- A container accepts one writer's name for every 8 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md)).
+- A deletion on a full log gets through after a change of leader. That changed the protocol and the controller's snapshot ([101](bugs/101-deletion-after-a-change-of-leader.md)).
 - A log server needs a budget of eight journal files, where four were enough ([23](bugs/23-reserve.md)).
 - `stream epochs` leaves out the epochs that retention has emptied. That changed the protocol, the controller's log and a container's log ([65](bugs/65-old-segments.md)).
 - Hosts that share a folder as long-term storage must run under one user id ([48](bugs/48-files-open-to-all.md)).

@@ -36,4 +36,6 @@ The two tests that mix sizes passed without the fix at first: their log servers 
 
 An independent review read the fix and ran its tests again, and no new attack. A piece's first read always gives an event, so the new stop cannot keep a pull from getting further.
 
-Of the fix for lowered budgets: none yet.
+A second review found that no lowered budget is needed. While others keep a log throttled, it may never have room for a large event: one of 4 MB was not pulled in 150 s, with budgets of 24 MB.
+Such an event now goes into an object too. That showed a fault in the fix: uploads go by the age of their streams' backlogs, so while storage was busy, an event that waits for an object never got its turn. It now comes first.
+`a_large_event_is_pulled_though_a_throttled_log_never_has_room_for_it` failed with either fault. The cost is that, if storage then stops, the other pulls from that holder wait too, though they might fit in the log.

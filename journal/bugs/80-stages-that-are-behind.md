@@ -67,4 +67,9 @@ So the writers of one stream still go in the order in which they came, and there
 
 ## Attempt to break it
 
-None yet.
+An independent review ran events of 1 and 4 MB, and commits of 7 MB, beside floods of writes and transactions, on one and three hosts, with storage at 0.2 and 1 MB/s. No server passed its budget.
+
+- A pull got no more than any one stream's transactions: 7 MB took 52 s, and 96 s on three hosts. That accounts for the commit that took 63 s in the audit. See [bug 94](94-cuts-behind-pulls.md).
+- An event that is larger than the room which a throttled log has left waits for as long as others keep the log that full. For a client's append, that is what the guarantees say: it is stored once the log is no more than half full.
+  But a committed event that had to be pulled waited too, and so did its segment. That is [fixed](43-large-event-never-pulled.md#attempt-to-break-it).
+- Crowds of lanes that come and go in a large append's stream did not starve it, in a test of the queue alone.

@@ -19,17 +19,31 @@ The seed 910021 with `--faults 14` shows less of the same at that commit, and pa
 
 ## Cause
 
-Not established. The nodes counted `cut_awaited_pulls` and `seal_awaited_pulls`, and logged no failure of a pull.
+The nodes counted `cut_awaited_pulls` and `seal_awaited_pulls`, and logged no failure of a pull.
 A guess is that pulls get too small a share of a throttled log: each holder has one lane, beside a lane for every participant that is writing, and commits that need more pulls are admitted until a container has 1 GiB to merge.
 So committed events can arrive faster than they are pulled, and a cut waits for all that came before it.
 
+A simulation confirms a part of that. A stream's pulls had the same share as any one stream's transactions, so beside six such streams 7 MB took 43 s, where storage could take it in 7 s.
+Whether that is all that happened in the audit's run is not known, since it has not been run again.
+
 ## Fix
 
-None yet.
+In part. A stream's pulls now get sixteen times the share of its transactions, since they finish what has been committed. A small transaction still goes ahead of both.
+A large event that is pulled [no longer waits for room](43-large-event-never-pulled.md#attempt-to-break-it) in a throttled log.
+
+**What is left.** Writers keep three quarters of a throttled log's rate, and each container has a rate of its own. So a pull may get a quarter of one container's part, however much is waiting for it.
+Letting pulls take from the writers' part would break what is promised to them, and has not been tried.
 
 ## Tests
 
-None yet, but for the run above, which takes 20 minutes. The tests of bug 80 in `containers workers_behind` are the place to start, with a stream that is scaled again and again for some minutes.
+`cargo test --workspace --test containers workers_behind::a_large`
+
+- `a_large_commit_is_pulled_ahead_of_transactions_that_are_not_committed` took 43 s before, and takes 8 s. With three hosts and a writer that sends all it can, a like run went from 96 s to 43 s.
+- `a_large_commit_is_pulled_within_two_minutes_beside_a_writer_that_wants_all_of_a_slow_log` is expected to fail.
+
+## Cost
+
+On a throttled log, large transactions get less while anything is being pulled.
 
 ## Attempt to break it
 

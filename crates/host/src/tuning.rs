@@ -90,6 +90,9 @@ pub const STOPPED_BELOW: f64 = 1.0 / 64.0;
 pub const HORIZON_S: f64 = 2.0;
 /// Of a throttled log's rate, this is reserved for writers. The rest keeps stages and pulls moving.
 pub const WRITERS_SHARE: f64 = 0.75;
+/// A stream's pulls get this many times the share of its transactions. They finish what has been committed, which readers,
+/// cuts and scales are waiting for.
+pub const PULL_WEIGHT: u64 = 16;
 /// One call of a pull brings what a throttled log takes in this time, so that the streams' turns come round soon.
 pub const THROTTLED_PULL_TIME: Duration = Duration::from_millis(250);
 /// Roughly what a waiting append costs beyond its events, with its part of a read buffer.

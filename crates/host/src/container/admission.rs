@@ -3,6 +3,7 @@
 //! A stream has a lane for its writers, one for each participant of a transaction, and one for each holder of pieces that
 //! are pulled. Streams share the log evenly, and a stream's lanes share its part, by [fair queueing](super::fair_queue).
 //! So a stage's burst buries neither the terminals nor a small transaction, even one to the stage's own stream.
+//! Pulls weigh more than transactions, since those make the work that pulls must keep up with.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -13,6 +14,7 @@ use bytes::Bytes;
 
 use super::fair_queue::FairQueue;
 use crate::state::State;
+use crate::tuning::PULL_WEIGHT;
 use crate::write::Pending;
 
 /// One sender's appends to one stream, which stay in order.
@@ -69,6 +71,11 @@ impl Lane {
             Source::Writer(_) | Source::Unchecked => (Kind::Writer, Sender::Anyone),
         };
         Self { group: Group { kind, stream }, sender }
+    }
+
+    /// What so many bytes count as, in choosing whose turn it is.
+    fn weighed(self, bytes: u64) -> u64 {
+        if self.group.kind == Kind::Pulled { bytes.div_ceil(PULL_WEIGHT) } else { bytes }
     }
 
     /// `None` if it gets no turn.
@@ -160,7 +167,7 @@ impl Admission {
         for held_bytes in [&mut queue.held_bytes, &mut lanes.held_bytes, &mut self.held_bytes] {
             *held_bytes += pending.held_bytes();
         }
-        let (is_new, bytes) = (queue.appends.is_empty(), pending.events.len() as u64);
+        let (is_new, bytes) = (queue.appends.is_empty(), lane.weighed(pending.events.len() as u64));
         queue.appends.push_back(pending);
         match lane.class() {
             Some(class) if is_new => self.turns[class as usize].enter(lane.group, lane.sender, bytes),
@@ -207,8 +214,8 @@ impl Admission {
 
     /// Notes what came of a turn. A repeat stores nothing, so it costs its lane nothing.
     pub fn charge(&mut self, Turn { lane, class, is_contested }: Turn, stored_bytes: u64) {
-        let next_bytes = self.first(lane).map(|next| next.events.len() as u64);
-        self.turns[class as usize].serve(lane.group, lane.sender, stored_bytes, next_bytes);
+        let next_bytes = self.first(lane).map(|next| lane.weighed(next.events.len() as u64));
+        self.turns[class as usize].serve(lane.group, lane.sender, lane.weighed(stored_bytes), next_bytes);
         if is_contested {
             self.writers_lead_bytes += stored_bytes as i64 * if class == Class::Writers { 1 } else { -1 };
         }

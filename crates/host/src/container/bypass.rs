@@ -4,7 +4,7 @@
 //! times would protect nothing that had been promised. What is held here has been neither applied nor answered, so it
 //! may be lost, or be sent through the log after all. That is done whenever an object would be late or small.
 //!
-//! A pulled event that is too large for the log, since budgets were lowered after it was written, goes the same way. It
+//! A pulled event that is too large for the log, since that is throttled or budgets have been lowered, goes the same way. It
 //! has been committed and has no other way, so it waits for its object however long that takes.
 
 use std::collections::{BTreeMap, VecDeque};

@@ -114,17 +114,18 @@ fn divert_overdue(container: &Container, now: Instant) -> bool {
     core.bypass.held_bytes() > 0
 }
 
-/// Plans an object for the stream with the oldest backlog, among those that are due. Pages come first, since they may
-/// have no backlog that would grow old.
+/// Plans an object for the stream with the oldest backlog, among those that are due. Pages and pulled events come first,
+/// since they may have no backlog that would grow old.
 fn plan_next(
     container: &Container,
     log: &Progress,
     cursors: &mut BTreeMap<StreamId, Cursor>,
 ) -> Option<Ingredients> {
     let mut core = container.core.lock();
-    let (entries, stream, must_page) = due(container, &core, log, cursors)
-        .min_by_key(|(entries, _, must_page)| (!must_page, entries.start))?;
+    let (entries, stream, _) = due(container, &core, log, cursors)
+        .min_by_key(|(entries, _, comes_first)| (!comes_first, entries.start))?;
     let (settings, cursor) = (&container.settings, cursors.get_mut(&stream)?);
+    let must_page = cursor.must_page;
     let page_extents =
         (!cursor.is_paging).then_some(if must_page { SMALLEST_PAGE } else { settings.page_extents });
     let (object, has_held) = (cursor.next.1, core.bypass.waiting(stream, container.env.now()).bytes > 0);
@@ -138,7 +139,7 @@ fn plan_next(
     Some(Ingredients { plan, held })
 }
 
-/// The streams that should have an object made now, each with the entries that it would take, and whether it must page.
+/// The streams that should have an object made now, each with the entries that it would take, and whether it comes first.
 fn due(
     container: &Container,
     core: &Core,
@@ -174,7 +175,7 @@ fn due(
             || held.is_pressing
             || cursor.must_page
             || logged_bytes + held.bytes >= enough_bytes.max(1);
-        is_due.then_some((entries, stream, cursor.must_page))
+        is_due.then_some((entries, stream, cursor.must_page || held.is_pressing))
     })
 }
 

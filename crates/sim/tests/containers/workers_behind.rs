@@ -173,3 +173,75 @@ fn a_small_write_takes_under_a_tenth_of_a_second_beside_a_writer_of_large_events
     });
     assert!(took.iter().all(|it| *it < SECOND / 10), "writes of 5 bytes took {took:.1?}");
 }
+
+async fn transact_flat_out(rig: &Rig, stream: &Stream) {
+    loop {
+        let mut transaction = rig.client.begin(AGES).await.unwrap();
+        for key in 0..10_u8 {
+            transaction.write(stream, [key], vec![0; 20_000]).await.unwrap();
+        }
+        transaction.commit().await.unwrap();
+    }
+}
+
+/// Transactions to six other streams, and perhaps a writer, want all that storage takes. Gives how long a commit of these events takes to be
+/// pulled meanwhile.
+fn time_a_pull(
+    write_bytes_per_s: u64,
+    has_writer: bool,
+    events: u32,
+    event_bytes: usize,
+) -> Option<Duration> {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (24 << 20, 256 << 10);
+        tuning.host.object_bytes = 512 << 10;
+        let rig = Rig::start(&world, tuning, 2).await;
+        let mut transaction = rig.begin_filled(AGES, 0).await;
+        rig.fill_with(&mut transaction, events, event_bytes).await.unwrap();
+        rig.scale(1).await;
+        let write_bytes_per_s = Some(write_bytes_per_s);
+        rig.deployment.set_storage(Conditions { write_bytes_per_s, ..Conditions::default() }).await;
+
+        let backfill = rig.client.create_stream("backfill", 1, Default::default()).await.unwrap();
+        let _writer = has_writer.then(|| world.env().spawn(write_flat_out(backfill)));
+        let load = join_all((0..6).map(async |number| {
+            let stream = rig.client.create_stream(&format!("other-{number}"), 1, Default::default()).await;
+            transact_flat_out(&rig, &stream.unwrap()).await;
+        }));
+        let measure = async {
+            world.sleep(30 * SECOND).await;
+            rig.commit(&mut transaction).await.unwrap();
+            world.env().timeout(120 * SECOND, time(&rig, rig.await_merges(transaction.id()))).await
+        };
+        let took = tokio::select! {
+            biased;
+            took = measure => took,
+            _ = load => unreachable!(),
+        };
+        assert!(world.count("throttle_engaged") > 0);
+        rig.deployment.set_storage(Conditions::default()).await;
+        assert_eq!(rig.audit().await, events as usize);
+        println!("{took:.1?}");
+        took
+    })
+}
+
+/// Storage could take it in 7 s, and an even share among the seven streams would need 49 s.
+#[test]
+fn a_large_commit_is_pulled_ahead_of_transactions_that_are_not_committed() {
+    let took = time_a_pull(1 << 20, false, 1800, 4000);
+    assert!(took.is_some_and(|it| it < 20 * SECOND), "it took {took:.1?}");
+}
+
+#[test]
+fn a_large_event_is_pulled_though_a_throttled_log_never_has_room_for_it() {
+    assert!(time_a_pull(400 << 10, false, 2, 4_000_000).is_some(), "the events were never merged");
+}
+
+/// Storage could take it in 40 s. Cuts and scales of its stream wait for as long as this does.
+#[test]
+#[should_panic(expected = "not merged in two minutes")] // Known bug 94
+fn a_large_commit_is_pulled_within_two_minutes_beside_a_writer_that_wants_all_of_a_slow_log() {
+    assert!(time_a_pull(200_000, true, 2000, 4000).is_some(), "it was not merged in two minutes");
+}

@@ -9,6 +9,7 @@ use anabranch_wire::calls::events::Source;
 use super::{Core, Waiter, load_of};
 use crate::container::bypass::{Held, Party, Sender};
 use crate::state::{Record, Tiered, Verdict};
+use crate::tuning::SMALL_BYTES;
 use crate::write::Pending;
 
 impl Core {
@@ -60,12 +61,18 @@ impl Core {
     pub(super) fn party(&self, Pending { append, events, .. }: &Pending) -> Option<Party> {
         let sender = match append.source {
             Source::Shadow { txn, participant, .. } => Sender::Participant(txn, participant),
-            Source::Pulled { piece, .. } if has_event_beyond(events, self.largest_event_bytes?) => {
+            Source::Pulled { piece, .. } if has_event_beyond(events, self.largest_pulled_event_bytes()?) => {
                 Sender::Piece(piece)
             }
             _ => return None,
         };
         Some((self.state().segment(append.segment).ok()?.stream, sender))
+    }
+
+    /// A throttled log has little room for as long as others want all that tiering frees, and that may be for ever.
+    fn largest_pulled_event_bytes(&self) -> Option<u64> {
+        let room_bytes = self.machine.allowance().filter(|_| self.throttle.is_limiting());
+        self.largest_event_bytes.into_iter().chain(room_bytes.map(|it| it.max(SMALL_BYTES))).min()
     }
 
     /// Sends what a party has held through the log. Gives whether there was anything.
