@@ -83,9 +83,11 @@ The helper requires that the cluster becomes read-only even if the commit is ref
 The conformance tests of a put beside a witness go on to list beside it. The fuzzer's `List` and one call of `Shelf::list` name no witness. This has not been checked by anyone else yet.
 ## Old segments (bug 65)
 
-These have not been checked by anyone else yet. The simulator's storms forget a segment within a second of its being emptied. That setting is derived from another, so no seed draws anything new, and the storms must reach
+An independent review checked the change to the storms, and found them no weaker; the rest has not been checked. The simulator's storms forget a segment within a second of its being emptied. That setting is derived from another, so no seed draws anything new, and the storms must reach
 `segments_forgotten`. `security/cases.rs` has the two new calls, and `security/read_only.rs` counts `GetSuccessors` among those that change nothing.
 The planted bugs `fenced-term-stores` and `reads-without-a-barrier` make the same edits to lines that have changed, and the writer's unit tests pass their segments as a `History`.
+
+That review gave the storm of `old_segments_in_storms` three more seeds, of which two are secure; the first ten are as they were. For bug 101, it added `is_urgent: false` to the tests that make an `Obey`. No one else has checked those two changes.
 
 ## The reserve (bug 23)
 
@@ -94,7 +96,7 @@ The log server's own tests and the client's test cluster set `least_files` to 4,
 
 ## No second try with a larger budget
 
-This has not been checked by anyone else yet. Commit 79978e1 had `pipeline` and `redelivery` restart the log servers with larger budgets, and wait again, when their time was up and the snapshots had outgrown the budget.
+An independent review checked this: the wait is again what it was before 79978e1, and no draw of a shape, a tuning or a workload has been narrowed. Commit 79978e1 had `pipeline` and `redelivery` restart the log servers with larger budgets, and wait again, when their time was up and the snapshots had outgrown the budget.
 That could hide a hang, and is gone. The draws and the time limit are as they were.
 ## Bug 11
 

@@ -27,3 +27,6 @@ Nothing.
 ## Attempt to break it
 
 An independent review read the fix and ran its tests again, and no new attack. Writers' bytes leave the sum when their entry is durable, so the window cannot stay open by mistake.
+
+A second review ran three and four such writers, with disks of 5 and 8 MB/s, on one and three hosts. A transaction of 0.5 MB was flushed, carried across a scale and pulled each time, also when a host was restarted.
+That took 10 to 26 s, so it is not starved, but its share is small.

@@ -33,4 +33,5 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+An independent review ran eight seeds with a limit of 40 items, so that each paged out 21 to 32 times, amid power cuts, scales, commits and outages of storage. Every event was read afterwards, in order. It found nothing.
+It also ran 120 new seeds of `pipeline`, which has retention, and 101 of which paged out. All passed.
