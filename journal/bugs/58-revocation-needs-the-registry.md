@@ -41,4 +41,7 @@ Nothing. Sending revocations with the leader's assignments was not built, since 
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found that the fix had caused a new fault. If the registry was restored to a time before a token was made, the token's open connections went on with all its rights, and `token revoke` could not find it.
+They used to be closed, and now are again. `a_token_that_a_restored_registry_lacks_loses_its_connections`, in `cargo test -p anabranch-registry --test tokens`, failed before that.
+
+It only read the exchanges between nodes, the answer of `token revoke` and the recovery from a stolen folder, and found nothing there.

@@ -113,3 +113,32 @@ fn a_flood_of_unknown_tokens_costs_few_reads_and_does_not_keep_a_new_token_out()
     });
     assert!(cost < 60, "{cost}");
 }
+
+/// It could not be revoked, since the registry has no record of it.
+#[test]
+fn a_token_that_a_restored_registry_lacks_loses_its_connections() {
+    World::run(0, async |world| {
+        let (env, node, store) = (world.env(), world.node("registry"), MemoryStore::default());
+        let start = async || {
+            let (listener, store) = (node.env().listen(&node.address(1)).await, store.open(&node.env()));
+            node.start(async |env| drop(embedded::serve(&env, store, listener.unwrap()).await));
+        };
+        start().await;
+        let tokens = Tokens::follow(&env, Registry::new(&env, Arc::new(Client::new(&env, node.address(1)))));
+        let (backup, token) = (MemoryStore::default(), secret(1));
+        create(&tokens, 0).await;
+        backup.restore(&store);
+        create(&tokens, 1).await;
+        tokens.authenticate(&token).await.unwrap();
+        world.sleep(SECOND).await;
+
+        node.crash();
+        store.restore(&backup);
+        start().await;
+        world.sleep(60 * SECOND).await;
+        assert!(matches!(tokens.revoke(token.hash().id()).await, Err(Error::NotFound(_))));
+        assert!(matches!(tokens.authenticate(&token).await, Err(Error::Denied(_))));
+        assert!(env.timeout(SECOND, tokens.revoked(&token)).await.is_some(), "its connections would stay");
+        assert!(env.timeout(SECOND, tokens.revoked(&secret(0))).await.is_none());
+    });
+}

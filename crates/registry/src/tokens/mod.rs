@@ -63,6 +63,8 @@ struct Known {
     registry: Registry,
     /// Some may have been revoked since.
     issued: watch::Sender<Issued>,
+    /// Changes whenever all of those have been replaced, which is the only way for one to go.
+    relisted: watch::Sender<()>,
     gossip: Gossip,
     next_lookup: Mutex<Instant>,
 }
@@ -75,6 +77,7 @@ impl Tokens {
                 env: env.clone(),
                 registry: registry.clone(),
                 issued: Default::default(),
+                relisted: Default::default(),
                 gossip: Gossip::new(env, registry.clone()),
                 next_lookup: Mutex::new(env.now()),
             });
@@ -114,8 +117,15 @@ impl Tokens {
         principal.filter(|_| !self.gossip().is_revoked(id))
     }
 
+    /// A token that a restored registry lacks counts as revoked, since no one could revoke it.
     pub async fn revoked(&self, token: &Secret) {
-        self.gossip().revoked(token.hash().id()).await;
+        let (id, Known { issued, relisted, gossip, .. }) = (token.hash().id(), &*self.0.known);
+        let mut relisted = relisted.subscribe();
+        tokio::select! {
+            biased;
+            () = gossip.revoked(id) => {}
+            _ = relisted.wait_for(|()| !issued.borrow().contains_key(&id)) => {}
+        }
     }
 
     pub async fn create(&self, hash: TokenHash, principal: Principal) -> Result<()> {
@@ -199,6 +209,7 @@ impl Known {
             Some(_) => issued.extend(tokens),
             None => *issued = tokens,
         });
+        self.relisted.send_if_modified(|()| seen.is_none());
         Ok(listing.revision)
     }
 
