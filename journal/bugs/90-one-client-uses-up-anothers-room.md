@@ -26,7 +26,7 @@ and the two whose names end in `leave_a_groups_owner_half_of_its_quota`.
 
 The controller's log changed. Once a group's owner holds half of a limit, another client's workers cannot join it, and their commits that add places to its position are aborted. Raise the quota, or give those workers the owner's client name.
 
-Two clients together can still take all of the cuts' share of `transaction-bytes`, after which a stream has one cut at a time.
+Two clients together can still take all of the cuts' share of `transaction-bytes`, after which each client has one cut of a stream at a time.
 
 ## What failed on the way
 
@@ -34,4 +34,7 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+An independent review undid the fix, and all four tests failed.
+
+It then had two readers take all of the cuts' share of `transaction-bytes`. The stream had one cut at a time from then on, and theirs counted, so a third client could not cut it at all.
+Now each client has one at a time. `two_readers_that_take_all_the_room_for_cuts_keep_no_other_client_from_cutting_the_stream` failed before that.

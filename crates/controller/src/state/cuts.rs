@@ -84,7 +84,7 @@ impl State {
     }
 
     /// A cut stays until it is measured, even if its caller has given up. Those that wait for a stuck container must leave
-    /// room for transactions, and for cuts of other streams.
+    /// room for transactions, and for cuts of other streams. Beyond their share, each client has one cut of a stream at a time.
     fn require_share_for_cut(
         &self,
         streams: &[StreamId],
@@ -99,7 +99,7 @@ impl State {
         match streams
             .iter()
             .filter_map(|&id| self.streams.get(id).ok())
-            .find(|it| !it.cuts_under_way.is_empty())
+            .find(|it| it.cuts_under_way.contains_key(owner))
         {
             Some(stream) if !fits => Err(stream.too_many_cuts()),
             _ => Ok(()),

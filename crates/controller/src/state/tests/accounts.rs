@@ -315,6 +315,22 @@ fn one_readers_cuts_keep_no_other_client_from_cutting_the_stream() {
 }
 
 #[test]
+fn two_readers_that_take_all_the_room_for_cuts_keep_no_other_client_from_cutting_the_stream() {
+    let mut story = Story::default();
+    story.limits.transaction_bytes = 100_000;
+    let stream = story.create("payments", 2);
+    for client in ["mallory", "trudy"] {
+        story.call_as(client, &[]);
+        while let Ok(cut) = story.state.admit_cut(&[stream], &story.bounds()) {
+            story.apply(cut);
+        }
+    }
+    story.call_as("ann", &[]);
+    story.begin_cut(&[stream]);
+    assert!(story.state.admit_cut(&[stream], &story.bounds()).is_err(), "there was room left");
+}
+
+#[test]
 fn a_readers_cut_that_waits_for_another_stream_does_not_hold_up_retention() {
     let mut story = Story::default();
     story.call_as("ann", &[]);
