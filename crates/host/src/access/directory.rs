@@ -87,9 +87,19 @@ impl Directory {
         self.names.lock().get(&part).cloned()
     }
 
-    /// Asks a container's owner, or for `None` the controller.
+    /// Asks a container's owner, or for `None` the controller. It is done by a task of its own, since the caller may
+    /// wait long for a slice of time, and must not hold the lock meanwhile.
     async fn ask(
         self: &Arc<Self>,
+        asker: ClientId,
+        whom: Option<ContainerId>,
+        part: Identify,
+    ) -> Result<StreamName> {
+        self.env.spawn(self.clone().ask_in_turn(asker, whom, part)).await
+    }
+
+    async fn ask_in_turn(
+        self: Arc<Self>,
         asker: ClientId,
         whom: Option<ContainerId>,
         part: Identify,
@@ -187,5 +197,27 @@ impl Host {
     /// The answer need not wait for the container's log, since the controller's has every order first.
     pub fn identify_segment(&self, container: ContainerId, segment: SegmentId) -> Result<Identified> {
         self.container(container)?.inspect(|state| state.identify(segment))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_world::World;
+
+    use super::*;
+
+    /// A connection is not polled while it waits for a slice of time, behind all its client's others.
+    #[test]
+    fn a_caller_that_is_not_being_served_holds_up_no_other_clients_lookup() {
+        World::run(0, async |world| {
+            let (directory, part) = (Directory::new(&world.env()), Identify::Segment(SegmentId(1)));
+            let lookups = directory.lookups.lock().entry(None).or_default().clone();
+            let earlier = lookups.asking.lock(ClientId(1)).await;
+            let mut unserved = pin!(directory.ask(ClientId(2), None, part));
+            assert!(futures::poll!(&mut unserved).is_pending());
+            drop(earlier);
+            let other = directory.ask(ClientId(3), None, part);
+            assert!(world.env().timeout(Duration::from_secs(60), other).await.is_some());
+        });
     }
 }
