@@ -12,15 +12,28 @@ Nothing was lost or repeated, and other clients went on.
 
 ## Cause
 
-Not established. A node that is busy probably waits longer for a core than its idle peers, and so looks slow beside them. It has not been seen on an idle machine, where it has not been tried.
+A wait is put down to work only if the node was on its CPU for two thirds of the time since its last answer. A busy node can miss that in two ways.
+An independent review probed nodes during floods, at a load of 80 to 120 on 32 cores, and read their threads' CPU time and their time in the run queue.
+
+| | runs | CPU time that the node used while a probe waited | on its CPU | waiting for one | found slow |
+| --- | --- | --- | --- | --- | --- |
+| before the floods | 4 | mean 0.1 to 0.2 ms, at most 1 ms | under 6% | under 8% | never |
+| a host, in the floods of [bug 84](84-flood-of-cheap-calls.md) | 2 | mean 0.6 to 1.4 ms, at most 9 ms | 62 to 67% | 33 to 38% | never |
+| the same | 4 | mean 0.6 to 0.9 ms, at most 5 ms | 14 to 37% | 63 to 86% | each time |
+| the leader, in a flood of `OpenStream` | 3 | mean 3.7 to 4.6 ms, at most 66 ms | 14 to 41% | 28 to 73% | once |
+
+- **A host** adds little delay itself. The flood makes it want a whole core, and it is found slow when the machine gives it well under two thirds of one. Its idle peers get a core promptly, so the grace of bug 63 does not apply.
+- **The leader** adds much of the delay itself, in bursts of tens of milliseconds. Those are not excused if it rests in between, so this may also happen on an idle machine, where it has not been tried.
 
 ## Fix
 
-None yet.
+None yet. The leader's time slice was cut from 10 to 2 ms, and its sending of answers was limited by time as well. In three runs its bursts were still up to 47 ms, with means of 1.4 to 9 ms, and it was replaced once. So that was undone, and where the bursts come from is not known.
+
+To try: have a node report the CPU time that it used while the probe waited, and hold only the rest against it. A host that is flooded and starved would still look like one whose machine has become too slow for its honest load, and which should be relieved.
 
 ## Tests
 
-None yet, but for the scenario.
+Expected to fail: `no_delay_is_held_against_a_node_that_is_busy_in_bursts`, in `cargo test -p anabranch-host probes`. A host that is flooded and starved has only the scenario.
 
 ## Attempt to break it
 

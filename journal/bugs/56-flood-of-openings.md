@@ -45,4 +45,5 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review ran a flood of `OpenStream` six times. The controller stayed under 320 MB, and another client's writes and commits waited for 2.3 s at most.
+But twice the leader was found slow and replaced, which is [bug 100](100-busy-node-found-sick.md).

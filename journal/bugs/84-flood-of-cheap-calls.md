@@ -33,4 +33,11 @@ A host that uses its whole thread gets only part of a core on such a machine, as
 
 ## Attempt to break it
 
-None yet.
+An independent review found two stalls that the slices caused for other clients. Each has a test that failed before it was mended.
+
+- A client's turn served one of its connections, however little that had to do. So beside a flood, a client with 100 small requests waited for 100 slices. Its other connections now get what is left of the slice:
+  `a_clients_many_small_requests_do_not_each_wait_for_a_slice_of_anothers`, in `cargo test -p anabranch-platform`.
+- A connection could hold the lock on a host's lookups of streams while it waited behind all its client's others. A lookup now has a task of its own:
+  `a_caller_that_is_not_being_served_holds_up_no_other_clients_lookup`, in `cargo test -p anabranch-host`.
+
+It also measured the three floods. Each kept a probe waiting for under 1.5 ms of the host's own CPU time on average, so the slices hold. The verdicts of slow are [bug 100](100-busy-node-found-sick.md).

@@ -140,3 +140,58 @@ impl Host {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use anabranch_wire::calls::health::{HealthCall, ProbeReply};
+    use anabranch_wire::rpc::{OwnRegistration, Registration, Server};
+    use anabranch_world::World;
+
+    use super::*;
+
+    /// A node answers each probe after 20 ms, and has been on its CPU for all that time. If it `rests`, it has been idle
+    /// between probes. Gives the mean delay that is held against it.
+    fn delay_of_a_busy_node(rests: bool) -> Duration {
+        const BURST: Duration = Duration::from_millis(20);
+        World::run(0, async |world| {
+            let (env, address) = (world.env(), world.node("busy").address(1));
+            let busy = world.node("busy").env();
+            let listener = busy.listen(&address).await.unwrap();
+            let (began, worked) = (env.now(), Arc::new(Mutex::new(Duration::ZERO)));
+            let server = Server::new(&busy, None).serve(move |call| {
+                let HealthCall::Probe(probe) = call else { return };
+                let (env, worked) = (busy.clone(), worked.clone());
+                let answer = async move {
+                    env.sleep(BURST).await;
+                    *worked.lock() += BURST;
+                    let cpu_time = if rests { *worked.lock() } else { env.now() - began };
+                    probe.responder.reply(&ProbeReply { cpu_time, routes: None });
+                };
+                busy.spawn(answer).detach();
+            });
+            let _serving = env.spawn(server.run(listener));
+
+            let registration = Registration { boot: BootId(1), revision: anabranch_registry::Revision(1) };
+            let forwarder = Arc::new(Forwarder::new(&OwnRegistration::new(registration.into())));
+            let (links, settings) = (Links::new(&env), PeerSettings { cluster: None, patience: 50 * BURST });
+            let probes = Probes::new(&env, links.clone(), RouteTable::default(), forwarder, settings);
+            let subject = Component::Controller(address.clone());
+            env.timeout(100 * BURST, probes.probe(subject.clone(), address)).await;
+            let report = links.report().into_iter().find(|it| it.subject == subject).unwrap();
+            report.waited / report.samples as u32
+        })
+    }
+
+    #[test]
+    fn control_no_delay_is_held_against_a_node_that_is_always_busy() {
+        assert_eq!(delay_of_a_busy_node(false), Duration::ZERO);
+    }
+
+    #[test]
+    #[should_panic(expected = "its work was held against it")] // Known bug 100
+    fn no_delay_is_held_against_a_node_that_is_busy_in_bursts() {
+        assert_eq!(delay_of_a_busy_node(true), Duration::ZERO, "its work was held against it");
+    }
+}
