@@ -9,7 +9,7 @@ The controller's calls are in [bug 56](bugs/56-flood-of-openings.md), and the HT
 | --- | --- | --- |
 | any | the thread, and the buffer that it came in | slices of time ([84](bugs/84-flood-of-cheap-calls.md)), and copies ([85](bugs/85-slices-keep-large-buffers.md)) |
 | `Write` | its events, in a container's queue, a lobby or a relay | each has a limit in bytes ([59](bugs/59-one-client-fills-a-relay.md)) |
-| `Subscribe` | a delivery, turns at the thread, and fetches from storage | [54](bugs/54-readers-hold-memory.md), [86](bugs/86-deliveries-uncounted.md), [87](bugs/87-one-streams-readers-hold-up-others.md) and [88](bugs/88-abandoned-reads.md) |
+| `Subscribe` | a delivery, turns at the thread, and fetches from storage | [54](bugs/54-readers-hold-memory.md), [86](bugs/86-deliveries-uncounted.md), [87](bugs/87-one-streams-readers-hold-up-others.md), [88](bugs/88-abandoned-reads.md) and [98](bugs/98-followers-woken-together.md) |
 | `GetMarks`, `ChangeWriter` | up to 4,096 marks, and room in the log | a head counts 32 times its size, names have a quota, and neither may use the log's reserve |
 | `GetRoutes`, `GetTicket` | a reply, made at once | it counts among the connection's unsent bytes |
 | `WatchRoutes` | a task, for 2 s at most | it counts as an unanswered call |
@@ -33,6 +33,5 @@ Our hash function has no secret key, so a client must not be able to choose many
 ## Suspected, and not tested
 
 - Watches all end when the routes change, and each reply is counted only once it is queued. With 80 hosts a reply is about three times what its watch was charged.
-- Every subscription at a segment's tail is woken by one append, outside the slices of time.
 - A read fetches pages of the index before it joins its stream's line. That matters only if a stream's pages do not fit in the cache.
 - A write to a transaction that does not exist makes the host ask the controller whose it is, which is charged to no client. A connection has one such question under way at most.

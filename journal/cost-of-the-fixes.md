@@ -69,6 +69,7 @@ Some things take longer:
 - A node accepts at most half as many TLS connections a second as before ([57](bugs/57-unknown-tokens-cost-much.md)).
 - With security, an append to a transaction is about 10 bytes longer, and a host's first check of a segment whose container is silent takes 100 ms more. The protocol and both kinds of log changed ([36](bugs/36-secure-appends-need-the-controller.md), [83](bugs/83-voucher-for-other-keys.md)).
 - A client that works in another's group is refused new members, and commits that add places to its position, once the owner holds half of its limit. The controller's log changed ([90](bugs/90-one-client-uses-up-anothers-room.md)).
+- When one write wakes over 1,024 readers in a container, or makes them read over 16 MiB, the rest wait their turn ([98](bugs/98-followers-woken-together.md)).
 - A lost datagram is sent again half a round trip later than before ([91](bugs/91-overtaken-answer.md)).
 - Each put of an object waits for up to four small reads, and the first after a takeover for a listing. `ObjectCheck`, in the protocol, has a new case ([11](bugs/11-old-copy-of-storage.md)).
 - A container's puts wait for listings for up to a fiftieth of the time. After a takeover they wait up to 10 s for the other containers' checks, for which the registry has a new record ([11](bugs/11-old-copy-of-storage.md)).

@@ -28,4 +28,4 @@ Nothing. The shares are by stream and not by client, since a relayed subscriptio
 
 ## Attempt to break it
 
-None yet.
+An independent review found that readers at the tail got round the lines, which is [bug 98](98-followers-woken-together.md).

@@ -97,9 +97,13 @@ impl Host {
             if next < length {
                 let limit_bytes = responder.credit_bytes().clamp(SMALL_BYTES, STEP_BYTES);
                 let unread = next..until.map_or(length, |until| until.min(length));
-                let charge = self.unsent.charge(limit_bytes.min(unread.end - unread.start));
+                let unread_bytes = unread.end - unread.start;
+                let is_at_tail = request.linger_ms == 0 && follower.is_at_tail(length - next);
+                let searched_bytes = if by_key { unread_bytes } else { unread_bytes.min(limit_bytes) };
+                let is_in_turn = !((is_at_tail || unread_bytes < SMALL_BYTES)
+                    && container.admit_out_of_turn(segment, searched_bytes).await?);
+                let charge = self.unsent.charge(limit_bytes.min(unread_bytes));
                 let limit_bytes = if charge.is_some() { limit_bytes } else { SMALL_BYTES };
-                let is_in_turn = request.linger_ms > 0 || !follower.is_at_tail(length - next);
                 let keys = by_key.then_some(keys);
                 let haul = Haul::gather(container, segment, unread, keys, limit_bytes, is_in_turn).await?;
                 drop(charge);

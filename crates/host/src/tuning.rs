@@ -102,6 +102,8 @@ pub const PENDING_OVERHEAD_BYTES: u64 = 1024;
 
 /// A reader that has reached the tail counts as there until it is this far behind, so a burst of writes does not put it in line.
 pub const TAIL_BYTES: u64 = 2 << 20;
+/// But one write may wake any number of readers. Once they have read this much of a container, the rest wait in line.
+pub const OUT_OF_TURN_BYTES: u64 = 16 << 20;
 /// A burst takes at most this share of the interval between ticks. Meanwhile the cache holds it and the next.
 pub const SPREAD_OVER: f64 = 0.35;
 /// However rare the ticks, a burst is delivered well before the cache drops it.

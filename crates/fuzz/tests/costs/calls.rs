@@ -98,6 +98,44 @@ fn a_reader_does_not_wait_for_each_of_another_streams_subscriptions() {
     });
 }
 
+/// 5,000 subscriptions wait at a segment's tail for keys that have no events, and one event comes. Gives how many have
+/// searched it by the time that another stream has been written to.
+fn followers_served_before_a_write(event_bytes: usize) -> usize {
+    World::run(0, async |world| {
+        let gateway = Gateway::start(&world).await;
+        let crowded = fill(&gateway, 1, 1, b"first").await;
+        let other = gateway.client.create_stream("other", 2, Default::default()).await.unwrap();
+        let mut writer = other.writer();
+        let mut write = async || {
+            for key in 0..20 {
+                writer.write([key], "payment").await.unwrap();
+            }
+            writer.flush().await.unwrap();
+        };
+        write().await;
+        let host = owner_of(&gateway, &crowded).await;
+        let follow = subscription(&crowded, KeyRange::new(0, 1).unwrap());
+        let mut crowd = Vec::from_iter((0..5000).map(|_| host.subscribe(&follow, MIB as u32)));
+        for replies in &mut crowd {
+            replies.next().await.unwrap().unwrap();
+        }
+
+        world.set_longest_poll(SECOND / 10_000);
+        crowded.writer().write("key", vec![1; event_bytes]).await.unwrap().await.unwrap();
+        write().await;
+        host.call(&GetRoutes).await.unwrap();
+        let served = crowd.iter_mut().filter_map(|it| it.next().now_or_never()?).count();
+        println!("{served} were served");
+        served
+    })
+}
+
+#[test]
+fn a_write_does_not_wait_for_each_of_the_followers_that_another_streams_event_has_woken() {
+    assert!(followers_served_before_a_write(MIB / 2) < 1000);
+    assert!(followers_served_before_a_write(100) < 4000);
+}
+
 #[test]
 fn thousands_of_subscriptions_hold_little_while_they_spread_a_commit() {
     World::run(0, async |world| {

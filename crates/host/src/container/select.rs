@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_model::{Error, EventHeader, KeyHash, KeyRange, MAX_EVENT_BYTES, Offset, Result};
+use anabranch_model::{Error, EventHeader, KeyHash, KeyRange, MAX_EVENT_BYTES, Offset, Result, SegmentId};
 use anabranch_wire::calls::events::Stretch;
 use bytes::Bytes;
 
@@ -46,6 +46,17 @@ impl Container {
             }
         }
         self.read_events_out_of_turn(origin, range, limit_bytes, by_key).await
+    }
+
+    /// Whether a reader may look through `bytes` without taking turns. If not, it has waited for a small one, since
+    /// a small read takes none of its own.
+    pub async fn admit_out_of_turn(&self, segment: SegmentId, bytes: u64) -> Result<bool> {
+        if self.serving()?.tails.admit_out_of_turn(bytes) {
+            return Ok(true);
+        }
+        let stream = self.serving()?.state().segment(segment)?.stream;
+        self.turns.wait_to_read(stream, SMALL_BYTES).await;
+        Ok(false)
     }
 
     pub async fn read_events_out_of_turn(

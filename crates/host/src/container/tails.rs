@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::state::{SegmentState, State};
+use crate::tuning::{OUT_OF_TURN_BYTES, SMALL_BYTES};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Tail {
@@ -25,6 +26,8 @@ pub(super) struct Tails {
     visible: FxHashMap<SegmentId, Watched>,
     /// Each with the entry that will make it so, in order.
     coming: VecDeque<(Lsn, SegmentId, Tail)>,
+    /// What has been read out of turn since a tail last moved.
+    out_of_turn_bytes: u64,
 }
 
 #[derive(Default)]
@@ -43,7 +46,7 @@ impl Tails {
             .segments()
             .map(|(id, segment)| (id, Watched { tail: Tail::of(segment), ..Watched::default() }))
             .collect();
-        Self { visible, coming: VecDeque::new() }
+        Self { visible, coming: VecDeque::new(), out_of_turn_bytes: 0 }
     }
 
     /// Notes that a reader has come to `offset`. Gives the tail, and what is notified when it changes.
@@ -52,6 +55,12 @@ impl Tails {
         watched.last_read = Some(offset);
         watched.lowest_read = Some(watched.lowest_read.map_or(offset, |lowest| lowest.min(offset)));
         (watched.tail, watched.changed.clone())
+    }
+
+    /// Counts a read that would take no turn, and says whether it may go ahead.
+    pub fn admit_out_of_turn(&mut self, bytes: u64) -> bool {
+        self.out_of_turn_bytes += bytes.max(SMALL_BYTES);
+        self.out_of_turn_bytes <= OUT_OF_TURN_BYTES
     }
 
     /// Each segment that has had a reader, with the lowest place read from since this was last asked.
@@ -71,6 +80,7 @@ impl Tails {
             let watched = self.visible.entry(segment).or_default();
             watched.tail = tail;
             watched.changed.notify_waiters();
+            self.out_of_turn_bytes = 0;
         }
     }
 
