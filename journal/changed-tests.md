@@ -31,13 +31,14 @@ The cost is that a terminal whose writes take 35 to 50 ms now keeps up to three 
 
 ## Revocations (bug 58)
 
-These have not been checked by anyone else yet. Three tests that build an `OnBehalfOf` give it a token's id, the simulator's `revoker` ignores the hosts that `revoke_token` now returns,
+An independent review read the change to `security/cases.rs`, which only adds cases. The rest has not been checked. Three tests that build an `OnBehalfOf` give it a token's id, the simulator's `revoker` ignores the hosts that `revoke_token` now returns,
 and `security/cases.rs` has the two new calls. The planted bug `ticket-of-a-revoked-token` now leaves out the check for a revocation, since the code that it edited is gone.
 
 ## Bugs 52 to 54
 
 `Subscribe` has a new field. `preview: false` was added where `sim/tests/pipeline/moving_bytes.rs`, `cli/tests/security/{abuse,cases,neighbours}.rs` and the fuzzer of clients' calls make one.
 In `http/src/origin.rs`, a node with no name of its own used to let in any `Host`, and the test said so. That was the rest of bug 51, and the test now requires a refusal.
+An independent review read the changes in `cli/tests/security` and `origin.rs`, and found them at least as strict.
 
 ## Bug 80
 
@@ -68,7 +69,7 @@ An independent review read the changes to the writers' and the container's tests
 For bug 95, and not checked by anyone else yet: a flush names its opening in two tests of the container and in the fuzzer's client, and the model of the store tells its used numbers which opening is writing.
 ## Write permits and streams' names (bug 36)
 
-Not checked by anyone else yet. Tests that build a shadow's append or an `Enlisted` give it an empty permit, so the controller is asked as before. Those that build `Order::Create` give it no name.
+An independent review read the changes in `cli/tests/security`, and found them as strict. The rest has not been checked. Tests that build a shadow's append or an `Enlisted` give it an empty permit, so the controller is asked as before. Those that build `Order::Create` give it no name.
 `a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaited` filled a head with appends on the assumption that each takes 10 bytes. With the permit the head no longer fitted a frame.
 It now divides by an append's encoded size, so the head is still as large as a frame allows, and the assertions are the same.
 

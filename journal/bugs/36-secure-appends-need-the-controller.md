@@ -35,4 +35,7 @@ So a token without that right could have put its events in a detour that another
 
 ## Attempt to break it
 
-None yet.
+An independent review only read the checks, and found no way round them: by a false `home`, a client's own `Unchecked`, a permit of a revoked token or of another client, or a stream that is deleted and made again.
+Transactions' ids are not used twice, so a permit fits no later one. A copy of a cluster has the original's key and goes on from the same id, so a permit from one fits the other until `node rotate-key`. It still needs a token with the right to the stream there.
+
+It found that a lookup could be held up by another client, which is in [bug 84](84-flood-of-cheap-calls.md). It did not undo the fix to see the tests fail.

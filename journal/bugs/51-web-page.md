@@ -27,4 +27,6 @@ At first `--insecure` turned the check of `Host` off, so a browser behind the sa
 ## Attempt to break it
 
 An independent review sent another site's `Origin`, another `Host`, and both, to the HTTP port of each of the five roles. To a host it also sent an absolute-form request, no `Host`, and the origin `null`. Each got 403.
-A POST to each role's binary port got only the greeting. That protocol must begin with eight fixed bytes, with which no browser's request can begin. With `--insecure`, a page whose name had been pointed at the node was still let in. That has been fixed since, and the fix has not been attacked.
+A POST to each role's binary port got only the greeting. That protocol must begin with eight fixed bytes, with which no browser's request can begin. With `--insecure`, a page whose name had been pointed at the node was still let in. That has been fixed since.
+
+A second review ran a registry with `--insecure --http-name box`, and sent it ten names that a page could have or that look like its own, such as `box.evil.example`, `localhost.`, `127.0.0.1.evil.example` and `127.0.0.1@evil.example`, and tried a matching `Origin` and `X-Forwarded-Host` too. Each got 403.

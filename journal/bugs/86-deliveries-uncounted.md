@@ -27,4 +27,4 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+An independent review only read it. One client can fill the room, as "Cost" says, but no one waits for it.

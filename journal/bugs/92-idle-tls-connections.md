@@ -28,4 +28,4 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+An independent review only read it. A stalled connection's uncounted memory still has no fix and no test.
