@@ -24,6 +24,8 @@ In `cluster/terms.rs`: `processes_that_have_every_second_or_fifth_number_each_st
 and `a_replay_stores_what_a_crash_left_unsaved_below_numbers_that_are_flushed`. The container has `another_openings_scattered_numbers_are_kept_unless_the_room_is_needed`,
 and the numbers themselves have `openings_that_take_turns_make_no_number_up_and_leave_no_more_than_was_foreseen`.
 
+The first two fail if nothing is set aside. The third passes even then, and has not been seen to fail.
+
 ## Cost
 
 The protocol and a container's log and snapshots changed, and each append's record is a byte longer. A burst that an opening has left without a flush may go on counting against the quota after the name's next append, if its numbers are not consecutive and are not replayed.
