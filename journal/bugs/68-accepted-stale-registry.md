@@ -57,7 +57,13 @@ At first only a new leader asked the containers. A container whose log went back
 
 ## Attempt to break it
 
-The salvage of truncated logs, and giving up in a salvage, have not been attacked yet.
+An independent review broke the salvage of truncated logs in two ways, and both are fixed. Giving up in a salvage was only read.
+
+- Servers that had been down since the backup still had the log's start. If they answered first, the log was taken for untruncated, and went back for good: 400 of 4,050 events were salvaged.
+  That is now believed only when fewer servers are silent than a quorum. So in a read-only cluster, a log's first takeover waits while two log servers are away and not declared lost.
+- A takeover that was waiting for a witness when the stale registry was accepted never looked for the log again, and a later stream was lost. It now looks before it opens its ledger.
+
+The last two tests of `truncated_since_backup::` failed in these ways. With the fixes, 24 more runs with one or two such servers lost nothing.
 
 An independent review tried to make a sound cluster read-only, and could not. It froze leaders and hosts under commits, with orders in flight, and woke them after they had been replaced,
 with and without their links to the log servers, on 124 seeds. Deposed leaders do hear of orders that they never sent (136 times in the first 20 seeds), and none acted on that. Eight seeds are kept as

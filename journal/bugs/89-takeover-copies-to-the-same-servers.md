@@ -28,4 +28,6 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+An independent review put the only server that takes copies 12 ms away, as in another rack, and the takeover again waited for good. Its survey ended once the nearer ones had answered, so that server was never a candidate.
+After a failure the survey now waits for every server, which may add one patience to each further try: `a_takeover_offers_its_copies_to_a_distant_server_when_the_near_ones_take_none`.
+A roll in the same position found the distant server within 1.2 s, at 12 ms and at 60 ms.

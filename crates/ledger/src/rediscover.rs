@@ -19,6 +19,7 @@ use crate::LogClient;
 use crate::batch::{begins_snapshot, ends_snapshot};
 use crate::lost_disk::not_declared_lost;
 use crate::read::LedgerRead;
+use crate::settings::quorum;
 use crate::survey::Answers;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -44,12 +45,15 @@ pub(crate) async fn rediscover(
         client.roster_known().await;
         let answers = client.survey_all(Survey::of(log), usize::MAX).await;
         let line = line_up(answers.values().flat_map(|holdings| holdings.held.iter().cloned()));
-        if line.first().is_some_and(|(_, entries)| entries.start <= record.start) {
-            return Ok(None);
-        }
         // The log may have moved to any server, and what is settled here is settled for good.
         let silent = client.roster().keys().filter(|it| !answers.contains_key(*it)).cloned().collect();
-        match not_declared_lost(&client.registry, silent).await?.first() {
+        let silent = not_declared_lost(&client.registry, silent).await?;
+        // Servers that have missed a truncation still have the log's start. One of any quorum has what came later.
+        let has_start = line.first().is_some_and(|(_, entries)| entries.start <= record.start);
+        if has_start && silent.len() < quorum(client.settings.copies) {
+            return Ok(None);
+        }
+        match silent.first() {
             Some(server) => waiting(format!(
                 "log server {server}, which may have what is left of the log. Start it, or run `{}`",
                 LostDisk::COMMAND

@@ -76,6 +76,13 @@ pub(crate) async fn open_next_ledger(
     let ((), salvage) =
         futures::try_join!(client.witnesses.require_current(&client.registry), client.find_salvage())?;
     if salvage.is_some() {
+        // The stale registry may have been accepted only while this takeover waited for a witness.
+        if !is_read_only
+            && !ownership.has_been_salvaged()
+            && let Some(found) = rediscover(client, log, &record, waiting).await?
+        {
+            return takeover.open_after(found, ownership).await;
+        }
         ownership.avoid_lost_ledgers();
     }
     let next =
@@ -265,8 +272,10 @@ impl Takeover<'_> {
             return Ok(Vec::new());
         }
         env.count("takeover_wrote_back");
+        // The nearest servers may be the ones that have failed, so the survey then waits for all.
+        let enough = if failures.is_empty() { needed } else { usize::MAX };
         let (copies, answers) =
-            futures::join!(self.read(ledger, evidence, entries.clone()), self.survey(needed));
+            futures::join!(self.read(ledger, evidence, entries.clone()), self.survey(enough));
         let copies = copies.map_err(|error| want_of_proof(&format!("{UNREADABLE} ({error})")))?;
 
         let is_member = |server: &NodeName| ledger.servers().any(|member| member == server);

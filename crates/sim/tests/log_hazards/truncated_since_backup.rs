@@ -1,10 +1,12 @@
 //! Only a stale registry is left, and every log has since been truncated far beyond what it says.
 
+use std::sync::Arc;
+
 use anabranch_client::{ReadOptions, Start, Stream};
 use anabranch_model::{Offset, Place, Position, Result};
 use anabranch_registry::Location;
 use anabranch_registry::records::Salvage;
-use anabranch_sim::Chance;
+use anabranch_sim::{Chance, Process};
 use anabranch_wire::calls::events::Subscribe;
 use anabranch_world::World;
 
@@ -32,10 +34,16 @@ async fn salvage(stream: &Stream) -> Result<u32> {
 }
 
 fn restore_after_truncations(seed: u64, has_takeovers: bool) {
+    restore_after_truncations_with(seed, has_takeovers, 0, false);
+}
+
+/// Laggards are log servers that go down at the backup. After the restore they start first, and the other servers last.
+/// If the stale registry `is_accepted_late`, the controllers have begun their takeover by then.
+fn restore_after_truncations_with(seed: u64, has_takeovers: bool, laggards: usize, is_accepted_late: bool) {
     World::run(seed, async |world| {
         let (mut tuning, mut rng) = (tiering_soon(), world.rng());
         (tuning.shape.file_bytes, tuning.shape.budget_bytes) = (32 << 10, 2 << 20);
-        tuning.shape.log_servers = rng.pick(&[3, 4]);
+        tuning.shape.log_servers = rng.pick(&[3, 4]) + laggards;
         let rig = Rig::start(&world, tuning, 6).await;
         let (deployment, cluster) = (&rig.deployment, &rig.deployment.cluster);
         let mut processes = cluster.processes();
@@ -48,6 +56,7 @@ fn restore_after_truncations(seed: u64, has_takeovers: bool) {
             world.sleep(SECOND).await;
             if round == 3 {
                 backup = Some(cluster.registry_store.copy());
+                cluster.log_servers[..laggards].iter().for_each(|server| server.crash());
             } else if has_takeovers && round % 4 == 0 {
                 let victim = rng.pick(&processes);
                 victim.crash();
@@ -63,10 +72,19 @@ fn restore_after_truncations(seed: u64, has_takeovers: bool) {
         cluster.registry_store.restore(&backup.unwrap());
         registry.start();
         let registry = Location::Embedded(registry.node.address(7400)).connect(&world.env());
+        if is_accepted_late {
+            cluster.log_servers[..laggards].iter().chain(&deployment.controllers).for_each(Process::start);
+            world.sleep(3 * SECOND).await;
+        }
         Salvage { evidence: "a test".into(), may_deliver_orders: true }.declare(&registry).await.unwrap();
         for _ in 0..2 {
             // They start in any order, and far apart.
             rng.shuffle(&mut processes);
+            if laggards > 0 {
+                let place =
+                    |it: &Arc<Process>| cluster.log_servers.iter().position(|server| Arc::ptr_eq(server, it));
+                processes.sort_by_key(|it| place(it).map_or(1, |number| 2 * usize::from(number >= laggards)));
+            }
             for process in &processes {
                 process.start();
                 world.sleep(2 * SECOND).await;
@@ -89,4 +107,14 @@ fn logs_that_have_been_truncated_since_the_backup_are_salvaged_whole() {
 #[test]
 fn logs_that_have_been_truncated_and_taken_over_since_the_backup_are_salvaged_whole() {
     (0..10).for_each(|seed| restore_after_truncations(seed, true));
+}
+
+#[test]
+fn logs_are_salvaged_whole_though_the_first_servers_to_answer_have_missed_their_truncation() {
+    (0..3).for_each(|seed| restore_after_truncations_with(seed, false, 3, false));
+}
+
+#[test]
+fn a_log_is_salvaged_whole_though_its_takeover_began_before_the_stale_registry_was_accepted() {
+    (0..3).for_each(|seed| restore_after_truncations_with(seed, false, 4, true));
 }
