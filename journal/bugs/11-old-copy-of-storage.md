@@ -29,7 +29,7 @@ A new owner's first put waits until every other container's present owner has gi
 
 ## What remains
 
-**A part of this bug is open.** In two cases, objects are still put into an incomplete copy. The missing objects are then still in the other place, and `status` names them once they are missed, so events are lost only if an operator discards either place before bringing the two together.
+**A part of this bug is open.** A file that was cut short within a sector is not noticed until it is read (see the end). And in two cases, objects are still put into an incomplete copy. The missing objects are then still in the other place, and `status` names them once they are missed, so events are lost only if an operator discards either place before bringing the two together.
 
 **1. A copy that lacks only an older object is swapped in under a running host, between a listing and a put.** That interval is up to fifty times what the last listing took.
 
@@ -84,5 +84,11 @@ An independent review found four holes, which are fixed.
 
 A second review tried to make the check of objects stop tiering wrongly, and could not. Objects are numbered without gaps, and collection deletes only below the oldest that is in use, so the newest is never deleted while it is looked for.
 In the simulator it cut the power of every host 300 times, on 12 seeds, amid changes of retention, aborts, deletions of streams and collection every half second. No object was called missing, and tiering resumed each time.
+
+A third review only read the checks under a running host, and broke the check after a takeover. An interrupted `cp` leaves part of a file under its name. Once the objects that `status` named had been copied, `node wait` ended,
+which is the sign to retire the only whole copy. Now no object is made with a size that is a multiple of 512 bytes, so the listing shows a file that is empty or was cut between two writes, and it counts as missing
+(`an_object_that_an_interrupted_copy_has_cut_short_counts_as_missing`). That costs one byte in one object of 512, and a listing after every takeover of a container that has objects. On real processes, `node wait` named such a file, and ended once it had been replaced. No one else has attacked this fix.
+
+A cut within a sector is still missed, and `an_object_that_has_been_cut_short_within_a_sector_counts_as_missing` is expected to fail. The log would have to keep the objects' sizes, or the check read the end of each. Neither has been tried.
 
 Of the checks under a running host, the stop for an older object, and the verdicts: none yet.

@@ -54,8 +54,9 @@ impl Collector<'_> {
         container.check_new_objects().await;
         let lost_a_stream = self.floors.keys().any(|stream| !floors.contains_key(stream));
         let garbage = if lost_a_stream || self.rounds_until_listing == 0 {
-            let names = self.list().await?;
-            container.note_missing(unlisted(container, &in_use, names.clone()));
+            let listed = self.list().await?;
+            container.note_missing(unlisted(container, &in_use, &listed));
+            let names = listed.into_iter().map(|(name, _)| name);
             self.rounds_until_listing = ROUNDS_PER_LISTING;
             container.inspect(|state| names.filter(|name| self.is_garbage(state, &floors, name)).collect())
         } else {
@@ -68,7 +69,7 @@ impl Collector<'_> {
     }
 
     /// Also brings the inventory up to date.
-    async fn list(&self) -> Result<impl Iterator<Item = ObjectName> + Clone + use<>> {
+    async fn list(&self) -> Result<Vec<(ObjectName, u64)>> {
         let container = self.container;
         let next_objects = |state: &State| {
             BTreeMap::from_iter(state.shelves().iter().map(|(&stream, shelf)| (stream, shelf.next_object())))
@@ -84,7 +85,7 @@ impl Collector<'_> {
         inventory.note_listing(&listed, container.epoch, |stream| {
             after.contains_key(&stream).then(|| before.get(&stream).copied().unwrap_or_default())
         });
-        Ok(listed.into_iter().map(|(name, _)| name))
+        Ok(listed)
     }
 
     /// Returns the last failure, having tried them all.

@@ -6,6 +6,8 @@
 //!
 //! Every block but the last is [`BLOCK_BYTES`] long, so any can be fetched and checked alone. The checksum also covers
 //! the object's name and the block's place, so right bytes in the wrong place are damage too.
+//!
+//! No object is a whole number of sectors long, as a file is whose copying was interrupted. So a listing shows those.
 
 use std::fmt;
 use std::ops::Range;
@@ -18,6 +20,7 @@ use crate::state::ObjectNumber;
 pub(super) const BLOCK_BYTES: u64 = 256 << 10;
 const TRAILER_BYTES: usize = 5;
 const CONTENT_BYTES: u64 = BLOCK_BYTES - TRAILER_BYTES as u64;
+const SECTOR_BYTES: u64 = 512;
 const VERSION: u8 = formats::OBJECTS.version;
 
 /// It carries its maker's epoch, so an owner that has been replaced can overwrite nothing that counts.
@@ -96,6 +99,11 @@ impl fmt::Display for ObjectName {
     }
 }
 
+/// Whether an object of this size cannot be whole. One that was cut short within a sector is not told apart.
+pub(super) fn is_cut_short(bytes: u64) -> bool {
+    bytes.is_multiple_of(SECTOR_BYTES)
+}
+
 pub(super) fn contents(block: &Bytes) -> Bytes {
     block.slice(..block.len() - TRAILER_BYTES)
 }
@@ -142,6 +150,9 @@ impl Draft {
     }
 
     pub fn finish(mut self) -> Object {
+        if self.open.is_empty() || is_cut_short((self.open.len() + TRAILER_BYTES) as u64) {
+            self.add(&[0]);
+        }
         if !self.open.is_empty() {
             // A small object may stay in the cache, where only its length counts.
             let mut fitted = BytesMut::with_capacity(self.open.len() + TRAILER_BYTES);

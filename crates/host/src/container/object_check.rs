@@ -21,7 +21,7 @@ use anabranch_wire::calls::orders::ObjectCheck;
 
 use super::Container;
 use super::collect::surely_in_use;
-use super::object::ObjectName;
+use super::object::{ObjectName, is_cut_short};
 use crate::state::{ObjectNumber, State};
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, POLL_INTERVAL};
 
@@ -79,15 +79,16 @@ async fn allow_puts_meanwhile(container: &Container) {
     std::future::pending().await
 }
 
-/// Those of `wanted` that are not among the `listed`.
+/// Those of `wanted` that are not among the `listed`, or have been cut short.
 pub(super) fn unlisted(
     container: &Container,
     wanted: &BTreeMap<StreamId, Range<ObjectNumber>>,
-    listed: impl Iterator<Item = ObjectName>,
+    listed: &[(ObjectName, u64)],
 ) -> Vec<ObjectId> {
     let listed = container.inspect(|state| {
         let counts = |name: &ObjectName| container.object_name(state, name.stream, name.number) == Ok(*name);
-        BTreeSet::from_iter(listed.filter(counts).map(|name| (name.stream, name.number)))
+        let whole = listed.iter().filter(|(_, bytes)| !is_cut_short(*bytes)).map(|(name, _)| *name);
+        BTreeSet::from_iter(whole.filter(counts).map(|name| (name.stream, name.number)))
     });
     let all = wanted.iter().flat_map(|(&stream, numbers)| {
         (numbers.start.0..numbers.end.0).map(move |number| (stream, ObjectNumber(number)))
@@ -111,12 +112,12 @@ impl Check<'_> {
             |(&stream, numbers): (_, &Range<ObjectNumber>)| (stream, ObjectNumber(numbers.end.0 - 1));
         let missed = std::mem::take(&mut self.container.sample.lock().missed);
         let objects = BTreeSet::from_iter(self.in_use.iter().map(newest).chain(missed));
-        self.await_objects(Vec::from_iter(objects)).await;
+        self.await_objects(Vec::from_iter(objects), &[]).await;
     }
 
     async fn await_all(&mut self) {
         let container = self.container;
-        if self.in_use.values().all(|numbers| numbers.end.0 - numbers.start.0 == 1) {
+        if self.in_use.is_empty() {
             return;
         }
         let mut backoff = Backoff::new(POLL_INTERVAL, container.settings.collect_interval);
@@ -127,14 +128,16 @@ impl Check<'_> {
             }
             backoff.wait(&container.env).await;
         };
-        let names = listing.keys().filter_map(|name| ObjectName::parse(container.id, name));
-        self.await_objects(unlisted(container, &self.in_use, names)).await;
+        let parse = |(name, bytes): (String, u64)| Some((ObjectName::parse(container.id, &name)?, bytes));
+        let listed = Vec::from_iter(listing.into_iter().filter_map(parse));
+        let cut_short = Vec::from_iter(listed.iter().filter(|it| is_cut_short(it.1)).map(|it| it.0));
+        self.await_objects(unlisted(container, &self.in_use, &listed), &cut_short).await;
     }
 
-    async fn await_objects(&mut self, mut unfound: Vec<ObjectId>) {
+    async fn await_objects(&mut self, mut unfound: Vec<ObjectId>, cut_short: &[ObjectName]) {
         let container = self.container;
         let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
-        while let Err(error) = self.look_for(&mut unfound).await {
+        while let Err(error) = self.look_for(&mut unfound, cut_short).await {
             let has_backlog = container.inspect(State::oldest_body).is_some();
             *container.tiering_error.lock() = has_backlog.then(|| error.to_string());
             backoff.wait(&container.env).await;
@@ -143,9 +146,17 @@ impl Check<'_> {
     }
 
     /// Takes out those that are there, or are no longer in use. Fails if any is left.
-    async fn look_for(&mut self, objects: &mut Vec<ObjectId>) -> Result<()> {
+    async fn look_for(&mut self, objects: &mut Vec<ObjectId>, cut_short: &[ObjectName]) -> Result<()> {
         let container = self.container;
-        let mut failures = container.failures_to_find(objects).await;
+        let (mut failures, mut to_read) = (Vec::new(), BTreeSet::from_iter(objects.iter().copied()));
+        for name in cut_short {
+            let object = (name.stream, name.number);
+            let counts = container.inspect(|state| container.object_name(state, name.stream, name.number));
+            if counts == Ok(*name) && to_read.remove(&object) {
+                failures.extend(self.require_whole(name).await.err().map(|error| (object, error)));
+            }
+        }
+        failures.extend(container.failures_to_find(&Vec::from_iter(to_read)).await);
         // Retention may have released some meanwhile.
         let in_use = container.inspect(surely_in_use);
         failures.retain(|((stream, number), _)| in_use.get(stream).is_some_and(|it| it.contains(number)));
@@ -165,11 +176,18 @@ impl Check<'_> {
         })
     }
 
+    /// A read of its first byte would not tell.
+    async fn require_whole(&self, name: &ObjectName) -> Result<()> {
+        let name = name.to_string();
+        let bytes = self.container.storage.list(&name).await?.remove(&name);
+        bytes.filter(|bytes| !is_cut_short(*bytes)).map(drop).ok_or(Error::NotFound(name))
+    }
+
     fn report_missing(&mut self, missing: &[ObjectName]) -> Result<()> {
         let Some(first) = missing.first() else { return Ok(()) };
         self.container.may_put.send_replace(false);
         for name in missing.iter().filter(|name| self.logged.insert((name.stream, name.number))) {
-            tracing::error!(%name, "an object is missing; see \"Missing objects\" in the runbook");
+            tracing::error!(%name, "an object is missing or cut short; see \"Missing objects\" in the runbook");
         }
         self.container.env.count("objects_missing");
         let what = match missing.len() - 1 {

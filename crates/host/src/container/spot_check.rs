@@ -59,8 +59,9 @@ impl Container {
             && let Some(Ok(listing)) =
                 self.env.timeout(LONGEST_WAIT_FOR_CHECK, self.storage.list(&folder)).await
         {
-            let names = listing.keys().filter_map(|name| ObjectName::parse(self.id, name));
-            self.note_missing(unlisted(self, &in_use, names));
+            let parse = |(name, bytes): (String, u64)| Some((ObjectName::parse(self.id, &name)?, bytes));
+            let listed = Vec::from_iter(listing.into_iter().filter_map(parse));
+            self.note_missing(unlisted(self, &in_use, &listed));
         }
         *due = began + (self.env.now() - began) * LISTING_SHARE;
     }

@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 
 use super::admission::Class;
 use super::load::Load;
-use super::object::{BLOCK_BYTES, Draft, ObjectName, blocks_of};
+use super::object::{BLOCK_BYTES, Draft, ObjectName, blocks_of, is_cut_short};
 use super::throttle::Throttle;
 use crate::state::ObjectNumber;
 
@@ -34,6 +34,15 @@ fn an_object_gives_back_any_range_across_its_blocks() {
         .map(|(index, within)| NAME.open(index, &blocks[index as usize]).unwrap().slice(within));
     assert_eq!(parts.collect::<Vec<_>>().concat(), contents[1000..][..2 * BLOCK_BYTES as usize]);
     assert_eq!(ObjectName::parse(NAME.container, &NAME.to_string()), Some(NAME));
+}
+
+#[test]
+fn no_whole_object_is_taken_for_one_that_was_cut_short() {
+    let full_block = BLOCK_BYTES as usize - 5;
+    for bytes in (0..1100).chain(full_block - 3..full_block + 3).chain([2 * full_block]) {
+        let size = object_of(&vec![1; bytes]).iter().map(|block| block.len() as u64).sum();
+        assert!(!is_cut_short(size), "{bytes} bytes of contents");
+    }
 }
 
 #[test]

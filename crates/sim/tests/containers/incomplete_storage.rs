@@ -318,3 +318,33 @@ fn objects_that_retention_has_released_are_not_missed() {
         write_and_tier(&rig).await;
     });
 }
+
+/// An interrupted `cp` leaves part of a file under its name, and copying the objects that are missing does not mend it.
+fn cut_an_object_short(index: usize, kept_bytes: usize) {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 1).await;
+        for _ in 0..3 {
+            rig.deployment.finish("a write", rig.write(KEYS, 30_000)).await;
+            rig.await_tiering().await;
+        }
+        let object = rig.deployment.objects().into_iter().nth(index).unwrap();
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        put(&rig, &object.0, &object.1[..kept_bytes]).await;
+        restart_hosts_without(&rig, &[]).await;
+        require_named_as_missing(&rig, &object.0).await;
+        require_refused_until_restored(&rig, &object).await;
+    });
+}
+
+#[test]
+fn an_object_that_an_interrupted_copy_has_cut_short_counts_as_missing() {
+    for (index, kept_bytes) in [(2, 128 << 10), (1, 256 << 10), (0, 0)] {
+        cut_an_object_short(index, kept_bytes);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cluster is called whole")] // Known bug 11
+fn an_object_that_has_been_cut_short_within_a_sector_counts_as_missing() {
+    cut_an_object_short(1, 100_000);
+}
