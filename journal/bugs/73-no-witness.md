@@ -94,7 +94,14 @@ With the release kept out of the reserve, a deletion on a full log never ended. 
 
 ## Attempt to break it
 
-None yet for the fixes of cases 1 and 2. An independent review read the fix of case 3, and found neither a hang nor a false alarm. The last released order never falls, and none is sent before its release is durable, so no leader underrates what was sent.
+An independent review ran case 1 on 60 seeds, with three or five copies, one to three spare servers, any number down since the backup and restarted up to twelve times on the stale registry, and any of the others started. No takeover lost an entry.
+It made a sound cluster read-only through the hosts' new evidence, with a copy's leader. That is fixed ([bug 74](74-copy-of-a-running-cluster.md)), and a host is now no witness of a leader that started while it lacked the registry.
+
+It found the two runs of "What remains" to be alike, as claimed. But they show that no fix is possible only where the later servers joined after the backup. Where the stale registry names them, they show that safety must be paid for with progress, as the fix of case 1 already does. The rule that was built and dropped paid far more than it had to, so **a narrower fix is left to try.**
+A member could cease to count as a witness when it loses the registry, and count again once its ledger's owner has written to it since. A takeover would then wait only if the owner was lost in an outage of the registry, with two log servers away.
+By reading, one member that was cut off or paused and kept running is enough for the remainder, since the takeover asks for any one.
+
+An independent review read the fix of case 3, and found neither a hang nor a false alarm. The last released order never falls, and none is sent before its release is durable, so no leader underrates what was sent.
 Every new leader asks every owner, and every answer in step releases what is withheld. It ran the test of case 3 and its control on 20 more seeds, and both passed.
 It checked the changed helper in `unwitnessed.rs`. The two older tests have the same steps, times and seed, and now also require that the cluster becomes read-only.
 

@@ -74,4 +74,17 @@ against its own registry, but that puts a read into every fence, and leaves appe
 
 ## Attempt to break it
 
-None yet.
+An independent review looked for new stalls in the simulator, on 8 seeds each with security off and on. Each restarted twelve nodes in turn, while another node was cut from the registry or up to 2.5 s away from it,
+the registry was slow for all or had lost power, or the node had just restarted ten times. A write and a commit never took over 1.1 s, and no node of the cluster was refused.
+
+It found that remainder 1 had become worse through [bug 73](73-no-witness.md). A host that had admitted a copy's leader in doubt later told the original's leader of it, and the original became read-only for good.
+A host now remembers only leaders that its registry has listed: `a_copys_leader_that_a_host_has_admitted_in_doubt_does_not_make_the_original_read_only`.
+
+**The same run loses events, and that is open.** The host takes that leader's assignment, and passes its routes on. They have a later epoch than the original's, so the original's writers go to the copy's host, which acknowledges their events.
+That lasts after the copy's leader has gone and the host has the registry again: `a_host_that_has_lacked_the_registry_leads_no_writer_to_a_copy` is expected to fail.
+Making the host forget the assignment's version when the connection ends was tried, and did not help. By reading, the routes' version also only rises, at hosts and in clients. Left to try: a host takes no assignment from a caller in doubt,
+or none that names a host which it does not know, or it first asks a node that has the registry.
+The argument under "What remains" does not cover this run, in which only one host lacks the registry, and can ask every other node.
+
+It only read the rest. The calls that name no boot are probes, the status page's, and the survey of `node declare-lost`, and none changes anything. Clones with memory and renamed nodes were not run, and nothing of this was run on real processes.
+A node that has refused one caller is strict until it restarts, however long ago the copy was stopped.

@@ -104,6 +104,11 @@ impl KnownBoots {
         Arc::new(Self { shared, has_refused: AtomicBool::new(false), _following: task })
     }
 
+    /// It is false for a caller that has been admitted in doubt.
+    pub fn has_seen(&self, boot: BootId) -> bool {
+        self.shared.view.borrow().boots.contains(&boot)
+    }
+
     async fn await_view<T>(&self, judge: impl Fn(&View) -> Option<T>) -> T {
         let mut views = self.shared.view.subscribe();
         loop {

@@ -298,10 +298,22 @@ fn the_storage_is_still_taken_when_the_registry_has_gone_back() {
 /// Hosts are paused for many renewals, lose the registry and restart, and the registry is put back to an earlier badge.
 #[test]
 fn no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals() {
+    disturb_renewals(true);
+}
+
+/// The test above needs a read-only cluster, in which no host looks whether the storage is ahead of the registry.
+#[test]
+fn no_host_takes_a_sound_registry_for_a_stale_one_whatever_befalls_the_renewals() {
+    disturb_renewals(false);
+}
+
+fn disturb_renewals(registry_goes_back: bool) {
     (0..20).chain([186]).for_each(|seed| {
         Rig::run_with(seed, async |rig| {
             rig.found_cluster().await;
-            accept_stale_registry(&rig.registry).await;
+            if registry_goes_back {
+                accept_stale_registry(&rig.registry).await;
+            }
             let (world, mut rng) = (&rig.world, rig.world.rng());
             let (registry, stores) = (world.node("registry"), ["a", "b"].map(|it| world.node(it).address(1)));
             let hosts = ["x", "y", "z"].map(|name| world.node(name));
@@ -322,7 +334,7 @@ fn no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals
                 world.sleep(Duration::from_millis(rng.u64(..8000))).await;
                 host.resume();
                 world.heal();
-                if fault == 2 {
+                if fault == 2 && registry_goes_back {
                     let now = rig.registry.get::<Badge>(Badge::KEY).await.unwrap().unwrap();
                     rig.registry.swap(Badge::KEY, Some(now.revision), &earlier).await.unwrap();
                 }

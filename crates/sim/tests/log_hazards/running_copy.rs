@@ -255,6 +255,52 @@ fn a_copys_routes_never_lead_to_the_originals_hosts() {
     });
 }
 
+/// The copy's leader has a later epoch. So its routes outrank the original's, and to a host it looks like a takeover
+/// that the original's log has lost. `check` runs when that leader has gone, and the host has the registry again.
+fn admit_a_copys_leader_in_doubt(check: impl AsyncFnOnce(&Rig)) {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let (controllers, intruder) = (&rig.deployment.controllers, world.node("copy-controller-0"));
+        let host = &rig.deployment.hosts()[1].node;
+        world.cut(host, &world.node("registry"));
+        // Until the copy has a leader, since this host would vouch for the original's.
+        world.cut(host, &intruder);
+        world.sleep(10 * SECOND).await;
+        controllers.iter().for_each(|it| world.cut(&it.node, &intruder));
+        let copy = Copy::start_registry(&rig, snapshots(&rig));
+        copy.start_host(copy.start_own_storage());
+        copy.start_log_servers_and_controller().await;
+        world.sleep(20 * SECOND).await;
+        world.mend(host, &intruder);
+        world.sleep(10 * SECOND).await;
+        assert!(world.count("caller_admitted_in_doubt") > 0);
+        intruder.crash();
+        world.heal();
+        world.sleep(10 * SECOND).await;
+
+        controllers.iter().for_each(|it| it.crash());
+        controllers.iter().for_each(|it| it.start());
+        world.sleep(20 * SECOND).await;
+        check(&rig).await;
+    });
+}
+
+#[test]
+fn a_copys_leader_that_a_host_has_admitted_in_doubt_does_not_make_the_original_read_only() {
+    admit_a_copys_leader_in_doubt(async |rig| {
+        assert_eq!(rig.world.count("logs_out_of_step"), 0, "the copy has made the original read-only");
+    });
+}
+
+#[test]
+#[should_panic(expected = "lost: ")] // Known bug 74
+fn a_host_that_has_lacked_the_registry_leads_no_writer_to_a_copy() {
+    admit_a_copys_leader_in_doubt(async |rig| {
+        write(rig).await;
+        rig.audit().await;
+    });
+}
+
 /// The copy reaches nothing of the original's but its storage.
 fn share_storage(original_goes_on: bool) {
     World::run(0, async |world| {
