@@ -47,7 +47,8 @@ In `workers_behind.rs`, the measuring was moved into a function that the new tes
 
 ## Bug 74
 
-These have not been checked by anyone else yet.
+An independent review has checked these. The storm of renewals had become weaker, since in a read-only cluster no host looks whether the storage is ahead of the registry.
+`no_host_takes_a_sound_registry_for_a_stale_one_whatever_befalls_the_renewals` now runs it without that. The others are as strict as they were.
 
 - Two tests in `host/src/badge/tests.rs` set the registry's badge back, and required that a host then starts. It now does so only in a read-only cluster, so both declare that.
   `the_storage_is_still_taken_when_the_registry_has_gone_back` first requires the refusal. Their other steps, seeds and assertions are the same.
@@ -75,7 +76,7 @@ It now divides by an append's encoded size, so the head is still as large as a f
 
 ## Bug 73
 
-These have not been checked by anyone else yet. Tests that build a `Receipt` or an `Outcome::Shadow` give it an empty `obeyed`.
+An independent review has read these, and found them as strict as they were. Tests that build a `Receipt` or an `Outcome::Shadow` give it an empty `obeyed`.
 In `unwitnessed.rs`, the second commit is now refused in the old scenario, so the test of case 3 and its control also run with a lost roll in place of the lost takeover, where it is not.
 The helper requires that the cluster becomes read-only even if the commit is refused. The test of case 1 also requires the reason for the wait, and it and its control go on to put the newest registry back.
 
@@ -103,6 +104,12 @@ That could hide a hang, and is gone. The draws and the time limit are as they we
 
 `an_older_object_that_is_missing_is_named_and_does_not_stop_tiering` required the very behaviour that was left of the bug. It is now `an_older_object_that_is_missing_is_named_and_stops_tiering_until_it_is_there`.
 It has the same fault, still requires the object to be named and every event to be read, and requires that nothing is put until the object is back.
+An independent review has read it, and agrees.
+
+## Bugs 68, 74 and 89
+
+Not checked by anyone else yet. The helpers of `truncated_since_backup.rs`, `write_back.rs` and the storm of renewals take more arguments for new tests. The older tests pass values that change no step.
+
 ## Bugs 63 and 67
 
 These have not been checked by anyone else yet.

@@ -101,6 +101,8 @@ A build reads only its own versions, so a build with the fixes can neither join 
 - A deletion on a full log gets through after a change of leader. That changed the protocol and the controller's snapshot ([101](bugs/101-deletion-after-a-change-of-leader.md)).
 - A log server needs a budget of eight journal files, where four were enough ([23](bugs/23-reserve.md)).
 - `stream epochs` leaves out the epochs that retention has emptied. That changed the protocol, the controller's log and a container's log ([65](bugs/65-old-segments.md)).
+- In a read-only cluster, a log's first takeover waits while two log servers are away and not declared lost ([68](bugs/68-accepted-stale-registry.md)).
+- No object's size is a multiple of 512 bytes, and every takeover of a container that has objects lists them ([11](bugs/11-old-copy-of-storage.md)).
 - Hosts that share a folder as long-term storage must run under one user id ([48](bugs/48-files-open-to-all.md)).
 - An administrator's workers cannot join a reader's group until `client free` passes it on ([49](bugs/49-squatted-group.md)).
 - A proxy that passes another name on to a node without security needs `--http-name` ([51](bugs/51-web-page.md)).

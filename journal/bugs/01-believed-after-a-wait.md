@@ -65,3 +65,6 @@ An independent review found one hole, and closed it.
 The review also checked the changed tests. The two that ask for 30 s run with the setting that they always had, the preloading test only adds the operator's step, and the unit test is stricter.
 The `ledger` scenario starts random takeovers for as long as it did, since a storm used to end at its own time. `LOSS_IS_EXPLAINED` is stricter about empty disks and weaker about declarations.
 That is the operator's new power, and no slack: without the new excuse seven of the model's tests fail, and the property that a minority of failures loses nothing is unchanged.
+
+A later review tried the claim about a minority on 80 seeds, with three or five copies. One or two live servers were declared lost while the old owner went on writing to them, and the others were cut from it, slowed or restarted.
+In 76 the takeover ended with every acknowledged entry. In three it waited for proof, and in one the declaration was refused.

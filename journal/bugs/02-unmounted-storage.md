@@ -37,6 +37,7 @@ Looking for the badge before and after each put was rejected without being tried
 ## Attempt to break it
 
 An independent review read each kind of storage for a put that could pass the badge, and found none. It ran the reproductions again, and the attack on renewals that [bug 11](11-old-copy-of-storage.md) describes.
-A false "does not exist" needs the mount to be away for both reads and back for both looks for the badge. That has since been fixed, and no one has tried to break that fix yet.
+A false "does not exist" needs the mount to be away for both reads and back for both looks for the badge. That has since been fixed.
+A later review, on real processes, swapped a file store's folder with an empty one and back 2,695 times in 30 s, under writes and reads. Nothing was put into the empty one, no object was called missing, no read failed, and all 50,000 events were read afterwards.
 
 It checked the change to the storms that lets a host stop for want of the badge. That excused any host from the mount's loss to the end of the run. It now excuses only one that started before the mount came back.

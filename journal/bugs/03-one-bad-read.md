@@ -39,3 +39,5 @@ An independent review read every way to a marker, and found none that does not n
 
 It checked the older tests that changed. The two in `lost_pieces.rs` and the one in `edges/damage.rs` only gained the operator's step, and the first two also require the wait.
 The storms' actors accept "not intact" only in a run in which a read has been spoiled, never accept a marker, and the final audit accepts neither. The four planted bugs that were aimed anew, here and for bug 24, were read and still plant the same kind of fault.
+
+A later review committed across a scale while every object was empty, cut in half or overwritten, on 10 seeds. Hosts restarted and were cut from each other, one was lost for good, and the objects were then put back. Every commit was merged whole.

@@ -33,3 +33,5 @@ Nothing.
 ## Attempt to break it
 
 An independent review read the choice of ways and of pieces, and ran the tests again. It found no state from which the direct way, or some piece, is never tried. It ran no new attack.
+
+A later review committed across a scale while every object was empty, cut in half or overwritten, on 10 seeds. Hosts restarted and were cut from each other, one was lost for good, and the objects were then put back. Pulls went through third hosts in every run, and every commit was merged whole.

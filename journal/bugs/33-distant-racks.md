@@ -27,3 +27,6 @@ Nothing.
 ## Attempt to break it
 
 An independent review read the change and its callers, and found nothing. It ran only the existing tests.
+
+A later review ran 30 seeds with three or five racks up to 120 ms away, and four takeovers each, between which a rack lost power. Every takeover and append ended. One read failed once, and succeeded when it was repeated.
+It found the same fault in a takeover's copies: see [bug 89](89-takeover-copies-to-the-same-servers.md).

@@ -27,3 +27,5 @@ Nothing.
 ## Attempt to break it
 
 An independent review only read the fix. A limit is kept for each size and read as a put begins, so a prompt put cannot cut short one that is under way. It found no hole beyond the cost above.
+
+A second review also only read it.

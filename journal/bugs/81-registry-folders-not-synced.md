@@ -26,4 +26,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review traced a first start with `--data-dir x/y/registry` again, and saw every folder up to the root synced. It cut no power.
