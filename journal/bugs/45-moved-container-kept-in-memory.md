@@ -27,3 +27,5 @@ Nothing.
 ## Attempt to break it
 
 An independent review only read the fix, and found no hole. The whole of a subscription's work is dropped when its container closes.
+
+A second review ran the test on real processes with readers that linger for an hour, in place of ones that stop reading. The host took 95 MB after ten moves. Readers over HTTP were not tried.
