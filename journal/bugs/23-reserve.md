@@ -1,5 +1,7 @@
 # Bug 23: An outage of storage used up the reserve, and stopped the cluster for good
 
+One case is **open**: see "What remains".
+
 ## How it showed
 
 With a budget of 256 MB, long-term storage was out and the log was full. Twelve minutes of 5,000 transactions a minute were enough: when storage returned, nothing could be logged, even after restarting every node.
@@ -54,6 +56,16 @@ On real processes, the streams were listed for 100 s on a full log, and a host w
 - A log server refuses a budget of under eight journal files. That can be one that was lowered from over 1 GB to under about 270 MB.
 - What is left is the general limit in the guarantees: a budget must hold about four times its logs' snapshots. By arithmetic, a controller's snapshot of over a sixth of the budget still cannot be replaced
   if events lie in the same files all through it. The controller's limits keep it smaller than that, unless the budget is under 6 MiB or has been lowered.
+
+## What remains
+
+That arithmetic has now been tried. With storage out, a writer sent events while the controller's state grew to about 180 KB, and a tenth of the controller's packets to the log servers were lost, to draw out each snapshot.
+Then the log was filled, and hosts were restarted 600 times. With a snapshot of a sixth of the budget, writes resumed when storage returned. With a fifth and with nearly a quarter, none did in ten minutes.
+Without lost packets, all three resumed. Each was run with one seed, and the files' contents were not listed.
+The guarantees promise progress down to a budget of about four snapshots, so this is a bug. `the_reserve_is_reused_though_events_lie_all_through_a_snapshot_of_nearly_a_quarter_of_the_budget` is expected to fail.
+
+A snapshot that shares its files with events gives no room back, so the controller needs room for two more and three files, and the reserve is at most half of the budget. No fix has been tried.
+One would be to write snapshots to files of their own. A larger reserve would do too, but takes the room from events just when the budget is smallest.
 
 ## What failed on the way
 
