@@ -36,7 +36,17 @@ Any other is refused with a clear error, since it may be new. So a true replay a
 2. A new event under an old number that was passed over is refused or skipped, where it could be stored.
 
 No bounded state can avoid both. There are 2^n sets of numbers below n, and any of them can be written. So with fewer than n bits, two sets leave the same state, and some number must be skipped after one and stored after the other.
-Keeping them all against the quota would in time refuse every writer that uses timestamps. What is left to try is to page old series out to long-term storage, as a segment's index is. That was not built.
+
+Both cases go against what the client's documentation has always asked of a writer: numbers go "from 1 upwards, perhaps with gaps", and "a number must always mean the same event". A writer that keeps to that gets no wrong answer.
+They are bugs all the same, since the guarantees say without conditions that a used number is skipped and that an acknowledged event is saved. Nothing asks for regular numbers or limits a name's life, so a fix may require neither.
+
+- **Keeping every number against the quota was tried, and undone.** No series was forgotten, and all but 24 counted like unacknowledged ones. Both cases then came out right in the simulator.
+  But a writer with timestamps for numbers, which kept every rule, was refused after about 41,000 events, when its series reached what is allowed for one reply. Nothing but forgetting the name would let it go on.
+  A tighter encoding or a higher limit only puts that off: even at two bytes each, 1,000 events a second add 170 MB a day to every snapshot of the container. That is worse than the bug.
+- **Refusing every forgotten number** would give no wrong answer, but would refuse true replays, which are promised. It was not tried.
+- **Paging old series out to long-term storage is left to try.** It was designed only far enough to see that the index's pages cannot be reused. Those lie in a stream's objects, which are deleted in order from the oldest in use
+  (`container/collect.rs`). Numbers must outlive retention, so one page would keep every later event of the stream. They need objects of their own, with their own collection when a name is forgotten, their own check for
+  missing objects, and a place in backups and salvage. A container must also hold back a writer whose series cannot be paged while storage is out, and a writer must look pages up, where it now judges each number at once.
 
 3. In a stream that has only ever had one segment, a new event under any number that was passed over is skipped, as it always was. Terms would cure that down to the same limit, for one more write with each opening. That was not built either.
 
