@@ -22,6 +22,9 @@ pub struct Outbox {
     events: Vec<(Sequence, Draft)>,
 }
 
+/// So many of a name's latest numbers must be skipped once they are saved, whatever key they come with.
+const ALWAYS_REMEMBERED: usize = 8;
+
 impl Actor {
     pub(super) async fn write_anonymously(&mut self) -> Result<()> {
         let (stream, history) =
@@ -124,6 +127,8 @@ impl Actor {
         let Outbox { stream, author, events } =
             play.outboxes.lock().entry(self.name.clone()).or_insert(new).clone();
         let stream = self.open(stream).await?;
+        let latest = events.iter().rev().take(ALWAYS_REMEMBERED).map(|(_, draft)| draft.id);
+        let remembered = Vec::from_iter(latest.filter(|&event| history.is_saved(event)));
         let mut opening = history.begin_opening(author);
         let mut writer = stream.named_writer(&self.name).await?;
 
@@ -145,7 +150,9 @@ impl Actor {
             if is_replay {
                 (draft, is_rekeyed) = self.perhaps_rekey(&stream, draft);
             }
-            written.push((sequence, draft.id, is_rekeyed));
+            if !remembered.contains(&draft.id) {
+                written.push((sequence, draft.id, is_rekeyed));
+            }
             let Ok(ack) = write_as(&mut writer, &mut opening, sequence, &draft).await else {
                 let error = writer.flush().await.expect_err("it has stopped");
                 return Err(excuse(&history, &written, error));
@@ -183,7 +190,7 @@ impl Actor {
 }
 
 /// A number that has had two keys may be refused as too old to check, and no other may. `written` says of each of an
-/// opening's events whether it was given another key.
+/// opening's events whether it was given another key. It leaves out those that are too recent to have been forgotten.
 fn excuse(history: &History, written: &[(Sequence, EventId, bool)], error: Error) -> Error {
     let is_meant = |number| error.reason().contains(&format!("stored as number {number},"));
     let mut meant = written.iter().filter(|(number, ..)| is_meant(number.0));
