@@ -126,9 +126,19 @@ fn a_client_that_cannot_reach_an_owner_relays_through_another_host() {
     });
 }
 
-/// A reset fails the relayed appends, which leaves each writer with one probe. That is relayed to the frozen owner too.
 #[test]
 fn appends_resume_within_three_seconds_though_a_probe_is_stuck_at_a_relay() {
+    leave_a_probe_stuck_at_a_relay(false);
+}
+
+/// The owner wakes, and only one relay has lost it. So no new routes come to end the wait.
+#[test]
+fn appends_resume_within_three_seconds_though_a_probe_is_stuck_at_a_relay_and_no_container_moves() {
+    leave_a_probe_stuck_at_a_relay(true);
+}
+
+/// A reset fails the relayed appends, which leaves each writer with one probe. That is relayed to the frozen owner too.
+fn leave_a_probe_stuck_at_a_relay(owner_wakes: bool) {
     run_with(false, 3, 10, async |cluster| {
         let (owner, mut loads) = (&cluster.hosts[0], Vec::new());
         for name in (0..6).map(|index| format!("terminal-{index}")) {
@@ -148,9 +158,15 @@ fn appends_resume_within_three_seconds_though_a_probe_is_stuck_at_a_relay() {
             let after = failures();
             cluster.world.sleep(MILLISECOND * 100).await;
             assert!(before < after && after == failures(), "no probe is stuck");
+            if owner_wakes {
+                cluster.world.cut(&cluster.hosts[1], owner);
+                owner.resume();
+            }
         };
         let longest = futures::join!(join_all(loads), strike).0.into_iter().max().unwrap();
+        println!("{longest:.2?}");
         assert!(longest < STALL_LIMIT, "{longest:?}");
+        assert!(!owner_wakes || cluster.world.count("container_moved") == 0);
     });
 }
 
