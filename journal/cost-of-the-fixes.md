@@ -41,10 +41,8 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 - It also waits if all the members have restarted, and two other log servers stay away ([73](bugs/73-no-witness.md)).
 - A host does not start on storage that is newer than the registry. A node that has met a copy of the cluster, and then loses the registry, refuses nodes that start later ([74](bugs/74-copy-of-a-running-cluster.md)). The hello is longer, and the registry has a record of boots for each node, which every node lists every 5 s.
 - In a salvage, a log that has been truncated since the backup waits for every log server ([68](bugs/68-accepted-stale-registry.md)).
-- A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). A container's tiering stops once it notices that any of its objects is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). Every container's tiering stops once any notices that an object is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A log server that starts above a lowered budget takes no events until its journal fits ([97](bugs/97-lowered-budget.md)).
-- A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). Every container's tiering stops once any notices that an object is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A wiped log server cannot rejoin while any log lacks a quorum without it ([9](bugs/09-empty-folders.md)).
 - A cluster that accepts a stale registry can only be copied, and no longer used ([68](bugs/68-accepted-stale-registry.md)). A rolling restart onto a copy of long-term storage is refused once anything has been tiered ([11](bugs/11-old-copy-of-storage.md)).
 
