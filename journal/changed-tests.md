@@ -29,52 +29,73 @@ The cost is that a terminal whose writes take 35 to 50 ms now keeps up to three 
 - The audit's storms keep their full load and their limit for a stall. An unreadable event is excused only while a scenario says that it has taken objects away.
 - The other lines that tests have lost are new fields and arguments, and helpers that two tests now share.
 
-## Revocations (bug 58)
+## Changes since 41a8a51
 
 An independent review read the change to `security/cases.rs`, which only adds cases. The rest has not been checked. Three tests that build an `OnBehalfOf` give it a token's id, the simulator's `revoker` ignores the hosts that `revoke_token` now returns,
 and `security/cases.rs` has the two new calls. The planted bug `ticket-of-a-revoked-token` now leaves out the check for a revocation, since the code that it edited is gone.
+Another independent review, which wrote none of them, read every line that a test has lost since 41a8a51. That covers the test programs, the unit tests, the simulator, the audit, the fuzzers and the planted bugs.
+No test of the Python package lost a line, and no workload changed. It ran only the tests that it changed, and planted no bug. **Each change is as strict as before, with the same limits and seeds, unless its entry says otherwise.**
+A test that only lost its mark as a known bug is not listed.
 
-## Bugs 52 to 54
+### Three that had become looser, and are restored
 
 `Subscribe` has a new field. `preview: false` was added where `sim/tests/pipeline/moving_bytes.rs`, `cli/tests/security/{abuse,cases,neighbours}.rs` and the fuzzer of clients' calls make one.
 In `http/src/origin.rs`, a node with no name of its own used to let in any `Host`, and the test said so. That was the rest of bug 51, and the test now requires a refusal.
 An independent review read the changes in `cli/tests/security` and `origin.rs`, and found them at least as strict.
+No one else has checked these restorations. Each only adds a requirement, and the store met it.
 
-## Bug 80
+- **Used numbers in the storms (bug 16).** A flushed number among a name's last eight had to be skipped, whatever its key. The storms came to excuse a refusal as "too old" for any number with two keys, however recent.
+  Such a refusal is again a failure for the last eight that were saved when the writer was opened.
+- **Renewals of the badge (bug 74).** `no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals` sets the registry back, and a host now starts after that only in a read-only cluster. So the test declared one,
+  which turned the new refusal of newer storage off for all its faults. `no_host_refuses_the_right_storage_whatever_befalls_the_renewals_while_the_registry_is_sound` has the same seeds and the other faults, in a cluster that is not read-only.
+- **A probe that is stuck at a relay.** Before dcad29c, a unit test required a writer to go on beside a probe that was never answered, with no other news. Commit 7562e4a tests a stuck probe again, but in both of its tests
+  the routes change. `appends_resume_within_three_seconds_though_a_probe_is_stuck_at_a_relay_and_no_container_moves` has the other case, in which writers wait 1.5 s. The unit test itself cannot return, since a writer now has one probe at a time.
 
-The throttle's and the admission's unit tests (`container/tests.rs`, `container/admission.rs`) call the new signatures. Their workloads and limits are the same.
-In `workers_behind.rs`, the measuring was moved into a function that the new tests share. Three planted bugs in `mutants.toml` were rewritten for the new code.
+### No second try with a larger budget
 
-## Bug 74
+Commit 79978e1 had `pipeline` and `redelivery` restart the log servers with larger budgets, and wait again, when their time was up and the snapshots had outgrown the budget. That could hide a hang.
+Commit 4af8870 takes out exactly that, and the draws and the time limit are as they were. The one more named writer that 79978e1 gave secure runs stays, since the refusal that it avoids is a documented quota.
 
 An independent review has checked these. The storm of renewals had become weaker, since in a read-only cluster no host looks whether the storage is ahead of the registry.
 `no_host_takes_a_sound_registry_for_a_stale_one_whatever_befalls_the_renewals` now runs it without that. The others are as strict as they were.
+Without the second try, 850 `pipeline` seeds and 230 `redelivery` seeds, from 650000 and 660000, all passed. That is too few to meet the [stalls of the harshest draws](bugs/23-reserve.md), which remain, and now fail a soak.
 
-- Two tests in `host/src/badge/tests.rs` set the registry's badge back, and required that a host then starts. It now does so only in a read-only cluster, so both declare that.
-  `the_storage_is_still_taken_when_the_registry_has_gone_back` first requires the refusal. Their other steps, seeds and assertions are the same.
-- `a_container_that_waits_for_a_log_server_stays_until_another_host_reaches_that_server` took container 0 to be on the first host, which depends on which host registers first. It now asks which host has it.
-- `restored_copy.rs` has two helpers in place of the same lines, and the simulator's tap knows the longer hello.
-## Terms of named writers (bug 16)
+### Tests that required something else
 
-An independent review read the changes to the writers' and the container's tests, and holds them to be as strict as they were. It did not check those to the storms and the planted bug. No seed or limit has changed.
+| bug | change |
+| --- | --- |
+| 11 | `an_older_object_that_is_missing_is_named_and_stops_tiering_until_it_is_there` required the opposite, which was what was left of the bug. It has the same fault, and still requires the object to be named and every event to be read. |
+| 16 | `lives_that_write_at_once_count_exactly_unless_they_are_too_many_and_never_count_too_much` requires that some event is left uncounted, and with terms none was. It runs as before, with shared marks, and a new test has the same steps with terms. |
+| 16 | `three_containers_that_are_full_of_the_largest_names_fit_in_a_log_servers_budget` builds a larger name, since numbers in tens now take almost no room. Its limit is the same. |
+| 16 | The storms give any replayed number another key. An event that got two keys before it was saved may appear under either, once, and is left out of the check that an author's events for a key are in order. The storms had no such event before. |
+| 16 | The two unit tests of the eight ranges went with that code. `wire/used_numbers/tests.rs` holds its successor to a model. |
+| 36 | `a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaited` took an append to be 10 bytes. It now divides by the encoded size, so the head is still as large as a frame allows. |
+| 51 | A node with no name of its own used to let in any `Host`, and the test in `http/src/origin.rs` said so. It now requires a refusal. |
+| 65 | The storms forget a segment within a second of its being emptied, and must reach `segments_forgotten`. That setting is derived from another, so no seed draws anything new. |
+| 73 | In `unwitnessed.rs` the second commit is now refused in the old scenario, so case 3 and its control also run with a lost roll, where it is not. The cluster must become read-only even if the commit is refused. Case 1 also requires the reason for the wait, and puts the newest registry back. |
+| 74 | `the_storage_is_still_taken_when_the_registry_has_gone_back` first requires the new refusal, then declares the cluster read-only, and goes on as before. |
+| 74 | `a_container_that_waits_for_a_log_server_stays_until_another_host_reaches_that_server` took container 0 to be on the first host, which depends on which host registers first. It now asks which host has it. |
 
-- The model of the store in the writers' tests has terms and used numbers, and a life that asks for a term is given one before it sends.
-- `lives_that_write_at_once_count_exactly_unless_they_are_too_many_and_never_count_too_much` requires that some event is left uncounted, and with terms none was. It runs as before, with shared marks.
-  `lives_that_take_turns_count_exactly_unless_they_are_too_many_and_never_count_too_much` has the same steps with terms, and a story leaves an event uncounted there.
-- `three_containers_that_are_full_of_the_largest_names_fit_in_a_log_servers_budget` builds a larger name, since numbers in tens now take almost no room. Its limit is the same.
-- `a_late_flush_uses_up_no_number_of_the_names_next_use` and the fuzzer's client use the new form of a flush.
-- The storms give any replayed number another key, where they gave it only to a flushed one among the last eight. An event that got two keys before it was saved may appear under either, once, and is left out of the check that
-  an author's events for a key are in order. A refusal as too old is excused only for a number that has had two keys.
-- The planted bug `open-marks-not-asked-for` is replaced by `used-numbers-ignored`, since an opening no longer goes by the marks of a stream of several segments.
+### The same steps in another form
 
-For bug 95, and not checked by anyone else yet: a flush names its opening in two tests of the container and in the fuzzer's client, and the model of the store tells its used numbers which opening is writing.
-## Write permits and streams' names (bug 36)
+- **New fields and arguments.** Tests give a token's id to `OnBehalfOf` (bug 58), `preview: false` to `Subscribe` (54), an empty `obeyed` to a receipt or an outcome (73), and no witness to a listing (2).
+  They give an empty permit to a shadow's append, no name to `Order::Create`, and to a detour its segment's container as `home` (36). A flush has its new form, and names its opening (16 and 95).
+  The throttle's and the admission's unit tests call the new signatures (80). The simulator's `revoker` ignores the hosts that `revoke_token` returns, and its tap knows the longer hello (74).
+- **Models.** The model of the store in the writers' tests has terms and used numbers, and a life that asks for a term is given one before it sends (16 and 95).
+- **Shared functions.** The steps of older tests in `workers_behind.rs`, `restored_copy.rs`, `control/reserve.rs` and `control/lasting_faults.rs` moved into functions that new tests share.
+- **Journals of four files.** A log server now needs room for eight (bug 23). The log server's own rig and the client's test cluster set `least_files` to 4, so that their budgets and files stay as they were.
+  So they allow a smaller journal than the command does.
+- **Lists of calls.** `security/cases.rs` has each new call, and `security/read_only.rs` counts `GetSuccessors` among those that change nothing.
+- **The audit.** The code that starts nodes moved to `cluster/launch.rs`, with the same flags. `lost-piece` also requires a commit and a cut of another stream while its merges wait, and the storage's conformance tests also list beside a witness.
 
 An independent review read the changes in `cli/tests/security`, and found them as strict. The rest has not been checked. Tests that build a shadow's append or an `Enlisted` give it an empty permit, so the controller is asked as before. Those that build `Order::Create` give it no name.
 `a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaited` filled a head with appends on the assumption that each takes 10 bytes. With the permit the head no longer fitted a frame.
 It now divides by an append's encoded size, so the head is still as large as a frame allows, and the assertions are the same.
+### Planted bugs
 
-## Bug 73
+These follow the lines that they edit, and by reading plant the same fault: `reads-without-a-barrier`, `no-headroom-for-receipts`, `replies-are-free`, `waiting-request-forgotten`, `pull-never-relayed`, `http-quota-ignored`,
+`routes-watched-at-one-host`, `ticket-of-a-revoked-token`, and three for the throttle and its lanes. `relay-shares-stamps` has a second edit, since a relay now keeps clients apart.
+`open-marks-not-asked-for` is replaced by `used-numbers-ignored`, since an opening no longer goes by the marks of a stream of several segments.
 
 An independent review has read these, and found them as strict as they were. Tests that build a `Receipt` or an `Outcome::Shadow` give it an empty `obeyed`.
 In `unwitnessed.rs`, the second commit is now refused in the old scenario, so the test of case 3 and its control also run with a lost roll in place of the lost takeover, where it is not.
@@ -118,4 +139,3 @@ These have not been checked by anyone else yet.
 - `load_finds_the_nodes_that_still_work_when_random_links_break` is still expected to fail. Twelve seeds would now often all pass by chance, so it goes on to further ones until one fails, and any missed time limit counts as that failure.
 - `work_goes_on_whenever_a_working_set_is_left` has the same seeds and faults, and shares its body with a new test.
 - The planted bugs `pull-never-relayed` and `routes-watched-at-one-host` follow the lines that they edit.
-Without it, 850 `pipeline` seeds and 230 `redelivery` seeds, from 650000 and 660000, all passed. That is too few to meet the [stalls of the harshest draws](bugs/23-reserve.md), which remain, and now fail a soak.
