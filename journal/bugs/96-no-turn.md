@@ -20,7 +20,7 @@ It travels in the last four bits of the term's number, so containers know nothin
 
 ## Cost
 
-The next opening to store anything after such a term waits out its grace, however late it comes. An opening that needs more than 2 s for two round trips can still be kept waiting while another keeps writing.
+An opening that has lost its term to such a one waits out the grace, however late it comes. New openings did too, which was [bug 102](102-grace-without-end.md). An opening that needs more than 2 s for two round trips can still be kept waiting while another keeps writing.
 
 ## What failed on the way
 

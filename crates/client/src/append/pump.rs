@@ -119,7 +119,8 @@ impl<A: Appender> Pump<A> {
             if let Some(named) = self.named.as_ref().filter(|_| takeover.is_terminated())
                 && let Some(bid) = self.look(A::bid)
             {
-                takeover = named.begin_term(bid, contention.timing(&hosts.env, bid)).boxed().fuse();
+                let timing = contention.timing(&hosts.env, bid, named.has_had_term());
+                takeover = named.begin_term(bid, timing).boxed().fuse();
             }
             let wake_at = due.into_iter().chain(check_at).min();
             if wake_at != alarm_at || alarm.is_terminated() {

@@ -63,12 +63,15 @@ pub(super) struct Timing {
 
 impl Contention {
     /// For the next takeover. There is no wait before the first, unless the holder has asked for one.
-    pub fn timing(&mut self, env: &Env, bid: Bid) -> Timing {
+    ///
+    /// Only an opening that has lost a term heeds that. A new one cannot tell how long ago it was asked, and if each
+    /// gave up before it had waited so long, the name would never be written to again.
+    pub fn timing(&mut self, env: &Env, bid: Bid, has_had_term: bool) -> Timing {
         let longest = (self.took * self.pause_takeovers).min(LONGEST_TERM_PAUSE);
         let pause = if longest.is_zero() { longest } else { longest.mul_f64(env.random_fraction()) };
         let is_stuck = self.oldest.replace(bid.oldest) == Some(bid.oldest);
-        let (pause, grace) =
-            (pause.max(grace_of(bid.above)), if is_stuck { longest } else { Duration::ZERO });
+        let pause = if has_had_term { pause.max(grace_of(bid.above)) } else { pause };
+        let grace = if is_stuck { longest } else { Duration::ZERO };
         self.pause_takeovers = (2 * self.pause_takeovers).clamp(2, LONGEST_TERM_PAUSE_TAKEOVERS);
         self.began = Some(env.now() + pause);
         Timing { pause, grace }
@@ -80,6 +83,10 @@ impl Contention {
 }
 
 impl Named {
+    pub(super) fn has_had_term(&self) -> bool {
+        !self.enlisted.lock().is_empty()
+    }
+
     /// Waits for as long as it takes. Gives the term, and all that was stored before it.
     pub(super) async fn begin_term(
         &self,

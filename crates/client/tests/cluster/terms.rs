@@ -107,3 +107,35 @@ fn a_distant_process_gets_its_turn_while_nearer_ones_keep_writing() {
         });
     }
 }
+
+/// The new opening gives up sooner than the distant process has asked others to wait.
+#[test]
+fn a_name_can_be_written_to_with_a_short_deadline_after_a_distant_process_has_had_its_turn() {
+    run(3, async |cluster| {
+        let (admin, world) = (cluster.stream("events", 8).await, &cluster.world);
+        let mut far = stream_on(&cluster, "far").await.named_writer("till").await.unwrap();
+        for host in &cluster.hosts {
+            let slow = Impairment { delay: 150 * MILLISECOND, ..Default::default() };
+            world.impair(host, &world.node("far"), slow);
+            world.impair(&world.node("far"), host, slow);
+        }
+        let mut near = stream_on(&cluster, "near").await.named_writer("till").await.unwrap();
+        let trickle = async {
+            for number in 1.. {
+                near.write(Sequence(number), key(number), payload(number)).await.unwrap().await.unwrap();
+                world.sleep(20 * MILLISECOND).await;
+            }
+        };
+        let once = async { far.write(Sequence(1 << 30), key(0), payload(0)).await.unwrap().await.unwrap() };
+        tokio::select! {
+            biased;
+            () = once => {}
+            () = trickle => {}
+        }
+        cluster.hosts.iter().for_each(|host| world.cut(host, &world.node("near")));
+        world.sleep(60 * SECOND).await;
+        let mut late = admin.named_writer("till").await.unwrap();
+        let saved = late.write(Sequence(1 << 31), key(1), payload(1)).await.unwrap();
+        world.env().timeout(SECOND / 2, saved).await.expect("it waited for a term that was over").unwrap();
+    });
+}
