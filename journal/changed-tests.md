@@ -31,23 +31,18 @@ The cost is that a terminal whose writes take 35 to 50 ms now keeps up to three 
 
 ## Changes since 41a8a51
 
-An independent review read the change to `security/cases.rs`, which only adds cases. The rest has not been checked. Three tests that build an `OnBehalfOf` give it a token's id, the simulator's `revoker` ignores the hosts that `revoke_token` now returns,
-and `security/cases.rs` has the two new calls. The planted bug `ticket-of-a-revoked-token` now leaves out the check for a revocation, since the code that it edited is gone.
 Another independent review, which wrote none of them, read every line that a test has lost since 41a8a51. That covers the test programs, the unit tests, the simulator, the audit, the fuzzers and the planted bugs.
 No test of the Python package lost a line, and no workload changed. It ran only the tests that it changed, and planted no bug. **Each change is as strict as before, with the same limits and seeds, unless its entry says otherwise.**
 A test that only lost its mark as a known bug is not listed.
 
 ### Three that had become looser, and are restored
 
-`Subscribe` has a new field. `preview: false` was added where `sim/tests/pipeline/moving_bytes.rs`, `cli/tests/security/{abuse,cases,neighbours}.rs` and the fuzzer of clients' calls make one.
-In `http/src/origin.rs`, a node with no name of its own used to let in any `Host`, and the test said so. That was the rest of bug 51, and the test now requires a refusal.
-An independent review read the changes in `cli/tests/security` and `origin.rs`, and found them at least as strict.
-No one else has checked these restorations. Each only adds a requirement, and the store met it.
+No one else has checked the first and the last of these restorations. Each only adds a requirement, and the store met it.
 
 - **Used numbers in the storms (bug 16).** A flushed number among a name's last eight had to be skipped, whatever its key. The storms came to excuse a refusal as "too old" for any number with two keys, however recent.
   Such a refusal is again a failure for the last eight that were saved when the writer was opened.
 - **Renewals of the badge (bug 74).** `no_host_takes_the_right_storage_for_an_old_copy_whatever_befalls_the_renewals` sets the registry back, and a host now starts after that only in a read-only cluster. So the test declared one,
-  which turned the new refusal of newer storage off for all its faults. `no_host_refuses_the_right_storage_whatever_befalls_the_renewals_while_the_registry_is_sound` has the same seeds and the other faults, in a cluster that is not read-only.
+  which turned the new refusal of newer storage off for all its faults. `no_host_takes_a_sound_registry_for_a_stale_one_whatever_befalls_the_renewals` has the same seeds and the other faults, in a cluster that is not read-only. Two reviews found this separately.
 - **A probe that is stuck at a relay.** Before dcad29c, a unit test required a writer to go on beside a probe that was never answered, with no other news. Commit 7562e4a tests a stuck probe again, but in both of its tests
   the routes change. `appends_resume_within_three_seconds_though_a_probe_is_stuck_at_a_relay_and_no_container_moves` has the other case, in which writers wait 1.5 s. The unit test itself cannot return, since a writer now has one probe at a time.
 
@@ -56,8 +51,6 @@ No one else has checked these restorations. Each only adds a requirement, and th
 Commit 79978e1 had `pipeline` and `redelivery` restart the log servers with larger budgets, and wait again, when their time was up and the snapshots had outgrown the budget. That could hide a hang.
 Commit 4af8870 takes out exactly that, and the draws and the time limit are as they were. The one more named writer that 79978e1 gave secure runs stays, since the refusal that it avoids is a documented quota.
 
-An independent review has checked these. The storm of renewals had become weaker, since in a read-only cluster no host looks whether the storage is ahead of the registry.
-`no_host_takes_a_sound_registry_for_a_stale_one_whatever_befalls_the_renewals` now runs it without that. The others are as strict as they were.
 Without the second try, 850 `pipeline` seeds and 230 `redelivery` seeds, from 650000 and 660000, all passed. That is too few to meet the [stalls of the harshest draws](bugs/23-reserve.md), which remain, and now fail a soak.
 
 ### Tests that required something else
@@ -78,58 +71,23 @@ Without the second try, 850 `pipeline` seeds and 230 `redelivery` seeds, from 65
 
 ### The same steps in another form
 
-- **New fields and arguments.** Tests give a token's id to `OnBehalfOf` (bug 58), `preview: false` to `Subscribe` (54), an empty `obeyed` to a receipt or an outcome (73), and no witness to a listing (2).
+- **New fields and arguments.** Tests give a token's id to `OnBehalfOf` (bug 58), `preview: false` to `Subscribe` (54), an empty `obeyed` to a receipt or an outcome (73), `is_urgent: false` to `Obey` (101), and no witness to a listing (2).
   They give an empty permit to a shadow's append, no name to `Order::Create`, and to a detour its segment's container as `home` (36). A flush has its new form, and names its opening (16 and 95).
   The throttle's and the admission's unit tests call the new signatures (80). The simulator's `revoker` ignores the hosts that `revoke_token` returns, and its tap knows the longer hello (74).
 - **Models.** The model of the store in the writers' tests has terms and used numbers, and a life that asks for a term is given one before it sends (16 and 95).
-- **Shared functions.** The steps of older tests in `workers_behind.rs`, `restored_copy.rs`, `control/reserve.rs` and `control/lasting_faults.rs` moved into functions that new tests share.
+- **Shared functions.** The steps of older tests in `workers_behind.rs`, `restored_copy.rs`, `control/reserve.rs`, `control/lasting_faults.rs`, `old_segments.rs`, `truncated_since_backup.rs` and `write_back.rs` moved into functions that new tests share.
+  The older tests pass values that change no step. `old_segments_in_storms` has three more seeds, of which two are secure, and its first ten are as they were.
 - **Journals of four files.** A log server now needs room for eight (bug 23). The log server's own rig and the client's test cluster set `least_files` to 4, so that their budgets and files stay as they were.
   So they allow a smaller journal than the command does.
 - **Lists of calls.** `security/cases.rs` has each new call, and `security/read_only.rs` counts `GetSuccessors` among those that change nothing.
 - **The audit.** The code that starts nodes moved to `cluster/launch.rs`, with the same flags. `lost-piece` also requires a commit and a cut of another stream while its merges wait, and the storage's conformance tests also list beside a witness.
 
-An independent review read the changes in `cli/tests/security`, and found them as strict. The rest has not been checked. Tests that build a shadow's append or an `Enlisted` give it an empty permit, so the controller is asked as before. Those that build `Order::Create` give it no name.
-`a_head_that_would_swell_is_not_decoded_and_an_impossible_length_is_not_awaited` filled a head with appends on the assumption that each takes 10 bytes. With the permit the head no longer fitted a frame.
-It now divides by an append's encoded size, so the head is still as large as a frame allows, and the assertions are the same.
+
 ### Planted bugs
 
 These follow the lines that they edit, and by reading plant the same fault: `reads-without-a-barrier`, `no-headroom-for-receipts`, `replies-are-free`, `waiting-request-forgotten`, `pull-never-relayed`, `http-quota-ignored`,
 `routes-watched-at-one-host`, `ticket-of-a-revoked-token`, and three for the throttle and its lanes. `relay-shares-stamps` has a second edit, since a relay now keeps clients apart.
 `open-marks-not-asked-for` is replaced by `used-numbers-ignored`, since an opening no longer goes by the marks of a stream of several segments.
-
-An independent review has read these, and found them as strict as they were. Tests that build a `Receipt` or an `Outcome::Shadow` give it an empty `obeyed`.
-In `unwitnessed.rs`, the second commit is now refused in the old scenario, so the test of case 3 and its control also run with a lost roll in place of the lost takeover, where it is not.
-The helper requires that the cluster becomes read-only even if the commit is refused. The test of case 1 also requires the reason for the wait, and it and its control go on to put the newest registry back.
-
-## Bug 2
-
-The conformance tests of a put beside a witness go on to list beside it. The fuzzer's `List` and one call of `Shelf::list` name no witness. This has not been checked by anyone else yet.
-## Old segments (bug 65)
-
-An independent review checked the change to the storms, and found them no weaker; the rest has not been checked. The simulator's storms forget a segment within a second of its being emptied. That setting is derived from another, so no seed draws anything new, and the storms must reach
-`segments_forgotten`. `security/cases.rs` has the two new calls, and `security/read_only.rs` counts `GetSuccessors` among those that change nothing.
-The planted bugs `fenced-term-stores` and `reads-without-a-barrier` make the same edits to lines that have changed, and the writer's unit tests pass their segments as a `History`.
-
-That review gave the storm of `old_segments_in_storms` three more seeds, of which two are secure; the first ten are as they were. For bug 101, it added `is_urgent: false` to the tests that make an `Obey`. No one else has checked those two changes.
-
-## The reserve (bug 23)
-
-These have not been checked by anyone else yet. The two tests of a large snapshot in `control/reserve.rs` have the same steps, now in helpers that three new tests share, and the second is no longer expected to fail.
-The log server's own tests and the client's test cluster set `least_files` to 4, the old minimum, so that their budgets and files stay as they were.
-
-## No second try with a larger budget
-
-An independent review checked this: the wait is again what it was before 79978e1, and no draw of a shape, a tuning or a workload has been narrowed. Commit 79978e1 had `pipeline` and `redelivery` restart the log servers with larger budgets, and wait again, when their time was up and the snapshots had outgrown the budget.
-That could hide a hang, and is gone. The draws and the time limit are as they were.
-## Bug 11
-
-`an_older_object_that_is_missing_is_named_and_does_not_stop_tiering` required the very behaviour that was left of the bug. It is now `an_older_object_that_is_missing_is_named_and_stops_tiering_until_it_is_there`.
-It has the same fault, still requires the object to be named and every event to be read, and requires that nothing is put until the object is back.
-An independent review has read it, and agrees.
-
-## Bugs 68, 74 and 89
-
-Not checked by anyone else yet. The helpers of `truncated_since_backup.rs`, `write_back.rs` and the storm of renewals take more arguments for new tests. The older tests pass values that change no step.
 
 ## Bugs 63 and 67
 
