@@ -97,3 +97,12 @@ These have not been checked by anyone else yet.
 - `load_finds_the_nodes_that_still_work_when_random_links_break` is still expected to fail. Twelve seeds would now often all pass by chance, so it goes on to further ones until one fails, and any missed time limit counts as that failure.
 - `work_goes_on_whenever_a_working_set_is_left` has the same seeds and faults, and shares its body with a new test.
 - The planted bugs `pull-never-relayed` and `routes-watched-at-one-host` follow the lines that they edit.
+Without it, 850 `pipeline` seeds and 230 `redelivery` seeds, from 650000 and 660000, all passed. That is too few to meet the [stalls of the harshest draws](bugs/23-reserve.md), which remain, and now fail a soak.
+
+## Bugs 63 and 67, again
+
+An independent review rejected the change by which two tests went on to further seeds until one failed. These replace it, and have not been checked by anyone else yet.
+
+- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` is an ordinary test, with the fault, limits and three seeds of the reproduction. Its 120 seeds had served only to make it fail while the bug was open. A directed test now holds the case that they found.
+- `load_finds_the_nodes_that_still_work_when_random_links_break` is an ordinary test, with its first limits and twelve seeds. Its weaker stand-in, `no_container_is_left_unserved_when_random_links_break`, is gone.
+- `load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_server_is_down` now has the usual limits, where it allowed 4 s.

@@ -50,6 +50,7 @@ Some things take longer:
 
 - A node that cannot read the registry cannot reach a host or log server that has restarted ([10](bugs/10-restored-copy.md)).
 - While most hosts are short of CPU, a host that freezes or is cut off is replaced up to 2 s later, so writes can stall for over 3 s ([63](bugs/63-cluster-short-of-cpu.md)).
+- After a watch on the registry has failed, a host whose next read takes over 250 ms is given no container until that is answered ([67](bugs/67-slow-failovers.md)).
 - Each host keeps a connection to every other, and makes up to ten more calls a second. The reply to a probe has a new field ([67](bugs/67-slow-failovers.md)).
 - A planned move waits for one more read and one write in the registry, made while the successor replays the log. The registry has a new kind of record, and `Status` a new field ([77](bugs/77-read-only-link-to-the-registry.md)).
 - A named writer's flush and a named HTTP append take more writes to a log, and wait while the name's primary container is away or its log is full ([16](bugs/16-used-numbers.md)).

@@ -18,28 +18,30 @@ Most of the stalls were one timeout that began only when another had ended.
 | A gateway found that it could not reach a host only when a move made it need that link | Each host calls all the others in turn, so it knows beforehand |
 | A host that had lost the leader kept old routes, and so did its clients | It takes later routes from the hosts that it probes, if they have shared a leader with it |
 | A new leader gave the full timeout to a host that it had long been unable to hear as a standby | That silence counts, and one missed try is enough |
-| A container went to a host that could not reach long-term storage, and its readers waited 7 s for the verdict | All hosts probe the storage after a move. A container that is away from home leaves a host that waits while most are answered |
+| A container went to a host that could not reach long-term storage, and its readers waited 7 s for the verdict | All hosts probe the storage after a move. A container that is away from home leaves a host that waits while another is answered promptly |
 | A pull was relayed through a host that was known to be out of reach, and never through a sick one | It avoids the first, and tries the second after a failure |
-| An owner without a quorum was given 5 s to roll to other log servers, though it had lost the registry and could not | It is not waited for |
-| Evidence that came and went within one quarantine doubled it each time | That counts as one relapse |
+| An owner without a quorum was given 5 s to roll to other log servers, though it had lost the registry and could not | It is not waited for. The loss is noticed a quarter of a timeout after a watch on the registry fails |
+| A gateway dropped its check of a link when that host was declared down, and a new leader then gave the host a container | A host that is declared down counts as silent until it answers |
+| Evidence that came and went within one quarantine doubled it each time | That counts as one relapse, and adds nothing to a real one. It had made `node wait` take 16 s |
 | Lost packets may by chance spare most of a host's observers for seconds | A host is also slow if it is the common end of three bad links, its own probes included |
 | All of a client's watches on the routes were at frozen hosts | A watch at a host that has fallen silent is replaced |
 
 ## What is left
 
-In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes, and 1 of 57 after them. Three of its first twelve seeds missed one too, before the rule for an owner without the registry. These causes remain:
+In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes, and 3 of 160 before the last of them, which is for one of those three.
+At another, the leader and two owners had lost the registry and log servers together, and a write waited until 3.1 s, which is 5 ms too long. That has no test of its own.
 
-- A container goes to a host without storage, and half of the hosts that report lack it too. Readers of a stage's output then wait 7 s.
-- An owner has lost the registry and a quorum, while another log server is down or the leader changes. Writes then wait up to 4 s, since the loss of the registry takes 2 to 3 s to notice.
-- `node wait` once took 15.9 s after the links were mended, where 15 s is allowed. That was not diagnosed.
+The third is the case with a test. A leader that has lost the registry is replaced only after about 10 s, so that an outage of the registry moves nothing. Its successor may not reach a host that it did reach. That host is then failed over, and writes stall for up to a second, long after the first 3 s.
+A planned handover from such a host would need a leader that reaches it.
 
 The ten stalls with half of all links broken were not traced one by one. `work_goes_on_whenever_a_working_set_is_left` breaks up to half of the links for good. It passed at its 40 seeds and at 60 fresh ones, which is too few to show that they are gone.
 `work_goes_on_among_distant_racks_after_long_outages_of_storage` adds racks, outages of storage, lost writes to the registry and security, and passed at 60 fresh seeds too.
 
 ## Tests
 
-Expected to fail: `load_finds_the_nodes_that_still_work_when_random_links_break` in `cargo test --workspace --test pipeline`. Its limits are unchanged. It now goes on past its first twelve seeds until one fails.
-`no_container_is_left_unserved_when_random_links_break` keeps what has been reached.
+In `cargo test --workspace --test pipeline`, `load_finds_the_nodes_that_still_work_when_random_links_break` passes with its first limits and seeds. Any change to the store draws other links at those seeds, and may meet the open case.
+
+Expected to fail: `no_client_stalls_when_a_leader_without_the_registry_gives_way_to_one_that_lacks_a_host`.
 
 These were written with the fixes:
 
@@ -48,11 +50,14 @@ These were written with the fixes:
 - `the_clients_of_a_host_that_cannot_learn_of_the_new_leader_soon_get_the_new_routes`
 - `a_new_leader_does_not_wait_again_for_a_host_that_it_could_not_hear_as_a_standby`
 - `load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_server_is_down`
-- `evidence_that_comes_and_goes_within_one_quarantine_is_one_relapse`
+- `evidence_that_comes_and_goes_within_one_quarantine_is_one_relapse`, and `evidence_that_came_and_went_does_not_lengthen_the_quarantine_for_a_first_relapse`
 - `host_whose_own_probes_are_late_is_found_before_most_of_its_observers_complain`, and `host_that_watches_three_slow_hosts_is_not_blamed_for_them`
 - `clients_get_new_routes_though_their_gateway_and_their_first_watches_are_at_frozen_hosts`
+- `a_container_soon_leaves_a_new_owner_without_storage_though_most_hosts_lack_it`
+- `a_container_that_has_failed_over_stays_when_long_term_storage_is_slow_for_all`
+- `a_host_that_was_briefly_down_stalls_no_client_of_a_gateway_that_cannot_reach_it`
 
-They have not each been run without their fix. The fixes for storage and for pulls have no test of their own. The rates of the second and third cases above were not measured again.
+The fix for pulls has no test of its own.
 
 ## Cost
 
@@ -64,4 +69,14 @@ When a host's own probes first counted as much as those against it, two neighbou
 
 ## Attempt to break it
 
-None yet.
+An independent review ran the first fixes at other seeds. Random links missed a limit at 2 of 72. The lossy host passed at 48 of 48, and the three frozen hosts in 120 runs of 120.
+
+It found four faults, and mended them. No one else has tried to break those changes.
+
+- Both of those seeds had a gateway that had dropped its check of a link.
+- A gateway forgot that a host was silent if the host came up during its last call to it.
+- One relapse could count as two.
+- Where storage was slow for all, a container that had failed over was moved again, because its host was the last to be answered.
+
+Each of the first four tests in the list above, and of the last three, fails when its fix is turned off. So does the fifth, without the quicker notice of a lost registry. That was not tried for the others.
+Only read: routes are taken only from a process that has shared a leader with the caller, which no process of a copy of the cluster has.

@@ -35,4 +35,4 @@ At first a try was compared only with the last failure. On a link that drops lar
 
 An independent review read the fix and ran its test again, and no new attack. The probe's put is beside the badge itself, so it cannot give a badge to storage that lacks one.
 
-Of the fix for large puts: none yet.
+The fix for large puts was only read, and nothing was found.

@@ -41,4 +41,4 @@ Nothing. A gap remains: the container of a host that is down goes to another wit
 
 ## Attempt to break it
 
-None yet.
+An independent review only read it, and found nothing.

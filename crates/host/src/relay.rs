@@ -194,8 +194,16 @@ impl Host {
     }
 
     fn note_relay_failure(self: &Arc<Self>, peer: Peer, error: &Error, sent: Instant) {
-        if self.was_silence(&peer, error, sent) && self.relay.silent.lock().insert(peer.address().clone()) {
-            let peer = self.relay.retries.get(peer.address());
+        if self.was_silence(&peer, error, sent) {
+            self.take_for_silent(peer.address());
+        }
+    }
+
+    /// Until it answers. That goes for a host that is declared down too, since the check of its link is then abandoned,
+    /// and a new leader may give it containers at once.
+    pub fn take_for_silent(self: &Arc<Self>, address: &Address) {
+        if self.relay.silent.lock().insert(address.clone()) {
+            let peer = self.relay.retries.get(address);
             self.env.spawn(self.clone().await_silent_owner(peer)).detach();
         }
     }
@@ -225,11 +233,11 @@ impl Host {
         while self.env.now() < was_up_at + DOWN_HOST_CALLED_FOR {
             self.env.count("relay_called_silent_owner");
             let sent = self.env.now();
-            if self.other_hosts().contains(peer.address()) {
-                was_up_at = sent;
-            }
             if !peer.call(&GetRoutes).await.is_err_and(|error| self.was_silence(&peer, &error, sent)) {
                 break;
+            }
+            if self.other_hosts().contains(peer.address()) {
+                was_up_at = self.env.now();
             }
         }
         peer.disconnect();

@@ -196,6 +196,12 @@ impl Host {
             self.probes.probe_storage_now();
         }
         (tenancies.routes, tenancies.is_listed) = (routes, is_listed);
+        let is_down = |former: &Address| assign.hosts.iter().all(|host| host.address != *former);
+        for former in
+            tenancies.assigned.hosts.iter().filter(|it| it.host != self.name && is_down(&it.address))
+        {
+            self.take_for_silent(&former.address);
+        }
         for former in tenancies.assigned.hosts.iter().filter(|host| host.is_listed()) {
             if assign.hosts.iter().all(|host| host.address != former.address || !host.is_listed()) {
                 self.relay.abandon(&former.address);

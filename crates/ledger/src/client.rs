@@ -261,10 +261,11 @@ async fn follow_roster(
     lacks_registry: Arc<AtomicBool>,
 ) {
     let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
+    let mut allowed = patience;
     loop {
         let follow = async {
             let mut listing = pin!(registry.list::<LogServerRecord>());
-            let listing = match env.timeout(patience, &mut listing).await {
+            let listing = match env.timeout(allowed, &mut listing).await {
                 Some(listing) => listing,
                 None => {
                     lacks_registry.store(true, Relaxed);
@@ -279,7 +280,10 @@ async fn follow_roster(
             roster.send_if_modified(|known| *std::mem::replace(known, servers.clone()) != *servers);
             registry.watch::<LogServerRecord>(listing.revision).await
         };
-        match follow.await {
+        let outcome = follow.await;
+        // A watch that has failed may have waited a whole timeout, and the next try need not add another.
+        allowed = if outcome.is_ok() { patience } else { patience / 4 };
+        match outcome {
             Ok(()) => backoff.reset(),
             Err(_) => backoff.wait(&env).await,
         }

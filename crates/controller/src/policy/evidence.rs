@@ -232,18 +232,17 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// Whether long-term storage keeps it waiting, and has answered most other hosts meanwhile. That is too little
+    /// Whether long-term storage keeps it waiting, and has promptly answered another host meanwhile. That is too little
     /// for a verdict.
     pub fn waits_for_storage(&self, node: &Component) -> bool {
         most(&self.outbound(node, LinkKind::Storage), 1, |edge| {
             let age = edge.link.report.unanswered_age.filter(|age| *age >= 2 * self.silence_timeout);
             let Some(since) = edge.ago(age) else { return false };
-            // Hosts probe it together after a move.
-            let is_answered = |it: &Edge<'_>| {
-                it.ago(it.link.report.answered_age)
-                    .is_some_and(|sent| sent + self.suspicion_timeout() >= since)
-            };
-            most(&self.inbound(&Component::Storage), 1, is_answered)
+            // Hosts probe it together after a move. If it is slow for all, the first to be answered is no better off.
+            self.inbound(&Component::Storage).iter().any(|it| {
+                let sent = it.ago(it.link.report.answered_age).filter(|_| it.link.stalled.is_none());
+                sent.is_some_and(|sent| sent + self.suspicion_timeout() >= since)
+            })
         })
     }
 

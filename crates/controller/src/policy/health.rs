@@ -36,6 +36,8 @@ struct Observer {
     links: Vec<Link>,
     /// How late its timers have been while it was last short of CPU, and when that was.
     shortage: Option<(Duration, Instant)>,
+    /// The same for a shortage that may just have begun, since a node is found silent within one interval.
+    onset: Option<(Duration, Instant)>,
 }
 
 pub(super) struct Link {
@@ -62,8 +64,10 @@ impl Health {
 
     /// Returns the longest that any of these links is overdue.
     pub fn record(&mut self, observer: Component, reports: &[LinkReport], now: Instant) -> Duration {
-        let (mut before, shortage) =
-            self.observers.remove(&observer).map(|it| (it.links, it.shortage)).unwrap_or_default();
+        let (mut before, shortage, onset) =
+            self.observers.remove(&observer).map(|it| (it.links, it.shortage, it.onset)).unwrap_or_default();
+        let lateness = before.iter().find_map(|link| link.lateness_until(reports));
+        let onset = lateness.map(|it| (it, now)).or(onset.filter(|&(_, at)| now < at + self.report_interval));
         let (mut usual, is_recent) = (BTreeMap::new(), |at: Instant| now < at + COMPLAINTS_KEPT_FOR);
         let links = Vec::from_iter(reports.iter().map(|report| {
             let is_same = |link: &mut Link| {
@@ -89,7 +93,7 @@ impl Health {
         self.observers.retain(|_, observer| is_recent(observer.reported));
         let shortage = shortage.filter(|&(_, at)| now < at + SHORTAGE_KEPT_FOR);
         let shortage = shortage.max(links.iter().find_map(Link::lasting_lateness).map(|it| (it, now)));
-        self.observers.insert(observer, Observer { reported: now, links, shortage });
+        self.observers.insert(observer, Observer { reported: now, links, shortage, onset });
         overdue
     }
 
@@ -98,7 +102,8 @@ impl Health {
     /// Whichever node was last unlucky then stands out, and to move its load would only leave the others shorter.
     pub fn shortage_grace(&self) -> Duration {
         let hosts = self.observers.iter().filter(|(node, _)| matches!(node, Component::Host(_)));
-        let mut lateness = Vec::from_iter(hosts.map(|(_, it)| it.shortage.map_or(Duration::ZERO, |it| it.0)));
+        let mut lateness =
+            Vec::from_iter(hosts.map(|(_, it)| it.shortage.max(it.onset).map_or(Duration::ZERO, |it| it.0)));
         lateness.sort_unstable();
         let median = lateness.get(lateness.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         (median * SHORTAGE_FACTOR).min(LONGEST_SHORTAGE_GRACE)
@@ -146,6 +151,14 @@ impl Link {
         let mut late = Vec::from_iter(self.delays.iter().map(|it| it.1).filter(|it| *it > TOLERATED_DELAY));
         late.sort_unstable();
         late.into_iter().nth_back(LATE_INTERVALS - 1)
+    }
+
+    /// `None` unless these are the observer's own timers, and they were late between its last report and `next`.
+    fn lateness_until(&self, next: &[LinkReport]) -> Option<Duration> {
+        let last = Some(&self.report).filter(|it| it.subject == Component::Timers)?;
+        let next = next.iter().find(|it| it.subject == last.subject && it.samples > last.samples)?;
+        let mean = next.waited.saturating_sub(last.waited).div_f64((next.samples - last.samples) as f64);
+        Some(mean).filter(|it| *it > TOLERATED_DELAY)
     }
 
     /// Returns the interval's mean delay, if it is over.

@@ -18,7 +18,8 @@ pub struct Quarantine {
 
 struct Term {
     ends: Instant,
-    doublings: u32,
+    relapses: u32,
+    has_wavered: bool,
     has_looked_well: bool,
     was_lifted: bool,
 }
@@ -32,15 +33,20 @@ impl Quarantine {
     pub fn record_unwell(&mut self, node: &Component, now: Instant) {
         let shortest = self.shortest;
         self.terms.retain(|_, term| now < term.ends + shortest * (1 << MOST_DOUBLINGS));
-        let first = Term { ends: now + shortest, doublings: 0, has_looked_well: false, was_lifted: false };
+        let first = Term {
+            ends: now + shortest,
+            relapses: 0,
+            has_wavered: false,
+            has_looked_well: false,
+            was_lifted: false,
+        };
         let term = self.terms.entry(node.clone()).or_insert(first);
-        // Evidence that comes and goes within one quarantine is one lasting fault, and counts as one relapse at most.
-        let (has_looked_well, was_lifted) = (take(&mut term.has_looked_well), take(&mut term.was_lifted));
-        if was_lifted || (has_looked_well && term.doublings == 0) {
-            term.doublings = MOST_DOUBLINGS.min(term.doublings + 1);
-        }
+        term.relapses += u32::from(take(&mut term.was_lifted));
+        term.has_wavered |= take(&mut term.has_looked_well);
+        // Evidence that comes and goes within one quarantine is one lasting fault, and adds nothing to a real relapse.
+        let doublings = term.relapses.clamp(term.has_wavered.into(), MOST_DOUBLINGS);
         // Observers take one such span to forget their complaints, and that counts toward the time.
-        term.ends = term.ends.max(now + shortest * ((1 << term.doublings) - 1));
+        term.ends = term.ends.max(now + shortest * ((1 << doublings) - 1));
     }
 
     /// Returns whether its quarantine is over.

@@ -171,3 +171,14 @@ fn evidence_that_comes_and_goes_within_one_quarantine_is_one_relapse() {
     }
     assert!(quarantine.record_well(&host(0), now + 3 * SECOND));
 }
+
+#[test]
+fn evidence_that_came_and_went_does_not_lengthen_the_quarantine_for_a_first_relapse() {
+    let (mut quarantine, now) = (Quarantine::new(5 * SECOND), some_instant());
+    quarantine.record_unwell(&host(0), now);
+    assert!(!quarantine.record_well(&host(0), now + SECOND));
+    quarantine.record_unwell(&host(0), now + 2 * SECOND);
+    assert!(quarantine.record_well(&host(0), now + 7 * SECOND));
+    quarantine.record_unwell(&host(0), now + 8 * SECOND);
+    assert!(quarantine.record_well(&host(0), now + 13 * SECOND));
+}

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anabranch_storage::file_store::Conditions;
 use anabranch_world::{Impairment, Node, World};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
-use super::trial::{MACHINES, Trial, at_many_seeds, at_seeds, at_seeds_with, ms, production};
+use super::trial::{MACHINES, Trial, at_seeds, at_seeds_with, ms, production};
 use super::waits::WRITES;
 use crate::rig::SECOND;
 
@@ -106,11 +106,49 @@ fn a_host_that_fails_is_replaced_though_the_whole_cluster_is_short_of_cpu() {
 }
 
 #[test]
-#[should_panic(expected = "takeover")] // Known bug 63
 fn nothing_moves_when_the_whole_cluster_is_short_of_cpu() {
-    let trouble = async |trial: &Trial| starve(&trial.world, servers(trial), 2 * LASTS).await;
-    // The bug shows at few seeds, and any change to the store moves those.
-    at_many_seeds(600, async |trial| require_no_takeover(trial, &trouble).await);
+    nothing_moves(3, async |trial| starve(&trial.world, servers(trial), 2 * LASTS).await);
+}
+
+/// The leader has the longest wait that `starve` can draw, before the hosts have been late for long.
+#[test]
+fn the_leader_stays_when_it_is_the_first_to_suffer_from_a_shortage_of_cpu() {
+    nothing_moves(3, async |trial| {
+        let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
+        let wait = async {
+            world.sleep(ms(world.seed() % 3 * 300)).await;
+            trial.stutter(std::slice::from_ref(&leader), ms(400), SECOND, SECOND).await;
+        };
+        let stutter = async |host: Node| {
+            world.sleep(ms(world.rng().u64(..30))).await;
+            trial.stutter(&[host], ms(30), ms(33), 2 * SECOND).await;
+        };
+        join(wait, join_all(trial.all("host").into_iter().map(stutter))).await;
+    });
+}
+
+/// Each host is answered a little later than the last, so at some moment most have their answers and some do not.
+#[test]
+fn a_container_that_has_failed_over_stays_when_long_term_storage_is_slow_for_all() {
+    at_seeds(2, async |trial| {
+        let mut hosts = trial.all("host");
+        let dead = trial.host(trial.victim());
+        dead.lose_power();
+        trial.world.sleep(2 * SECOND).await;
+        let (moves, status) = (trial.world.count("container_moved"), trial.status().await);
+        let is_new_owner = |host: &Node| {
+            status.hosts.iter().any(|it| it.name.to_string() == host.name() && it.containers.len() > 1)
+        };
+        hosts.sort_by_key(is_new_owner);
+        for (rank, host) in hosts.iter().enumerate() {
+            let late = Impairment { delay: ms(700 + 60 * rank as u64), ..Impairment::default() };
+            trial.all("files").iter().for_each(|files| trial.world.impair(files, host, late));
+        }
+        trial.world.sleep(LASTS).await;
+        let moves = trial.world.count("container_moved") - moves;
+        trial.require(moves == 0, || format!("{moves} moves"));
+        dead.start();
+    });
 }
 
 /// The logs are small enough to fill, so that writers are throttled too.

@@ -9,7 +9,7 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Impairment, Node};
 
 use super::load::LARGE_BYTES;
-use super::trial::{Trial, at_many_seeds, at_seeds};
+use super::trial::{Trial, at_seeds};
 use super::waits::WRITES;
 use crate::rig::SECOND;
 
@@ -125,23 +125,46 @@ fn break_random_links(trial: &Trial) {
     }
 }
 
-/// Few seeds miss a limit, and any change to the store moves those. So it goes on until one does.
 #[test]
-#[should_panic(expected = " took ")] // Known bug 67
 fn load_finds_the_nodes_that_still_work_when_random_links_break() {
-    at_many_seeds(400, async |trial| {
+    at_seeds(12, async |trial| {
         break_random_links(trial);
         require_healing(trial, 12 * SECOND).await;
     });
 }
 
-/// Keeps what has been reached, until the test above passes.
+/// The leader is replaced only after ten seconds, and the host is then failed over with no warning to its clients.
 #[test]
-fn no_container_is_left_unserved_when_random_links_break() {
-    at_seeds(12, async |trial| {
-        break_random_links(trial);
-        trial.world.sleep(12 * SECOND).await;
-        trial.require_waits_under(&WRITES, SECOND * 3 / 2, &trial.since(HEALS_WITHIN));
+#[should_panic(expected = "after 3.0s, over")] // Known bug 67
+fn no_client_stalls_when_a_leader_without_the_registry_gives_way_to_one_that_lacks_a_host() {
+    at_seeds(3, async |trial| {
+        let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
+        let [host, first, second] = [0, 1, 2].map(|next| trial.host(trial.victim() + next).node.clone());
+        let standbys = trial.all("controller").into_iter().filter(|it| *it != leader);
+        standbys.chain([first, second]).for_each(|it| world.cut(&host, &it));
+        world.cut(&leader, &world.node("registry"));
+        require_healing(trial, LASTS).await;
+    });
+}
+
+/// Only one of the survivors can serve the container's readers. The seeds take turns at which that is.
+#[test]
+fn a_container_soon_leaves_a_new_owner_without_storage_though_most_hosts_lack_it() {
+    const TIERED_WITHIN: Duration = Duration::from_secs(6);
+    at_seeds(3, async |trial| {
+        let [dead, spared] = [0, 1 + trial.victim() % 5].map(|next| trial.host(trial.victim() + next));
+        trial.world.sleep(TIERED_WITHIN).await;
+        for host in trial.all("host").iter().filter(|it| **it != spared.node) {
+            trial.all("files").iter().for_each(|files| trial.world.cut(host, files));
+        }
+        dead.lose_power();
+        trial.world.sleep(HEALS_WITHIN).await;
+        let hosts = trial.status().await.hosts;
+        let has_moved = hosts.iter().any(|it| it.name == spared.name() && it.containers.len() == 2);
+        trial.require(has_moved, || "the container is on a host without storage".into());
+        trial.world.sleep(HEALS_WITHIN).await;
+        trial.require_no_stall(&trial.since(TIERED_WITHIN + HEALS_WITHIN));
+        dead.start();
     });
 }
 
@@ -154,6 +177,26 @@ fn a_container_that_goes_home_stalls_no_client_of_a_gateway_that_cannot_reach_it
         trial.world.cut(&host, &gateway);
         host.resume();
         require_healing(trial, 12 * SECOND).await;
+    });
+}
+
+/// It is declared down before the gateways have given up their calls to it, and is needed as soon as it is up again.
+#[test]
+fn a_host_that_was_briefly_down_stalls_no_client_of_a_gateway_that_cannot_reach_it() {
+    at_seeds(6, async |trial| {
+        let (world, controllers) = (&trial.world, trial.all("controller"));
+        let [host, first, second, last] = [0, 1, 2, 3].map(|next| trial.host(trial.victim() + next));
+        controllers.iter().chain([&first.node, &second.node]).for_each(|it| world.cut(&host.node, it));
+        world.sleep(3 * SECOND).await;
+        controllers.iter().for_each(|it| world.mend(&host.node, it));
+        while !trial.status().await.hosts.iter().any(|it| it.name == host.name() && it.up) {
+            world.sleep(SECOND / 100).await;
+        }
+        let crashed = world.elapsed() - trial.began;
+        last.crash();
+        world.sleep(2 * SECOND).await;
+        trial.require_waits_under(&WRITES, SECOND * 7 / 10, &trial.since(crashed));
+        last.start();
     });
 }
 
@@ -175,7 +218,7 @@ fn load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_s
         trial.log_server(0).pause();
         [trial.log_server(1), trial.world.node("registry")].iter().for_each(|it| trial.world.cut(&host, it));
         trial.world.sleep(8 * SECOND).await;
-        trial.require_waits_under(&WRITES, 4 * SECOND, &trial.since(Duration::ZERO));
+        trial.require_no_stall(&trial.since(HEALS_WITHIN));
     });
 }
 

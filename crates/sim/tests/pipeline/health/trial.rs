@@ -18,7 +18,6 @@ use crate::rig::{Rig, SECOND};
 /// Each has a log server of the same number.
 pub const MACHINES: usize = 6;
 const SEGMENTS: u32 = 12;
-const THREADS: usize = 4;
 const WARM_UP: Duration = Duration::from_secs(6);
 
 /// What is normal: the limits of `workloads/slow-host.toml`, with its rarer percentiles as maximums.
@@ -41,36 +40,17 @@ pub fn at_seeds(seeds: u64, test: impl AsyncFn(&Trial)) {
 }
 
 pub fn at_seeds_with(tuning: Tuning, seeds: u64, test: impl AsyncFn(&Trial)) {
-    let misses = Vec::from_iter(chosen(seeds).flat_map(|seed| misses_at(seed, &tuning, &test)));
-    assert!(misses.is_empty(), "\n{}", misses.join("\n"));
-}
-
-/// Runs several trials side by side, and begins no more once one has missed a limit.
-pub fn at_many_seeds(seeds: u64, test: impl AsyncFn(&Trial) + Sync) {
-    let (seeds, misses) = (Mutex::new(chosen(seeds)), Mutex::new(Vec::new()));
-    let next = || seeds.lock().next().filter(|_| misses.lock().is_empty());
-    let work = || {
-        while let Some(seed) = next() {
-            let missed = misses_at(seed, &production(), &test);
-            misses.lock().extend(missed);
-        }
-    };
-    std::thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(work))));
-    assert!(misses.lock().is_empty(), "\n{}", misses.lock().join("\n"));
-}
-
-fn chosen(seeds: u64) -> Range<u64> {
     let only = std::env::var("SEED").ok().map(|seed| seed.parse().unwrap());
-    only.map_or(0..seeds, |seed| seed..seed + 1)
-}
-
-fn misses_at(seed: u64, tuning: &Tuning, test: &impl AsyncFn(&Trial)) -> Vec<String> {
-    let missed = World::run(seed, async |world| {
-        let trial = Trial::start(&world, tuning.clone()).await;
-        test(&trial).await;
-        trial.finish().await
-    });
-    missed.iter().map(|miss| format!("seed {seed}: {miss}")).collect()
+    let mut misses = Vec::new();
+    for seed in only.map_or(0..seeds, |seed| seed..seed + 1) {
+        let missed = World::run(seed, async |world| {
+            let trial = Trial::start(&world, tuning.clone()).await;
+            test(&trial).await;
+            trial.finish().await
+        });
+        misses.extend(missed.iter().map(|miss| format!("seed {seed}: {miss}")));
+    }
+    assert!(misses.is_empty(), "\n{}", misses.join("\n"));
 }
 
 pub struct Trial {
