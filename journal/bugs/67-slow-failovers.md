@@ -28,20 +28,20 @@ Most of the stalls were one timeout that began only when another had ended.
 
 ## What is left
 
-In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes, and 3 of 160 before the last of them, which is for one of those three.
-At another, the leader and two owners had lost the registry and log servers together, and a write waited until 3.1 s, which is 5 ms too long. That has no test of its own.
+In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes, and 4 of 240 with all or all but the last of them. One of the four was the slow `node wait`, which the last fix is for. These remain:
 
-The third is the case with a test. A leader that has lost the registry is replaced only after about 10 s, so that an outage of the registry moves nothing. Its successor may not reach a host that it did reach. That host is then failed over, and writes stall for up to a second, long after the first 3 s.
-A planned handover from such a host would need a leader that reaches it.
+- The leader cannot reach a quorum of any log servers, and each standby lacks one server of its log. A standby then waits for the leader to roll to others, and commits stall for 6 s. A leader could say that it cannot roll.
+- A leader without the registry is replaced after about 10 s, by one that cannot reach some host. Writes then stalled for 0.8 s. A directed test did not reproduce that.
+- The leader and two owners lost the registry and log servers together. A write waited until 3.1 s, which is 5 ms too long. That has no test.
 
 The ten stalls with half of all links broken were not traced one by one. `work_goes_on_whenever_a_working_set_is_left` breaks up to half of the links for good. It passed at its 40 seeds and at 60 fresh ones, which is too few to show that they are gone.
 `work_goes_on_among_distant_racks_after_long_outages_of_storage` adds racks, outages of storage, lost writes to the registry and security, and passed at 60 fresh seeds too.
 
 ## Tests
 
-In `cargo test --workspace --test pipeline`, `load_finds_the_nodes_that_still_work_when_random_links_break` passes with its first limits and seeds. Any change to the store draws other links at those seeds, and may meet the open case.
+In `cargo test --workspace --test pipeline`, `load_finds_the_nodes_that_still_work_when_random_links_break` passes with its first limits and seeds. Any change to the store draws other links at those seeds, and may meet an open case.
 
-Expected to fail: `no_client_stalls_when_a_leader_without_the_registry_gives_way_to_one_that_lacks_a_host`.
+Expected to fail: `a_leader_without_log_servers_is_soon_replaced_by_a_standby_that_lacks_one`.
 
 These were written with the fixes:
 

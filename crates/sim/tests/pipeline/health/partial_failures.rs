@@ -133,17 +133,15 @@ fn load_finds_the_nodes_that_still_work_when_random_links_break() {
     });
 }
 
-/// The leader is replaced only after ten seconds, and the host is then failed over with no warning to its clients.
+/// The standby waits for the leader to roll to other log servers, though the leader reaches none.
 #[test]
-#[should_panic(expected = "after 3.0s, over")] // Known bug 67
-fn no_client_stalls_when_a_leader_without_the_registry_gives_way_to_one_that_lacks_a_host() {
-    at_seeds(3, async |trial| {
+#[should_panic(expected = "a Commit took")] // Known bug 67
+fn a_leader_without_log_servers_is_soon_replaced_by_a_standby_that_lacks_one() {
+    at_seeds(1, async |trial| {
         let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
-        let [host, first, second] = [0, 1, 2].map(|next| trial.host(trial.victim() + next).node.clone());
-        let standbys = trial.all("controller").into_iter().filter(|it| *it != leader);
-        standbys.chain([first, second]).for_each(|it| world.cut(&host, &it));
-        world.cut(&leader, &world.node("registry"));
-        require_healing(trial, LASTS).await;
+        trial.all("log").iter().for_each(|server| world.cut(&leader, server));
+        trial.all("controller").iter().for_each(|it| world.cut(it, &trial.log_server(0)));
+        require_healing(trial, 12 * SECOND).await;
     });
 }
 
