@@ -71,11 +71,12 @@ When a host's own probes first counted as much as those against it, two neighbou
 
 An independent review ran the first fixes at other seeds. Random links missed a limit at 2 of 72. The lossy host passed at 48 of 48, and the three frozen hosts in 120 runs of 120.
 
-It found four faults, and mended them. No one else has tried to break those changes.
+It found five faults, and mended them. No one else has tried to break those changes.
 
 - Both of those seeds had a gateway that had dropped its check of a link.
 - A gateway forgot that a host was silent if the host came up during its last call to it.
 - One relapse could count as two.
+- A terminal on a congested network opened one connection too many, and an older test failed. Its watch at a host to which it was still connecting had been replaced.
 - Where storage was slow for all, a container that had failed over was moved again, because its host was the last to be answered.
 
 Each of the first four tests in the list above, and of the last three, fails when its fix is turned off. So does the fifth, without the quicker notice of a lost registry. That was not tried for the others.

@@ -87,7 +87,10 @@ impl Hosts {
             let due = if now < silent_at {
                 silent_at
             } else {
-                self.state.lock().watches.discount(peer.address());
+                // If connecting takes long, the network may be congested, and more connections would not help.
+                if peer.has_connected() {
+                    self.state.lock().watches.discount(peer.address());
+                }
                 self.refresh_routes(peer.address(), Connect::ForThisWatch)
             };
             self.pause_unless_moved(due - now, version).await;

@@ -45,6 +45,7 @@ pub(super) struct Connection {
     calls: Mutex<Calls>,
     called: Notify,
     heard: AtomicBool,
+    connected: AtomicBool,
     pin: Option<ClusterPin>,
     is_cluster_checked: AtomicBool,
     /// How many patiences of silence it puts up with.
@@ -82,6 +83,7 @@ impl Connection {
             calls: Mutex::default(),
             called: Notify::new(),
             heard: AtomicBool::new(false),
+            connected: AtomicBool::new(false),
             pin,
             is_cluster_checked: AtomicBool::new(settings.cluster.is_some()),
             stretch,
@@ -92,6 +94,10 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         self.calls.lock().closed.is_some()
+    }
+
+    pub fn has_connected(&self) -> bool {
+        self.connected.load(Relaxed)
     }
 
     /// Whether no server of another cluster can read a call: the hello named the cluster, or the server has shown its own.
@@ -125,10 +131,9 @@ impl Connection {
     }
 
     async fn run(self: Arc<Self>, env: Env, address: Address, settings: PeerSettings) {
-        let connected = AtomicBool::new(false);
         let reason = tokio::select! {
             biased;
-            Err(broken) = self.converse(&env, &address, settings, &connected) => match broken {
+            Err(broken) = self.converse(&env, &address, settings) => match broken {
                 Broken::Io(error) => error.to_string(),
                 Broken::Protocol(error) if Hello::is_from_a_stranger(&error) => {
                     return self.close(&Error::Unreachable { address, reason: error.to_string() });
@@ -144,7 +149,7 @@ impl Connection {
             },
             span = self.fall_silent(&env, settings.patience) => format!("silent for {span:?}"),
         };
-        self.close(&match connected.load(Relaxed) {
+        self.close(&match self.connected.load(Relaxed) {
             true => Error::ConnectionLost { address, reason },
             false => Error::Unreachable { address, reason },
         });
@@ -156,10 +161,9 @@ impl Connection {
         env: &Env,
         address: &Address,
         settings: PeerSettings,
-        connected: &AtomicBool,
     ) -> Result<Infallible, Broken> {
         let socket = env.connect(address).await?;
-        connected.store(true, Relaxed);
+        self.connected.store(true, Relaxed);
         let mut inbox = Inbox::new(socket.reader, None);
         let read = async {
             let hello = Hello::accept(&inbox.take(Hello::BYTES).await?, address, settings.cluster)?;

@@ -96,6 +96,11 @@ impl Peer {
         self.0.settings.patience * self.0.stretch.load(Relaxed)
     }
 
+    /// Whether its latest connection has got through to the server.
+    pub fn has_connected(&self) -> bool {
+        self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.has_connected())
+    }
+
     pub fn shares_connection_with(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }
