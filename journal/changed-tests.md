@@ -106,3 +106,4 @@ An independent review rejected the change by which two tests went on to further 
 - `nothing_moves_when_the_whole_cluster_is_short_of_cpu` is an ordinary test, with the fault, limits and three seeds of the reproduction. Its 120 seeds had served only to make it fail while the bug was open. A directed test now holds the case that they found.
 - `load_finds_the_nodes_that_still_work_when_random_links_break` is an ordinary test, with its first limits and twelve seeds. Its weaker stand-in, `no_container_is_left_unserved_when_random_links_break`, is gone.
 - `load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_server_is_down` now has the usual limits, where it allowed 4 s.
+- The planted bug `quarantine-never-grows` follows the line that it edits.
