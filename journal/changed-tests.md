@@ -107,3 +107,4 @@ An independent review rejected the change by which two tests went on to further 
 - `load_finds_the_nodes_that_still_work_when_random_links_break` is an ordinary test, with its first limits and twelve seeds. Its weaker stand-in, `no_container_is_left_unserved_when_random_links_break`, is gone.
 - `load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_server_is_down` now has the usual limits, where it allowed 4 s.
 - The planted bug `quarantine-never-grows` follows the line that it edits.
+- [Bug 106](bugs/106-bursts-take-the-place-of-names.md): two tests that came with bugs 16 and 95 now look at the new allowance. `numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are` counts it, and `another_openings_scattered_numbers_are_kept_unless_the_room_is_needed` fills it with bursts where it filled the quota with names. Not yet checked by anyone else.

@@ -95,7 +95,7 @@ A build reads only its own versions, so a build with the fixes can neither join 
 - A relay makes more and smaller calls, and its full lanes may hold four times what they did ([41](bugs/41-relay-couples-streams.md)).
 - A stage can no longer skip a result by ignoring the error of its write ([4](bugs/04-position-past-unwritten-output.md), [5](bugs/05-python-write-swallowed.md)).
 - `write --txn` never exits with 3 ([12](bugs/12-commit-without-a-failed-write.md)), and one other case exits with 1 where it exited with 3 ([20](bugs/20-try-again-for-ever.md)).
-- A container accepts one writer's name for every 16 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md), [16](bugs/16-used-numbers.md)).
+- A container accepts one writer's name for every 24 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md), [16](bugs/16-used-numbers.md), [106](bugs/106-bursts-take-the-place-of-names.md)).
 - A container accepts one writer's name for every 8 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md)).
 - A deletion on a full log gets through after a change of leader. That changed the protocol and the controller's snapshot ([101](bugs/101-deletion-after-a-change-of-leader.md)).
 - A log server needs a budget of eight journal files, where four were enough ([23](bugs/23-reserve.md)).

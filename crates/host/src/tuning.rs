@@ -178,8 +178,9 @@ pub const MEMORY_BYTES_PER_SHADOW: u64 = 1000;
 /// Each writer and shadow is in every snapshot, at some 40 to 60 bytes. A log server must keep room for two snapshots
 /// of each of its logs, so a container holds one of each kind for this much of a server's budget.
 pub const BUDGET_BYTES_PER_ENTRY: u64 = 2000;
-/// With its counters and its used numbers, a named writer may take twenty times as much of a snapshot.
-pub const BUDGET_BYTES_PER_NAME: u64 = 16_000;
+/// With its counters and its used numbers, a named writer may take twenty times as much of a snapshot, and its share of
+/// the allowance for bursts half as much again.
+pub const BUDGET_BYTES_PER_NAME: u64 = 24_000;
 /// A server whose disk has filled early may report next to no budget, and that must not stop ordinary work.
 pub const MIN_ENTRIES: u64 = 4000;
 /// Going through all the marks is worth it this many times in their lifetime.

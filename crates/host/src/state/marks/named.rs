@@ -21,10 +21,10 @@ use super::counters::Counters;
 use super::{MarkUpdate, WriterMarks};
 use crate::state::holdings::{Holdings, Limit};
 
-/// A name counts as one writer with so many recent series of numbers and enlisted containers, which are its *entries*.
+/// Every name may have so many recent series of numbers and enlisted containers, which are its *entries*.
 const FREE_ENTRIES: usize = 16;
-/// So many more take about as much of a snapshot as is allowed for a writer.
-const ENTRIES_PER_WEIGHT: usize = 48;
+/// So many more take about half as much of a snapshot as is allowed for a writer.
+const ENTRIES_PER_WEIGHT: usize = 24;
 /// More than honest openings can cause, and few enough to fit in one reply.
 const MAX_ENTRIES: usize = WINDOW_EVENTS + MAX_CALL_ITEMS;
 
@@ -34,6 +34,9 @@ type Key = (StreamId, WriterName);
 pub(crate) struct NamedWriters {
     writers: ByStream<WriterName, Writer>,
     held: Holdings,
+    /// The entries that are not free. They have the same limits as `held`, but are counted apart, since they come and go
+    /// with bursts, and one name's burst must not take the place of another name.
+    surplus: Holdings,
     revision: WritersRevision,
     /// When a name was last forgotten, for each client and each first byte of a name. That takes little room, and yet a
     /// registration seldom has to be repeated for another name's sake, and never for another client's.
@@ -57,6 +60,11 @@ struct Writer {
 impl NamedWriters {
     pub fn held(&self) -> &Holdings {
         &self.held
+    }
+
+    #[cfg(test)]
+    pub fn surplus(&self) -> &Holdings {
+        &self.surplus
     }
 
     pub fn registration(&self, key: Key) -> Registration {
@@ -124,10 +132,13 @@ impl NamedWriters {
                 "this writer has too many events above any that it has seen acknowledged; replay them in order".into(),
             ));
         }
-        match of_marks + weight_of_entries(entries) > writer.weight() {
-            true => self.held.require_room(writer.client, limit),
-            false => Ok(()),
+        if of_marks > writer.marks.weight() {
+            self.held.require_room(writer.client, limit)?;
         }
+        if weight_of_entries(entries) > writer.surplus() {
+            self.surplus.require_room(writer.client, limit)?;
+        }
+        Ok(())
     }
 
     /// Whether `change` is to be made.
@@ -175,7 +186,7 @@ impl NamedWriters {
                     (Default::default(), self.revision);
                 let writer =
                     Writer { client, generation, registered_at, marks, counters, used, term, enlisted };
-                self.held.change(client, 0, writer.weight());
+                self.held.change(client, 0, writer.marks.weight());
                 self.writers.insert(key, writer)
             }
             WriterChange::Flushed { opening, through, used, .. } => {
@@ -195,7 +206,7 @@ impl NamedWriters {
                 is_meant.then(|| self.writers.remove(&key)).flatten()
             }
         };
-        dropped.inspect(|writer| writer.release(&mut self.held));
+        dropped.inspect(|writer| writer.release(&mut self.held, &mut self.surplus));
     }
 
     pub(super) fn update(&mut self, key: Key, segment: SegmentId, update: &MarkUpdate) {
@@ -220,9 +231,10 @@ impl NamedWriters {
 
     fn modify(&mut self, key: Key, modify: impl FnOnce(&mut Writer)) {
         let writer = self.writers.get_mut(&key).expect("the record was validated");
-        let before = writer.weight();
+        let (weight, surplus) = (writer.marks.weight(), writer.surplus());
         modify(writer);
-        self.held.change(writer.client, before, writer.weight());
+        self.held.change(writer.client, weight, writer.marks.weight());
+        self.surplus.change(writer.client, surplus, writer.surplus());
     }
 
     pub(super) fn can_compact(&self) -> bool {
@@ -235,11 +247,16 @@ impl NamedWriters {
     }
 
     pub(super) fn drop_stream(&mut self, stream: StreamId) {
-        self.writers.remove_stream(stream).for_each(|writer| writer.release(&mut self.held));
+        self.writers
+            .remove_stream(stream)
+            .for_each(|writer| writer.release(&mut self.held, &mut self.surplus));
     }
 
     pub(super) fn drop_client(&mut self, client: ClientId) {
-        self.writers.remove_if(|writer| writer.client == client, |writer| writer.release(&mut self.held));
+        self.writers.remove_if(
+            |writer| writer.client == client,
+            |writer| writer.release(&mut self.held, &mut self.surplus),
+        );
         self.revision = self.revision.next();
         self.forgotten_at.extend((0..=u8::MAX).map(|byte| ((client, byte), self.revision)));
     }
@@ -268,12 +285,13 @@ impl Writer {
         self.used.recent_above(Sequence(0)) + self.enlisted.len()
     }
 
-    fn weight(&self) -> u64 {
-        self.marks.weight() + weight_of_entries(self.entries())
+    fn surplus(&self) -> u64 {
+        weight_of_entries(self.entries())
     }
 
-    fn release(&self, held: &mut Holdings) {
-        held.change(self.client, self.weight(), 0);
+    fn release(&self, held: &mut Holdings, surplus: &mut Holdings) {
+        held.change(self.client, self.marks.weight(), 0);
+        surplus.change(self.client, self.surplus(), 0);
     }
 }
 

@@ -188,7 +188,7 @@ fn numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are() {
     let mut bench = Bench::with_segments(1);
     let generation = bench.open(TILL).unwrap();
     (1..=1000).for_each(|step| assert!(bench.offer(1, in_term(generation, 1, step * step)).1));
-    assert_eq!(bench.state.marks().named.held().total(), 12);
+    assert_eq!(bench.state.marks().named.surplus().total(), 21);
     bench
         .change(
             TILL,
@@ -201,7 +201,20 @@ fn numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are() {
         )
         .unwrap();
     assert_eq!(bench.state.marks().named.held().total(), 1);
+    assert_eq!(bench.state.marks().named.surplus().total(), 0);
     assert!(codec::encode(bench.state.marks()).len() < 300);
+}
+
+#[test]
+fn one_names_burst_takes_the_place_of_no_other_name() {
+    let names_beside = |events: u64| {
+        let mut bench = Bench::with_segments(1);
+        let generation = bench.open(TILL).unwrap();
+        (1..=events).for_each(|step| assert!(bench.offer(1, in_term(generation, 1, step * step)).1));
+        let others = (1..u128::MAX).map(|name| WriterName(name.to_le_bytes()));
+        others.take_while(|name| bench.open(*name).is_ok()).count()
+    };
+    assert_eq!(names_beside(1000), names_beside(1));
 }
 
 #[test]
@@ -216,7 +229,14 @@ fn another_openings_scattered_numbers_are_kept_unless_the_room_is_needed() {
     };
     assert_eq!(go_on(&mut bench, 1), Sequence(0));
     let mut others = (1..u128::MAX).map(|name| WriterName(name.to_le_bytes()));
-    others.find(|name| bench.open(*name).is_err());
+    others.find(|name| {
+        let generation = bench.open(*name).unwrap();
+        (1..=1000).any(|step| {
+            let Source::Writer(append) = in_term(generation, 1, step * step) else { unreachable!() };
+            let source = Source::Writer(Sequenced { writer: WriterId::Named(*name, generation), ..append });
+            bench.append(1, source, &event(b"x")).is_err()
+        })
+    });
     assert!((2..200).map(|step| go_on(&mut bench, step)).max() > Some(Sequence(0)));
 }
 
