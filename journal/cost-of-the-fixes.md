@@ -31,7 +31,22 @@ Every run verified all of its 2,400,843 events. The score is events for each CPU
 - Run 6 had a stall of 152 ms, and its acknowledgements took 86 ms at p99.9, against a limit of 100 ms. The other runs took 16 to 19 ms. The cause is not known, and may be the machine or a fix.
 - The medians of the clients' CPU time went from 152 to 164 s, and those of the fullest log server's disk from 772 to 872 MB.
 
-No workload with faults was measured, since there was no time for `fast-failover`. The commits after 587ad4e were not measured either. They include the fixes of bugs 73, 78 and 79.
+`pipeline` has not been measured since 587ad4e.
+
+`fast-failover` ran in the same way against 8a5ab3c, which has most of the later fixes. Every run verified all of its 3,682,839 events, had 8 takeovers and no violation, and wrote 4.7 bytes to logs for each byte.
+**All six runs missed a limit of latency,** with and without the fixes. The machine's physical host was busy, and its cores waited for it for 270 to 900 s in each run.
+
+| run | commit | `score` | `ack_p99_ms` | `commit_p99_ms` | `stall_s` | `commit_stall_s` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 52adcb5 | 8,635 | 69 | 201 | 0.76 | 0.76 |
+| 2 | 8a5ab3c | 9,128 | 34 | 73 | 0.79 | 0.41 |
+| 3 | 52adcb5 | 7,639 | 78 | 179 | 1.61 | 0.45 |
+| 4 | 8a5ab3c | 8,331 | 82 | 160 | 0.69 | 0.28 |
+| 5 | 52adcb5 | 9,492 | 37 | 84 | 0.47 | 0.19 |
+| 6 | 8a5ab3c | 8,795 | 59 | 117 | 0.47 | 0.28 |
+| limit | | | 25 | 100 | 0.7 | 0.3 |
+
+The ranges overlap in every column, so these runs show no cost, and are too noisy to rule a small one out.
 
 ## Availability
 
@@ -55,7 +70,7 @@ Some things take longer:
 - A planned move waits for one more read and one write in the registry, made while the successor replays the log. The registry has a new kind of record, and `Status` a new field ([77](bugs/77-read-only-link-to-the-registry.md)).
 - A named writer's flush and a named HTTP append take more writes to a log, and wait while the name's primary container is away or its log is full ([16](bugs/16-used-numbers.md)).
 - In a stream of several segments, an opening of a named writer takes two more rounds of log writes before its first append, and again whenever another opening has stored something. It then waits for every container that the name has written to.
-  Processes under one name may pause each other for up to 2 s. A named writer runs at most 16,384 events ahead, and a log server's budget holds half as many names. The protocol and a container's log changed ([16](bugs/16-used-numbers.md)).
+  Processes under one name may pause each other for up to 2 s. A named writer runs at most 16,384 events ahead. The protocol and a container's log changed ([16](bugs/16-used-numbers.md)).
 - Numbers that an opening of a name has left without a flush may count against the quota for longer. The protocol and a container's log changed ([95](bugs/95-numbers-of-their-own.md)).
 - An opening of a name may wait up to 2 s for the sake of another that had got no turn ([96](bugs/96-no-turn.md)).
 - In the simulator, the median time to replace a frozen host went from 360 to 366 ms, and the longest from 389 to 421 ms ([31](bugs/31-stranded-by-a-verdict.md)).
@@ -88,6 +103,8 @@ A build reads only its own versions, so a build with the fixes can neither join 
 | the registry's records | 3 to 4 | [1](bugs/01-believed-after-a-wait.md), [10](bugs/10-restored-copy.md), [11](bugs/11-old-copy-of-storage.md), [21](bugs/21-later-change-undone.md), [68](bugs/68-accepted-stale-registry.md), [75](bugs/75-late-first-registration.md) |
 | a cut or a position | 1 to 2 | [6](bugs/06-another-cluster.md) |
 
+The later fixes raised four of them again: the protocol to 17, the controller's log to 10, a container's log to 5, and the registry's records to 5.
+
 ## Other changes that users will notice
 
 - In Rust, `next_batch` and `Step::Events` give a `Batch` in place of a `Vec`, and some callers must call `finish_batch` ([4](bugs/04-position-past-unwritten-output.md)).
@@ -96,7 +113,6 @@ A build reads only its own versions, so a build with the fixes can neither join 
 - A stage can no longer skip a result by ignoring the error of its write ([4](bugs/04-position-past-unwritten-output.md), [5](bugs/05-python-write-swallowed.md)).
 - `write --txn` never exits with 3 ([12](bugs/12-commit-without-a-failed-write.md)), and one other case exits with 1 where it exited with 3 ([20](bugs/20-try-again-for-ever.md)).
 - A container accepts one writer's name for every 24 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md), [16](bugs/16-used-numbers.md), [106](bugs/106-bursts-take-the-place-of-names.md)).
-- A container accepts one writer's name for every 8 KB of a log server's budget, where it was 2 KB ([15](bugs/15-named-writers-counts.md)).
 - A deletion on a full log gets through after a change of leader. That changed the protocol and the controller's snapshot ([101](bugs/101-deletion-after-a-change-of-leader.md)).
 - A log server needs a budget of eight journal files, where four were enough ([23](bugs/23-reserve.md)).
 - `stream epochs` leaves out the epochs that retention has emptied. That changed the protocol, the controller's log and a container's log ([65](bugs/65-old-segments.md)).

@@ -48,7 +48,8 @@ They are bugs all the same, since the guarantees say without conditions that a u
   (`container/collect.rs`). Numbers must outlive retention, so one page would keep every later event of the stream. They need objects of their own, with their own collection when a name is forgotten, their own check for
   missing objects, and a place in backups and salvage. A container must also hold back a writer whose series cannot be paged while storage is out, and a writer must look pages up, where it now judges each number at once.
 
-3. In a stream that has only ever had one segment, a new event under any number that was passed over is skipped, as it always was. Terms would cure that down to the same limit, for one more write with each opening. That was not built either.
+3. In a stream that has only ever had one segment, a new event under any number that was passed over is skipped, as it always was. Terms would cure that down to the same limit, for one more write with each opening and each flush.
+   That was built, passed its test, and was left out. Over HTTP, a number that was saved but never flushed before the first split then no longer made lower numbers skip, which breaks that API's contract, and eight older tests needed another setup. It is left to finish.
 
 ## Tests
 
