@@ -23,7 +23,7 @@ If an order that frees room is being withheld, the leader asks the container onc
 The call `Obey` and the controller's snapshot each have one more field.
 
 An administrator's share of the reserve can still run out. With no change of leader, a fourth deletion had no answer in two minutes after 80 restarts of hosts with a budget of 2 MB, and a twelfth after 360 with 8 MB.
-Those streams were empty, so deleting them freed nothing. This was not diagnosed further.
+Those streams were empty, so deleting them freed nothing. That is [bug 103](103-many-deletions-on-a-full-log.md).
 
 ## What failed on the way
 

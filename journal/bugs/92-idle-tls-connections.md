@@ -12,7 +12,7 @@ Each TLS connection kept a read buffer of 32 KiB for life.
 
 The buffer is freed whenever the connection has nothing to read ([tls/stream](../../crates/tls/src/stream.rs)).
 
-A connection that stalls still keeps, uncounted, part of a TLS record and up to 64 KiB that it has not taken. That is from reading, and has no test.
+What a connection keeps when it stalls is [bug 105](105-stalled-tls-connections.md).
 
 ## Tests
 
@@ -28,4 +28,4 @@ Nothing.
 
 ## Attempt to break it
 
-An independent review only read it. A stalled connection's uncounted memory still has no fix and no test.
+An independent review only read it.

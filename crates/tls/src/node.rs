@@ -104,7 +104,9 @@ impl Shield for NodeCerts {
 #[cfg(test)]
 mod tests {
     use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256};
-    use rustls::{CipherSuite, NamedGroup};
+    use rustls::crypto::cipher::OutboundPlainMessage;
+    use rustls::{CipherSuite, ConnectionTrafficSecrets, ContentType, NamedGroup, ProtocolVersion};
+    use tokio::io::AsyncWriteExt;
     use tokio_rustls::TlsConnector;
 
     use super::*;
@@ -125,5 +127,46 @@ mod tests {
             let key = KeyPair::from_pem(&std::fs::read_to_string(path).unwrap()).unwrap();
             assert_eq!(key.algorithm(), &PKCS_ECDSA_P256_SHA256);
         }
+    }
+
+    /// Has a client send its token and then these bytes of a handshake, and hang up. Gives why the server stops reading.
+    async fn send_as_handshake(plain: &[u8]) -> io::Error {
+        let folder = tempfile::tempdir().unwrap();
+        let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
+        let mut config = ClientConfig::clone(&certs.for_bearers);
+        config.enable_secret_extraction = true;
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let connect = async {
+            let mut client =
+                TlsConnector::from(Arc::new(config)).connect("a".try_into().unwrap(), near).await?;
+            client.write_all(&[1; 32]).await.map(|()| client)
+        };
+        let (client, (mut server, _)) = tokio::try_join!(connect, certs.accept(split(far))).unwrap();
+
+        let (mut near, client) = client.into_inner();
+        let suite = client.negotiated_cipher_suite().unwrap().tls13().unwrap();
+        let (first, secrets) = client.dangerous_extract_secrets().unwrap().tx;
+        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else { panic!("another cipher") };
+        let mut encrypter = suite.aead_alg.encrypter(key, iv);
+        for (number, part) in (first..).zip(plain.chunks(16 << 10)) {
+            let record = OutboundPlainMessage {
+                typ: ContentType::Handshake,
+                version: ProtocolVersion::TLSv1_2,
+                payload: part.into(),
+            };
+            near.write_all(&encrypter.encrypt(record, number).unwrap().encode()).await.unwrap();
+        }
+        near.shutdown().await.unwrap();
+        server.reader.read_to_end(&mut Vec::new()).await.unwrap_err()
+    }
+
+    /// TLS keeps the parts until the message is whole, and nothing counts them.
+    #[test]
+    #[should_panic(expected = "it was all kept")] // Known bug 105
+    fn a_client_that_sends_most_of_a_huge_handshake_message_after_its_token_is_not_waited_for() {
+        let key_update = [&[24, 0, 0xfa, 0][..], &[0; 60_000]].concat();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let error = runtime.block_on(send_as_handshake(&key_update));
+        assert_ne!(error.kind(), io::ErrorKind::UnexpectedEof, "it was all kept, until the client hung up");
     }
 }

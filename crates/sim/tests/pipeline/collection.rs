@@ -8,6 +8,7 @@ use anabranch_storage::file_store::{Draft, MemoryShelf, Shelf};
 use anabranch_world::World;
 use bytes::Bytes;
 
+use crate::raw::{Part, RawTransaction};
 use crate::rig::{AGES, Rig, SECOND};
 
 /// One container, which makes an object every second, and an index page of every two.
@@ -161,4 +162,40 @@ fn an_unreadable_index_page_is_reported_and_keeps_only_what_it_may_refer_to() {
                 rig.deployment.finish("reading what is retained", reader.next_batch()).await.unwrap().len();
         }
     });
+}
+
+/// Eleven transactions each put a detour into an object of its own, and all are aborted, except perhaps the first.
+fn abort_detours_and_require_their_collection(does_first_stay_open: bool) {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 2, ..Tuning::default() };
+        (tuning.host.tier_after, tuning.host.collect_interval) = (SECOND / 2, SECOND);
+        let rig = Rig::start(&world, tuning, 2).await;
+        let segments = rig.segments().await;
+        let detour = Part::first(segments[0]).then(segments[1].container);
+        let mut transactions = Vec::new();
+        for _ in 0..11 {
+            let mut transaction = RawTransaction::begin(&rig).await;
+            transaction.write(detour, 10).await;
+            rig.await_tiering().await;
+            transactions.push(transaction.txn);
+        }
+        assert_eq!(rig.deployment.objects().len(), 11);
+        let open = usize::from(does_first_stay_open);
+        for &txn in &transactions[open..] {
+            rig.deployment.finish("an abort", rig.client.abort(txn)).await;
+        }
+        world.sleep(600 * SECOND).await;
+        assert_eq!(rig.deployment.objects().len(), open, "objects that nothing refers to are kept");
+    });
+}
+
+#[test]
+fn the_objects_of_aborted_detours_are_deleted() {
+    abort_detours_and_require_their_collection(false);
+}
+
+#[test]
+#[should_panic(expected = "objects that nothing refers to are kept")] // Known bug 104
+fn the_objects_of_aborted_detours_are_deleted_though_an_older_detour_stays_open() {
+    abort_detours_and_require_their_collection(true);
 }

@@ -171,6 +171,11 @@ impl Seat {
         self.change(true, freed_bytes, taken_bytes);
     }
 
+    /// If so, its connection has TLS.
+    pub fn has_token(&self) -> bool {
+        self.client.is_some()
+    }
+
     pub fn queued(&self, bytes: usize) {
         self.change(false, 0, bytes);
     }

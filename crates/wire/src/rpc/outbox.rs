@@ -34,6 +34,8 @@ const JAMMED_FOR: Duration = Duration::from_secs(5);
 /// A part may be a slice of a far larger buffer, and only its own bytes are charged. So a client that has not taken
 /// its replies in this time is sent copies, until it has caught up.
 const SHARED_FOR: Duration = Duration::from_millis(250);
+/// What TLS can keep for a client that is behind: 64 KiB that it has taken and not sent, and as much that is unread.
+const TLS_BYTES: usize = 128 << 10;
 
 /// What a frame says ahead of its body.
 pub(super) trait Head {
@@ -212,7 +214,8 @@ impl Outbox {
                 let mut queue = self.queue.lock();
                 queue.cut();
                 std::mem::swap(&mut parts, &mut queue.parts);
-                (queue.is_behind, alarm) = (false, None);
+                self.set_behind(&mut queue, false);
+                alarm = None;
             }
             if parts.is_empty() {
                 bytes_since_yield = 0;
@@ -226,7 +229,7 @@ impl Outbox {
                 if let Err(error) = flushed {
                     return error;
                 }
-                self.queue.lock().is_behind = false;
+                self.set_behind(&mut self.queue.lock(), false);
                 self.filled.notified().await;
                 continue;
             }
@@ -267,11 +270,20 @@ impl Outbox {
 
     fn copy_unsent(&self, being_written: &mut VecDeque<Bytes>) {
         let mut queue = self.queue.lock();
-        queue.is_behind = true;
+        self.set_behind(&mut queue, true);
         being_written
             .iter_mut()
             .chain(&mut queue.parts)
             .for_each(|part| *part = Bytes::copy_from_slice(part));
+    }
+
+    fn set_behind(&self, queue: &mut Queue, is_behind: bool) {
+        let was_behind = std::mem::replace(&mut queue.is_behind, is_behind);
+        match self.seat.as_ref().filter(|seat| was_behind != is_behind && seat.has_token()) {
+            Some(seat) if is_behind => seat.queued(TLS_BYTES),
+            Some(seat) => seat.moved(TLS_BYTES, 0),
+            None => {}
+        }
     }
 
     fn note_written(&self, bytes: usize) {

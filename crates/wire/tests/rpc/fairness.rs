@@ -12,7 +12,7 @@ use anabranch_world::World;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc;
 
 use crate::raw::{REQUEST, frame, hello};
@@ -27,6 +27,9 @@ struct Identity(u8);
 const NODE: Identity = Identity(0);
 const GREEDY: Identity = Identity(1);
 const HONEST: Identity = Identity(2);
+/// The server's end of its connections takes bytes that it cannot send yet, as TLS does.
+const ENCRYPTED: Identity = Identity(3);
+const TLS_SEND_BYTES: usize = 64 << 10;
 
 #[async_trait]
 impl Shield for Identity {
@@ -36,6 +39,9 @@ impl Shield for Identity {
 
     async fn accept(&self, mut socket: Socket) -> io::Result<(Socket, Caller)> {
         let who = socket.reader.read_u8().await?;
+        if who == ENCRYPTED.0 {
+            socket.writer = Box::new(BufWriter::with_capacity(TLS_SEND_BYTES, socket.writer));
+        }
         Ok((socket, if who == NODE.0 { Caller::Node } else { Caller::Bearer(Secret([who; 32])) }))
     }
 }
@@ -224,6 +230,38 @@ fn replies_that_a_client_does_not_take_let_go_of_the_larger_buffers_that_they_ar
             assert!(buffer.is_unique(), "reply {id} keeps its buffer");
         }
     });
+}
+
+/// Forty callers are each sent a reply that TLS takes whole. Gives how many of them are then closed.
+fn evictions_after_replies(are_taken: bool) -> u64 {
+    let evictions = std::cell::Cell::new(0);
+    Fixture::run(40, async |fixture| {
+        fixture
+            .world
+            .set_conditions(anabranch_world::Conditions { buffer_bytes: 4096, ..Default::default() });
+        let (env, reply) = (fixture.world.env(), Bytes::from(vec![0; TLS_SEND_BYTES - 1000]));
+        let mut sockets = Vec::new();
+        for _ in 0..40 {
+            let mut socket = env.with_shield(Some(ENCRYPTED)).connect(&fixture.address).await.unwrap();
+            let call = [hello(PROTOCOL_VERSION, CLUSTER), frame(REQUEST, 1, &[7], 0)].concat();
+            socket.writer.write_all(&call).await.unwrap();
+            fixture.asked.recv().await.unwrap().responder.reply_with(&0, std::slice::from_ref(&reply));
+            env.sleep(PATIENCE).await;
+            if are_taken {
+                socket.reader.read_exact(&mut vec![0; reply.len()]).await.unwrap();
+            }
+            sockets.push(socket);
+        }
+        evictions.set(fixture.world.count("connection_evicted"));
+    });
+    evictions.get()
+}
+
+#[test]
+fn replies_that_are_stalled_inside_tls_count_against_the_buffers_until_they_are_taken() {
+    let stalled = 40 - evictions_after_replies(false) as usize;
+    assert!(stalled * TLS_SEND_BYTES <= LIMITS.buffer_bytes, "{stalled} connections keep their replies");
+    assert_eq!(evictions_after_replies(true), 0);
 }
 
 /// The clock is real, since a simulated one stands still while a call is handled. What is checked is a count.
