@@ -108,3 +108,14 @@ An independent review rejected the change by which two tests went on to further 
 - `load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_server_is_down` now has the usual limits, where it allowed 4 s.
 - The planted bug `quarantine-never-grows` follows the line that it edits.
 - [Bug 106](bugs/106-bursts-take-the-place-of-names.md): two tests that came with bugs 16 and 95 now look at the new allowance. `numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are` counts it, and `another_openings_scattered_numbers_are_kept_unless_the_room_is_needed` fills it with bursts where it filled the quota with names. Not yet checked by anyone else.
+
+## Bug 74, the strict rule
+
+A node without the registry no longer admits an unknown caller. These tests came with the first fix of bug 74, and stated that it did. The changes have not been checked by anyone else yet.
+
+- `control_a_new_process_takes_over_on_log_servers_that_lack_the_registry` required the very admission that let a copy fence the original. It is replaced by `a_new_process_takes_over_while_a_minority_of_the_log_servers_lacks_the_registry`,
+  with the same limit, and `a_new_process_takes_over_on_log_servers_that_lacked_the_registry_once_they_have_it_again`. Together they promise less progress than it did, which is the fix's cost.
+- `a_copy_that_was_admitted_in_doubt_is_cut_off_when_the_registry_is_back` is replaced by `a_copy_gets_no_log_from_servers_that_lack_the_registry_nor_when_it_is_back`, in which the copy may store nothing at either time.
+- `a_copys_leader_that_a_host_has_admitted_in_doubt_does_not_make_the_original_read_only` is renamed `a_copys_leader_that_calls_a_host_without_the_registry_does_not_make_the_original_read_only`.
+  Its helper required that a caller had been admitted in doubt, and now that an unknown one had called a node without the registry. Steps, times and seed are the same.
+- `a_host_that_has_lacked_the_registry_leads_no_writer_to_a_copy`, which shares that helper, and `log_servers_that_lack_the_registry_refuse_a_copy_that_is_as_new_as_their_last_read` are no longer expected to fail.

@@ -95,7 +95,7 @@ With the release kept out of the reserve, a deletion on a full log never ended. 
 ## Attempt to break it
 
 An independent review ran case 1 on 60 seeds, with three or five copies, one to three spare servers, any number down since the backup and restarted up to twelve times on the stale registry, and any of the others started. No takeover lost an entry.
-It made a sound cluster read-only through the hosts' new evidence, with a copy's leader. That is fixed ([bug 74](74-copy-of-a-running-cluster.md)), and a host is now no witness of a leader that started while it lacked the registry.
+It made a sound cluster read-only through the hosts' new evidence, with a copy's leader. That is fixed ([bug 74](74-copy-of-a-running-cluster.md)), since a host no longer admits such a leader.
 
 It found the two runs of "What remains" to be alike, as claimed. But they show that no fix is possible only where the later servers joined after the backup. Where the stale registry names them, they show that safety must be paid for with progress, as the fix of case 1 already does. The rule that was built and dropped paid far more than it had to, so **a narrower fix is left to try.**
 A member could cease to count as a witness when it loses the registry, and count again once its ledger's owner has written to it since. A takeover would then wait only if the owner was lost in an outage of the registry, with two log servers away.

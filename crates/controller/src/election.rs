@@ -12,7 +12,7 @@ use anabranch_ledger::{Log, LogClient, Node, Replicated, Stopped, is_wait_for_pr
 use anabranch_model::{Address, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_registry::records::{LogRecord, Owner};
-use anabranch_registry::{KnownBoots, Registry, Tokens};
+use anabranch_registry::{Registry, Tokens};
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::health::{HealthCall, Verdict};
 use anabranch_wire::calls::standby::{Follow, StandbyCall, Standing};
@@ -124,7 +124,7 @@ pub async fn run(
     let (for_probes, logs) = (env.clone(), around.logs.clone());
     let server = Server::new(env, Some(cluster))
         .with_boot(around.logs.boot())
-        .with_membership(KnownBoots::follow(env, &around.registry))
+        .with_membership(around.logs.membership())
         .serve(move |call| match call {
             HealthCall::Probe(probe) => answer_probe(&for_probes, None, probe),
             HealthCall::Observe(_) => call.fail(&Error::Invalid("only hosts report their links".into())),

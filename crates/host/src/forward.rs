@@ -24,6 +24,7 @@ pub(crate) struct Forwarder {
     own: Registration,
     leader: Mutex<Option<(Peer, BootId)>>,
     leader_epoch: Mutex<OwnerEpoch>,
+    leader_heard: Mutex<Option<BootId>>,
     /// The latest map of each stream that has just been asked about. After a scale every client asks for it at once,
     /// and one call serves them all.
     maps: Mutex<BTreeMap<StreamId, watch::Receiver<Option<Result<Map>>>>>,
@@ -32,7 +33,13 @@ pub(crate) struct Forwarder {
 impl Forwarder {
     pub fn new(own: &OwnRegistration) -> Self {
         let own = *own.get().expect("a host registers before it serves");
-        Self { own, leader: Mutex::default(), leader_epoch: Mutex::default(), maps: Mutex::default() }
+        Self {
+            own,
+            leader: Mutex::default(),
+            leader_epoch: Mutex::default(),
+            leader_heard: Mutex::default(),
+            maps: Mutex::default(),
+        }
     }
 
     /// The leader is whoever owns the controller's log. If this host has since been given that owner's address, there is
@@ -68,6 +75,7 @@ impl Forwarder {
         leader: (Address, BootId),
         settings: PeerSettings,
     ) {
+        *self.leader_heard.lock() = Some(leader.1);
         if epoch > *self.leader_epoch.lock() {
             self.set_leader(env, epoch, Some(leader), settings);
         }
@@ -88,6 +96,11 @@ impl Forwarder {
             };
             std::mem::replace(leader, new.map(connect)).iter().for_each(|(former, _)| former.disconnect());
         }
+    }
+
+    /// The last leader that has called this host. The one that the registry names may be the original's, if this is a copy.
+    pub fn leader_heard(&self) -> Option<BootId> {
+        *self.leader_heard.lock()
     }
 
     pub fn leader_boot(&self) -> Option<BootId> {

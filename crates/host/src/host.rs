@@ -8,7 +8,7 @@ use anabranch_ledger::{LogClient, Node};
 use anabranch_model::{BootId, ClientId, Error, NodeName, Resource, Result};
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::records::HostRecord;
-use anabranch_registry::{KnownBoots, QuotaStore, Registry};
+use anabranch_registry::{QuotaStore, Registry};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::{ChangeWriter, EventsCall, GetFinalMarks, GetMarks};
@@ -123,15 +123,14 @@ pub async fn run(
         .examine_with(move || examined.upgrade().map(|host| checkup(&host.host_report(), host.is_drained())));
     let (for_events, for_orders, for_control) = (host.clone(), host.clone(), host.clone());
     let for_health = host.clone();
-    let boots = KnownBoots::follow(env, &registry);
     let server = Server::new(env, Some(cluster))
         .with_boot(boot)
-        .with_membership(boots.clone())
+        .with_membership(host.logs.membership())
         .with_limits(ServerLimits::for_memory(host.settings.memory_bytes));
     let connections = server.connection_counter();
     let server = server
         .serve(move |call| for_events.take_events_call(call))
-        .serve(move |call| for_orders.take_orders_call(call, &connections, &boots))
+        .serve(move |call| for_orders.take_orders_call(call, &connections))
         .serve(move |call| match call {
             HealthCall::Probe(probe) => {
                 answer_probe(&for_health.env, for_health.probes.routes_summary(boot), probe)
@@ -226,7 +225,6 @@ impl Host {
         self: &Arc<Self>,
         call: OrdersCall,
         connections: impl Fn() -> Vec<(ClientId, usize)>,
-        boots: &KnownBoots,
     ) {
         match call {
             OrdersCall::Assign(Inbound { request, responder, .. }) => {
@@ -238,7 +236,7 @@ impl Host {
                 report.responder.hasten();
                 let (epoch, address, boot) = report.request.leader.clone();
                 self.forwarder.learn_of_leader(&self.env, epoch, (address, boot), self.peers);
-                self.env.spawn(self.clone().report(report, boots.has_seen(boot))).detach();
+                self.env.spawn(self.clone().report(report)).detach();
             }
             OrdersCall::Obey(obey) => self.obey(obey),
             OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {

@@ -53,7 +53,7 @@ impl Probes {
     }
 
     pub fn routes_summary(&self, boot: BootId) -> Option<RoutesSummary> {
-        Some(RoutesSummary { version: self.routes.version(), boot, leader: self.forwarder.leader_boot()? })
+        Some(RoutesSummary { version: self.routes.version(), boot, leader: self.forwarder.leader_heard()? })
     }
 
     /// Sick hosts are probed too, so that they can prove themselves, but do not count as observers.

@@ -40,13 +40,10 @@ pub(crate) struct Tenancies {
 }
 
 impl Tenancies {
-    /// Gives [`HostReport::former_leader`]. A leader that the registry has not listed is not remembered, since it may
-    /// be a copy's, and would then make this cluster read-only.
-    fn note_leader(&mut self, leader: (OwnerEpoch, BootId), is_listed: bool) -> OwnerEpoch {
+    /// Gives [`HostReport::former_leader`].
+    fn note_leader(&mut self, leader: (OwnerEpoch, BootId)) -> OwnerEpoch {
         let former = self.leaders.iter().rfind(|known| **known != leader).copied();
-        if is_listed {
-            self.leaders = former.into_iter().chain([leader]).collect();
-        }
+        self.leaders = former.into_iter().chain([leader]).collect();
         former.map(|(epoch, _)| epoch).unwrap_or_default()
     }
 }
@@ -301,14 +298,9 @@ impl Host {
         }
     }
 
-    pub async fn report(
-        self: Arc<Self>,
-        Inbound { request, responder, .. }: Inbound<Report>,
-        is_listed: bool,
-    ) {
+    pub async fn report(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Report>) {
         let interval = Duration::from_millis(request.interval_ms.into()).max(TIMER_GRAIN);
-        let former_leader =
-            self.tenancies.lock().note_leader((request.leader.0, request.leader.2), is_listed);
+        let former_leader = self.tenancies.lock().note_leader((request.leader.0, request.leader.2));
         while responder.ready().await {
             let changed = self.surroundings.report_due.notified();
             if let Err(error) = responder.push(&HostReport { former_leader, ..self.host_report() }, &[]) {

@@ -15,6 +15,7 @@ mod fingerprint;
 mod heads;
 mod log;
 mod lost_disk;
+mod membership;
 mod ownership;
 mod preload;
 mod ranges;

@@ -11,7 +11,7 @@ use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
 use anabranch_registry::records::LogRecord;
 use anabranch_registry::{KnownBoots, Registry};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Holdings, LogServerCall, MarkNumber, Read, Survey};
-use anabranch_wire::rpc::{Inbound, Server};
+use anabranch_wire::rpc::{Inbound, Membership, Server};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -99,10 +99,11 @@ impl LogServer {
         let Self { shared, registry, cluster, name, manifests, noted, earlier_mark, mark_file } = self;
         let env = shared.env.clone();
         let (serving, writing) = (shared.clone(), shared.clone());
+        let boots = KnownBoots::follow(&env, &registry);
         let server = Server::new(&env, Some(cluster))
             .with_boot(noted.mark.identity.boot)
-            .with_membership(KnownBoots::follow(&env, &registry))
-            .serve(move |call| serving.handle(call));
+            .with_membership(boots.clone())
+            .serve(move |call| serving.handle(call, &boots));
         // In a task of its own, so that each batch does not also poll all that follows.
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
         let (stopping, first_mark) = (Notify::new(), noted.mark.number);
@@ -158,7 +159,7 @@ impl Shared {
         }
     }
 
-    fn handle(self: &Arc<Self>, call: LogServerCall) {
+    fn handle(self: &Arc<Self>, call: LogServerCall, boots: &Arc<KnownBoots>) {
         match call {
             LogServerCall::Append(Inbound { request, body, responder }) => {
                 self.state.lock().company.note_arrival(request.log, request.entry.body_bytes, self.env.now());
@@ -174,6 +175,10 @@ impl Shared {
             }
             LogServerCall::GetAcknowledged(Inbound { request, responder, .. }) => {
                 responder.reply(&self.state.lock().store.tail(request.log, request.ledger).acknowledged)
+            }
+            LogServerCall::Vouch(Inbound { request, responder, .. }) => {
+                let boots = boots.clone();
+                self.env.spawn(async move { responder.reply(&boots.admit(request.0).await) }).detach();
             }
             LogServerCall::LimitWrites(call) => {
                 tracing::info!(call.request.bytes_per_second, "the limit on writes has changed");

@@ -5,13 +5,8 @@
 //! its boot before it calls a node, and a node takes calls only from boots that it finds listed.
 //!
 //! A node follows the list, so a takeover does not wait for a read, and no caller that it has seen there needs the
-//! registry again. For any other caller, the first of these that holds decides:
-//!
-//! | the node | the caller is |
-//! | --- | --- |
-//! | has read the list since the call came, or as of the revision that the caller names | refused |
-//! | cannot read the list, and has refused a caller before | refused, since there is a copy about |
-//! | cannot read the list | admitted until it can, since a node that has just restarted looks no different |
+//! registry again. A node that cannot read the list cannot tell any other caller from a copy's. It refuses that caller,
+//! unless a node that has seen it there vouches for it.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -104,9 +99,30 @@ impl KnownBoots {
         Arc::new(Self { shared, has_refused: AtomicBool::new(false), _following: task })
     }
 
-    /// It is false for a caller that has been admitted in doubt.
-    pub fn has_seen(&self, boot: BootId) -> bool {
-        self.shared.view.borrow().boots.contains(&boot)
+    /// Whether the caller is listed. Gives `None` if this node has not seen it, and cannot read the list.
+    pub async fn look_up(&self, caller: Registration) -> Option<bool> {
+        let Shared { view, reads_begun, read_wanted, .. } = &*self.shared;
+        let reads_begun = reads_begun.load(SeqCst);
+        // A copy's nodes call again and again, and must not load the registry. The watch brings any new boot.
+        if view.borrow().lists(caller, reads_begun).is_none() && !self.has_refused.load(SeqCst) {
+            read_wanted.notify_one();
+        }
+        let settled = |view: &View| {
+            let is_listed = view.lists(caller, reads_begun);
+            (is_listed.is_some() || view.lacks_registry).then_some(is_listed)
+        };
+        let is_listed = self.await_view(settled).await;
+        match is_listed {
+            Some(true) => {}
+            Some(false) => self.note_refusal(),
+            None => self.shared.env.count("caller_unknown_without_the_registry"),
+        }
+        is_listed
+    }
+
+    /// Another node of this cluster has seen `boot` on the list.
+    pub fn note_vouched_for(&self, boot: BootId) {
+        self.shared.view.send_if_modified(|view| view.boots.insert(boot));
     }
 
     async fn await_view<T>(&self, judge: impl Fn(&View) -> Option<T>) -> T {
@@ -132,35 +148,7 @@ impl KnownBoots {
 #[async_trait]
 impl Membership for KnownBoots {
     async fn admit(&self, caller: Registration) -> bool {
-        let Shared { env, view, reads_begun, read_wanted } = &*self.shared;
-        let reads_begun = reads_begun.load(SeqCst);
-        // A copy's nodes call again and again, and must not load the registry. The watch brings any new boot.
-        if view.borrow().lists(caller, reads_begun).is_none() && !self.has_refused.load(SeqCst) {
-            read_wanted.notify_one();
-        }
-        let settled = |view: &View| {
-            let is_listed = view.lists(caller, reads_begun);
-            (is_listed.is_some() || view.lacks_registry).then_some(is_listed)
-        };
-        match self.await_view(settled).await {
-            Some(true) => true,
-            None if !self.has_refused.load(SeqCst) => {
-                env.count("caller_admitted_in_doubt");
-                true
-            }
-            Some(false) | None => {
-                self.note_refusal();
-                false
-            }
-        }
-    }
-
-    async fn refuted(&self, caller: Registration) {
-        let reads_begun = self.shared.reads_begun.load(SeqCst);
-        if self.await_view(|view| view.lists(caller, reads_begun)).await {
-            return std::future::pending().await;
-        }
-        self.note_refusal();
+        self.look_up(caller).await == Some(true)
     }
 }
 

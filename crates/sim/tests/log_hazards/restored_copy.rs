@@ -7,7 +7,7 @@ use anabranch_world::World;
 use bytes::Bytes;
 
 use crate::rig::SECOND;
-use crate::scene::{Scene, append, restart};
+use crate::scene::{Scene, append, contents, restart};
 
 /// Starts a registry on the backup, and a process that can own logs by it.
 async fn start_copy(Scene { world, cluster }: &Scene, name: &str, backup: MemoryStore) -> LogClient {
@@ -90,37 +90,63 @@ fn log_servers_that_lack_the_registry_refuse_a_copy_if_they_have_met_one_before(
 }
 
 #[test]
-#[should_panic(expected = "the copy has stopped the original")] // Known bug 74
 fn log_servers_that_lack_the_registry_refuse_a_copy_that_is_as_new_as_their_last_read() {
     take_over_in_a_copy_without_the_registry(async |_, _| {});
 }
 
 /// The servers see just what they see in the test above.
 #[test]
-fn control_a_new_process_takes_over_on_log_servers_that_lack_the_registry() {
+fn a_new_process_takes_over_on_log_servers_that_lacked_the_registry_once_they_have_it_again() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 3).await;
         append(&scene.own(&scene.client("owner").await, 1).await, "before").await;
         cut_log_servers_from_the_registry(&scene).await;
-        let log = scene.take_over(&scene.client("successor").await, 2, SECOND).await.unwrap();
-        append(&log, "after").await;
-        world.heal();
-        world.sleep(10 * SECOND).await;
-        append(&log, "with the registry").await;
-        assert!(world.count("caller_admitted_in_doubt") > 0 && world.count("caller_of_a_copy_refused") == 0);
+        let successor = scene.client("successor").await;
+        let mend = async {
+            world.sleep(10 * SECOND).await;
+            world.heal();
+            world.env().now()
+        };
+        let take_over = async { (scene.take_over(&successor, 2, 15 * SECOND).await, world.env().now()) };
+        let ((log, taken_over), mended) = futures::join!(take_over, mend);
+        assert!(taken_over > mended, "a caller was admitted that might have been a copy's");
+        assert_eq!(contents(log.as_ref().unwrap()).await.len(), 1);
+        append(&log.unwrap(), "after").await;
+        assert_eq!(world.count("caller_of_a_copy_refused"), 0);
     });
 }
 
 #[test]
-fn a_copy_that_was_admitted_in_doubt_is_cut_off_when_the_registry_is_back() {
+fn a_new_process_takes_over_while_a_minority_of_the_log_servers_lacks_the_registry() {
+    for cut_off in 0..3 {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 3).await;
+            append(&scene.own(&scene.client("owner").await, 1).await, "before").await;
+            world.cut(&scene.cluster.log_servers[cut_off].node, &world.node("registry"));
+            world.sleep(10 * SECOND).await;
+            let log = scene.take_over(&scene.client("successor").await, 2, SECOND).await.unwrap();
+            assert_eq!(contents(&log).await.len(), 1);
+            append(&log, "after").await;
+            assert!(world.count("caller_unknown_without_the_registry") > 0);
+        });
+    }
+}
+
+#[test]
+fn a_copy_gets_no_log_from_servers_that_lack_the_registry_nor_when_it_is_back() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 3).await;
         cut_log_servers_from_the_registry(&scene).await;
         let copy = start_copy(&scene, "copy", scene.cluster.registry_store.copy()).await;
-        let log = scene.own(&copy, 1).await;
+        let store = async |epoch| {
+            let log = scene.take_over(&copy, epoch, 10 * SECOND).await.ok()?;
+            let lsn = log.append(Bytes::new(), Bytes::new(), Urgency::Data);
+            world.env().timeout(30 * SECOND, log.acknowledgement(lsn)).await?.ok()
+        };
+        assert_eq!(store(1).await, None);
         world.heal();
         world.sleep(10 * SECOND).await;
-        let lsn = log.append(Bytes::new(), Bytes::new(), Urgency::Data);
-        assert_eq!(world.env().timeout(30 * SECOND, log.acknowledgement(lsn)).await, None);
+        assert_eq!(store(2).await, None);
+        assert!(world.count("caller_of_a_copy_refused") > 0);
     });
 }

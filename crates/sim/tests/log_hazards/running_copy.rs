@@ -257,7 +257,7 @@ fn a_copys_routes_never_lead_to_the_originals_hosts() {
 
 /// The copy's leader has a later epoch. So its routes outrank the original's, and to a host it looks like a takeover
 /// that the original's log has lost. `check` runs when that leader has gone, and the host has the registry again.
-fn admit_a_copys_leader_in_doubt(check: impl AsyncFnOnce(&Rig)) {
+fn call_a_host_without_the_registry_as_a_copys_leader(check: impl AsyncFnOnce(&Rig)) {
     World::run(0, async |world| {
         let rig = original(&world).await;
         let (controllers, intruder) = (&rig.deployment.controllers, world.node("copy-controller-0"));
@@ -273,7 +273,7 @@ fn admit_a_copys_leader_in_doubt(check: impl AsyncFnOnce(&Rig)) {
         world.sleep(20 * SECOND).await;
         world.mend(host, &intruder);
         world.sleep(10 * SECOND).await;
-        assert!(world.count("caller_admitted_in_doubt") > 0);
+        assert!(world.count("caller_unknown_without_the_registry") > 0);
         intruder.crash();
         world.heal();
         world.sleep(10 * SECOND).await;
@@ -286,18 +286,61 @@ fn admit_a_copys_leader_in_doubt(check: impl AsyncFnOnce(&Rig)) {
 }
 
 #[test]
-fn a_copys_leader_that_a_host_has_admitted_in_doubt_does_not_make_the_original_read_only() {
-    admit_a_copys_leader_in_doubt(async |rig| {
+fn a_copys_leader_that_calls_a_host_without_the_registry_does_not_make_the_original_read_only() {
+    call_a_host_without_the_registry_as_a_copys_leader(async |rig| {
         assert_eq!(rig.world.count("logs_out_of_step"), 0, "the copy has made the original read-only");
     });
 }
 
 #[test]
-#[should_panic(expected = "lost: ")] // Known bug 74
 fn a_host_that_has_lacked_the_registry_leads_no_writer_to_a_copy() {
-    admit_a_copys_leader_in_doubt(async |rig| {
+    call_a_host_without_the_registry_as_a_copys_leader(async |rig| {
         write(rig).await;
         rig.audit().await;
+    });
+}
+
+/// A host that has lost the leader takes routes from the hosts that it probes, and goes on probing their addresses.
+#[test]
+fn a_host_takes_no_routes_from_a_copys_host_that_has_been_given_its_neighbours_address() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let (hosts, controllers) = (rig.deployment.hosts(), &rig.deployment.controllers);
+        let (host, gone) = (&hosts[0].node, &hosts[1]);
+        let copy = Copy::start_registry(&rig, snapshots(&rig));
+        for controller in controllers {
+            world.cut(&controller.node, host);
+            world.cut(&controller.node, &world.node("copy-controller-0"));
+        }
+        gone.crash();
+        let (name, address) = (gone.name().clone(), gone.node.address(PORT));
+        let node = Node { machine: name.as_str().parse().unwrap(), name, address };
+        let (storage, settings) = (copy.start_own_storage(), rig.deployment.tuning.host.clone());
+        let copys_own = copy.start_host(storage.clone());
+        let registry = Location::Embedded(world.node("copy-registry").address(PORT));
+        let shared_storage = storage.clone();
+        gone.node.start(async move |env| {
+            let listener = env.listen(&node.address).await.unwrap();
+            let (registry, storage) = (registry.connect(&env), Arc::new(FileStore::new(&env, &storage)));
+            let Err(error) = anabranch_host::run(&env, node, registry, storage, listener, settings).await;
+            panic!("{error}");
+        });
+        world.sleep(5 * SECOND).await;
+        copy.start_log_servers_and_controller().await;
+        // Each move gives the copy's routes a later version.
+        for _ in 0..5 {
+            world.sleep(10 * SECOND).await;
+            world.node("copy-host-0").crash();
+            world.sleep(10 * SECOND).await;
+            copy.start_host(shared_storage.clone());
+        }
+        world.sleep(30 * SECOND).await;
+        let leads_to_the_copy = async |host: Address| {
+            let host = Peer::new(&world.env(), host, PeerSettings { cluster: None, patience: SECOND });
+            host.call(&GetRoutes).await.unwrap().hosts.iter().any(|(address, _)| *address == copys_own)
+        };
+        assert!(leads_to_the_copy(gone.node.address(PORT)).await, "the copy does not work");
+        assert!(!leads_to_the_copy(host.address(PORT)).await, "the original's routes lead to the copy");
     });
 }
 

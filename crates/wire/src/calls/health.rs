@@ -32,7 +32,7 @@ pub struct ProbeReply {
 pub struct RoutesSummary {
     pub version: u64,
     pub boot: BootId,
-    /// The leader that the host follows. A process that has shared one with the caller is of its cluster, and not of a
+    /// The last leader that has called the host. If that is the caller's leader, the host is of its cluster, and not of a
     /// copy, which has the same id.
     pub leader: BootId,
 }

@@ -9,6 +9,8 @@ use anabranch_model::{BootId, Checksum, Error, LedgerNumber, Lineage, LogId, Lsn
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::rpc::Registration;
+
 crate::service! {
     LogServerCall = 2 {
         1: Append -> Stored,
@@ -18,8 +20,13 @@ crate::service! {
         5: Survey -> Holdings,
         6: LimitWrites -> (),
         7: GetAcknowledged -> Lsn,
+        8: Vouch -> bool,
     }
 }
+
+/// Asks whether the server has seen a process listed in the registry, for a node that cannot read that itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vouch(pub Registration);
 
 /// The most that an entry's head and body may come to.
 pub const MAX_ENTRY_BYTES: usize = 12 << 20;

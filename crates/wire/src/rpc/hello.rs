@@ -86,10 +86,10 @@ impl Hello {
         Error::Unavailable("it is not the process that the registry names".into())
     }
 
-    /// What a server says, having read none of its calls, to a node that is not in its registry.
+    /// What a server says, having read none of its calls, to a node that it has not found in its registry.
     pub fn other_registry() -> Error {
         Error::Unavailable(
-            "its registry does not list this node, so one of the two is in a copy of the cluster".into(),
+            "it does not know this node: it has lost the registry, or one of the two is in a copy".into(),
         )
     }
 

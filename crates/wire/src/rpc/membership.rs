@@ -7,11 +7,12 @@ use std::sync::{Arc, OnceLock};
 use anabranch_model::BootId;
 use async_trait::async_trait;
 use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
 
 use crate::calls::registry::Revision;
 
 /// A calling node's boot, and the revision by which its own registry listed that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registration {
     pub boot: BootId,
     pub revision: Revision,
@@ -37,7 +38,4 @@ impl Registration {
 pub trait Membership: Send + Sync + 'static {
     /// Whether the caller's calls may be read.
     async fn admit(&self, caller: Registration) -> bool;
-
-    /// Returns if a caller that was admitted in doubt proves to be a copy's.
-    async fn refuted(&self, caller: Registration);
 }

@@ -281,35 +281,31 @@ impl Server {
         if hello.boot.zip(self.boot).is_some_and(|(wanted, own)| wanted != own) {
             return Err(Hello::other_boot().into());
         }
-        let member = self.require_member(&hello, guest, inbox).await?;
-        let refuted = OptionFuture::from(member.map(|(membership, caller)| membership.refuted(caller)));
+        self.require_member(&hello, guest, inbox).await?;
         let heartbeat = hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL);
         session.note_heard();
         tokio::select! {
             biased;
-            // Some of its calls may have taken effect, so it is not told that it was turned away.
-            Some(()) = branch(refuted) => Err(std::io::Error::other("the caller is of a copy").into()),
             broken = self.read_requests(session, guest, inbox) => broken,
             never = branch(session.send_heartbeats(&self.env, heartbeat)) => match never {},
         }
     }
 
-    /// Gives the caller if it is a node, with what has admitted it.
     async fn require_member(
         &self,
         hello: &Hello,
         guest: Option<&Guest>,
         inbox: &mut Inbox,
-    ) -> Result<Option<(&dyn Membership, Registration)>, Broken> {
+    ) -> Result<(), Broken> {
         if !hello.names_caller {
-            return Ok(None);
+            return Ok(());
         }
         let bytes = self.env.timeout(HELLO_WITHIN, inbox.take(Registration::BYTES)).await;
         let caller = Registration::decode(&bytes.ok_or(Error::Malformed("half a hello arrived".into()))??);
         // A client must not be able to make a node read the registry, or believe in a copy.
         match self.membership.as_deref().filter(|_| guest.is_none()) {
             Some(membership) if !membership.admit(caller).await => Err(Hello::other_registry().into()),
-            membership => Ok(membership.zip(Some(caller))),
+            _ => Ok(()),
         }
     }
 

@@ -1,0 +1,49 @@
+//! Lets a host or a controller that has lost the registry admit a node that has started since, and yet no copy's.
+//!
+//! It asks the log servers. Each is called by the boot that the registry last named, so none of a copy's can answer.
+
+use std::sync::Arc;
+
+use anabranch_registry::KnownBoots;
+use anabranch_wire::calls::log_server::Vouch;
+use anabranch_wire::rpc::{Membership, Registration};
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::LogClient;
+
+struct AskingLogServers {
+    boots: Arc<KnownBoots>,
+    logs: LogClient,
+}
+
+impl LogClient {
+    /// Admits the nodes that this process has seen listed in the registry, or that a log server has.
+    pub fn membership(&self) -> Arc<dyn Membership> {
+        Arc::new(AskingLogServers {
+            boots: KnownBoots::follow(&self.env, &self.registry),
+            logs: self.clone(),
+        })
+    }
+}
+
+#[async_trait]
+impl Membership for AskingLogServers {
+    async fn admit(&self, caller: Registration) -> bool {
+        if let Some(is_listed) = self.boots.look_up(caller).await {
+            return is_listed;
+        }
+        let roster = self.logs.roster();
+        let servers = roster.keys().filter_map(|server| self.logs.bulk_peer(server).ok());
+        let mut answers = FuturesUnordered::from_iter(servers.map(|server| server.call(&Vouch(caller))));
+        while let Some(answer) = answers.next().await {
+            if answer == Ok(true) {
+                self.logs.env.count("caller_vouched_for");
+                self.boots.note_vouched_for(caller.boot);
+                return true;
+            }
+        }
+        false
+    }
+}
