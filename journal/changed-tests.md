@@ -89,33 +89,28 @@ These follow the lines that they edit, and by reading plant the same fault: `rea
 `routes-watched-at-one-host`, `ticket-of-a-revoked-token`, and three for the throttle and its lanes. `relay-shares-stamps` has a second edit, since a relay now keeps clients apart.
 `open-marks-not-asked-for` is replaced by `used-numbers-ignored`, since an opening no longer goes by the marks of a stream of several segments.
 
-## Bugs 63 and 67
+### Bugs 63 and 67
 
-These have not been checked by anyone else yet.
+For a while, two tests went on to further seeds until one failed, and then passed as known bugs. Two reviews rejected that, since it would have excused a failure at every seed, and it is gone.
 
-- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` is still expected to fail. It has the same fault and limits, runs four seeds at a time, and goes on past its 120 seeds until one fails. Its fault is now a function that another test shares.
-- `load_finds_the_nodes_that_still_work_when_random_links_break` is still expected to fail. Twelve seeds would now often all pass by chance, so it goes on to further ones until one fails, and any missed time limit counts as that failure.
-- `work_goes_on_whenever_a_working_set_is_left` has the same seeds and faults, and shares its body with a new test.
-- The planted bugs `pull-never-relayed` and `routes-watched-at-one-host` follow the lines that they edit.
-Without it, 850 `pipeline` seeds and 230 `redelivery` seeds, from 650000 and 660000, all passed. That is too few to meet the [stalls of the harshest draws](bugs/23-reserve.md), which remain, and now fail a soak.
-
-## Bugs 63 and 67, again
-
-An independent review rejected the change by which two tests went on to further seeds until one failed. These replace it, and have not been checked by anyone else yet.
-
-- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` is an ordinary test, with the fault, limits and three seeds of the reproduction. Its 120 seeds had served only to make it fail while the bug was open. A directed test now holds the case that they found.
-- `load_finds_the_nodes_that_still_work_when_random_links_break` is an ordinary test, with its first limits and twelve seeds. Its weaker stand-in, `no_container_is_left_unserved_when_random_links_break`, is gone.
-- `load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_server_is_down` now has the usual limits, where it allowed 4 s.
+- **Looser, and not restored:** `nothing_moves_when_the_whole_cluster_is_short_of_cpu` is an ordinary test again, with the same fault and limits, and the three seeds of its reproduction. At 41a8a51 it had 120 seeds, and was expected to fail.
+  The bug showed at about one seed in twenty, so three prove little. With the last fix 40 seeds have passed, and all 120 have not been run. A directed test holds the one cause that they found.
+- `load_finds_the_nodes_that_still_work_when_random_links_break` is an ordinary test, with the limits and twelve seeds that it had before 0226dc8. Its stand-in had the same seeds and faults with wider limits, and is gone.
+  About one seed in sixty still misses a limit, so a change that shifts the seeds can make it fail. That is [bug 67](bugs/67-slow-failovers.md).
+- `load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_server_is_down` has the usual limits, where it allowed 4 s.
 - The planted bug `quarantine-never-grows` follows the line that it edits.
-- [Bug 106](bugs/106-bursts-take-the-place-of-names.md): two tests that came with bugs 16 and 95 now look at the new allowance. `numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are` counts it, and `another_openings_scattered_numbers_are_kept_unless_the_room_is_needed` fills it with bursts where it filled the quota with names. Not yet checked by anyone else.
 
-## Bug 74, the strict rule
+### Bug 106
 
-A node without the registry no longer admits an unknown caller. These tests came with the first fix of bug 74, and stated that it did. The changes have not been checked by anyone else yet.
+Two tests that came with bugs 16 and 95 now look at the new allowance. `numbers_that_are_not_acknowledged_count_against_the_quota_until_they_are` counts it, and also requires that a flush empties it.
+`another_openings_scattered_numbers_are_kept_unless_the_room_is_needed` fills it with bursts, where it filled the quota with names. Its assertions are the same, and so are the storms' limits.
 
-- `control_a_new_process_takes_over_on_log_servers_that_lack_the_registry` required the very admission that let a copy fence the original. It is replaced by `a_new_process_takes_over_while_a_minority_of_the_log_servers_lacks_the_registry`,
-  with the same limit, and `a_new_process_takes_over_on_log_servers_that_lacked_the_registry_once_they_have_it_again`. Together they promise less progress than it did, which is the fix's cost.
-- `a_copy_that_was_admitted_in_doubt_is_cut_off_when_the_registry_is_back` is replaced by `a_copy_gets_no_log_from_servers_that_lack_the_registry_nor_when_it_is_back`, in which the copy may store nothing at either time.
-- `a_copys_leader_that_a_host_has_admitted_in_doubt_does_not_make_the_original_read_only` is renamed `a_copys_leader_that_calls_a_host_without_the_registry_does_not_make_the_original_read_only`.
-  Its helper required that a caller had been admitted in doubt, and now that an unknown one had called a node without the registry. Steps, times and seed are the same.
-- `a_host_that_has_lacked_the_registry_leads_no_writer_to_a_copy`, which shares that helper, and `log_servers_that_lack_the_registry_refuse_a_copy_that_is_as_new_as_their_last_read` are no longer expected to fail.
+### Bug 74, the strict rule
+
+A node without the registry no longer admits an unknown caller. These tests came with the first fix of bug 74, after 41a8a51, and stated that it did.
+
+- **Requires less progress:** the control in which a new process took over on log servers that all lacked the registry required the very admission that let a copy fence the original.
+  It is replaced by `a_new_process_takes_over_while_a_minority_of_the_log_servers_lacks_the_registry`, with the same limit, and `a_new_process_takes_over_on_log_servers_that_lacked_the_registry_once_they_have_it_again`. That is the fix's cost.
+- `a_copy_gets_no_log_from_servers_that_lack_the_registry_nor_when_it_is_back` is stricter than the test that it replaces, which let the copy store entries until the registry was back.
+- `a_copys_leader_that_calls_a_host_without_the_registry_does_not_make_the_original_read_only` has a new name, and the same steps, times and seed.
+  It required that a caller had been admitted in doubt, and now that an unknown one has called a node without the registry.

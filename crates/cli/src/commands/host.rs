@@ -42,7 +42,7 @@ pub struct Settings {
     marks_for: Option<Duration>,
 
     /// The most anonymous writers that a container remembers, and named ones that it accepts. By default, 400000, or
-    /// one for every 2KB of --memory or of a log server's --budget if that is fewer. A named one needs 16KB of the budget
+    /// one for every 2KB of --memory or of a log server's --budget if that is fewer. A named one needs 24KB of the budget
     #[arg(long, value_name = "COUNT")]
     max_writers: Option<usize>,
 
