@@ -49,7 +49,7 @@ Every node that runs at the end sees the same in both runs: the same registry, b
 If it goes on, the busy run loses acknowledged events. If it waits, the quiet run breaks "Progress" in the [guarantees](../../docs/guarantees.md), since the registry is sound and all the ledger's servers answer and have kept running.
 A fix could only change the busy run, by refusing to acknowledge on D, E and F until A, B, C or the storage had been told. That run has the registry, a quorum and a host, so this breaks "Progress" too. So no fix keeps both promises.
 
-We also built the stricter rule, by which every takeover waits for witnesses, whether or not its members have restarted. The test of this case then passed. But `no_container_is_left_unserved_when_random_links_break`, an older test, failed:
+We also built the stricter rule, by which every takeover waits for witnesses, whether or not its members have restarted. The test of this case then passed. But an older test of random links, which has since given way to a stricter one, failed:
 writes stalled for 4 s where 1.5 s is allowed. And any two dead log servers, even of 80, would stop every takeover until an operator came. It would still miss servers that joined after the backup. We did not keep it.
 
 Servers that have been written to on a stale registry in this way refuse the newest, since they may hold acknowledged events that it lacks. What is left is [a salvage](../../docs/runbook.md#salvaging-a-cluster).

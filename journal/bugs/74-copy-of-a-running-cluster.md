@@ -53,7 +53,7 @@ those records every 5 s. A host also lists the badges as it starts, and reads th
 
 **Availability.** A log server that is cut off from the registry counts as down towards every process that starts later. So if a majority of a ledger's servers is cut off, such a process cannot take the log over until a link is back,
 though it has the registry itself. It then goes on unaided. The same holds for a host or a controller that is cut off and reaches no log server that has seen the caller listed. Processes that were running before are not affected.
-Before this round they all went on, so P1 of the [promises](../../docs/promises.md) now holds only if the nodes that it counts reach the registry. Log servers have one new call, `Vouch`.
+At 52adcb5 they all went on, so P1 of the [promises](../../docs/promises.md) now holds only if the nodes that it counts reach the registry. Log servers have one new call, `Vouch`.
 
 Some such cost cannot be avoided. Cut a ledger's servers off from every node but one new process, which asks to take over. In one run that process is the cluster's own. In the other it is a copy's, and has registered in a snapshot
 of the registry that was taken as the links were cut. It can send the same bytes in both, so the servers admit it in both or in neither. Log servers could narrow the cost to that case by asking other nodes, which has not been built.
