@@ -76,12 +76,22 @@ fn a_follower_whose_stream_outgrows_the_room_for_readers_is_told_to_try_again_an
         let mut followers = begin(&gateway, "GET /v1/streams/s/follow", 64).await;
         stream.scale(anabranch_client::ScalePlan::To(257)).await.unwrap();
         stream.writer().write("key", "news").await.unwrap().await.unwrap();
-        let (first, last) = (followers[0].line().await.unwrap(), followers[0].line().await.unwrap());
-        assert_eq!(last["kind"], "not_applied", "{last}");
+        // There is room for a few, and which those are depends on the order in which they hear of the scale.
+        let mut turned_away = Vec::new();
+        for follower in &mut followers {
+            let (first, last) = (follower.line().await.unwrap(), follower.line().await.unwrap());
+            if last["events"][0]["data"] != "news" {
+                assert_eq!(last["kind"], "not_applied", "{last}");
+                turned_away.push(first);
+            }
+        }
+        assert!(turned_away.len() > 32, "only {} were turned away", turned_away.len());
         drop(followers);
-        world.sleep(SECOND).await;
-        let rest = format!("GET /v1/streams/s/events?from={}", first["position"].as_str().unwrap());
-        assert_eq!(gateway.call(&rest, b"").await.1["events"][0]["data"], "news");
+        for first in turned_away {
+            world.sleep(SECOND).await;
+            let rest = format!("GET /v1/streams/s/events?from={}", first["position"].as_str().unwrap());
+            assert_eq!(gateway.call(&rest, b"").await.1["events"][0]["data"], "news");
+        }
     });
 }
 
