@@ -114,3 +114,4 @@ A node without the registry no longer admits an unknown caller. These tests came
 - `a_copy_gets_no_log_from_servers_that_lack_the_registry_nor_when_it_is_back` is stricter than the test that it replaces, which let the copy store entries until the registry was back.
 - `a_copys_leader_that_calls_a_host_without_the_registry_does_not_make_the_original_read_only` has a new name, and the same steps, times and seed.
   It required that a caller had been admitted in doubt, and now that an unknown one has called a node without the registry.
+- Bug 68: the tests in `truncated_since_backup.rs` give their shared body a `Twist` where they gave a flag. Their seeds, steps and checks are the same. No one else has checked this.

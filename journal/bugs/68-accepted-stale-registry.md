@@ -74,3 +74,7 @@ could salvage a stream: `cargo test -p anabranch-cli --test security read_only::
 
 It found two gaps that lose a commit, which are cases 2 and 3 of [bug 73](73-no-witness.md). Declaring a log server lost after a second disk has failed can also make the cluster
 read-only, by reading. The runbook now says so.
+
+A later review broke the repair of `rediscover.rs`, which went on while one server was silent. If the only other server with the newer entries had been declared lost, or had come back with an empty disk,
+salvage gave 400 of 4,050 events. Servers that are declared lost or hold nothing of the log now count with the silent ones. So with more servers than copies, a salvage usually waits until every server has answered or is declared lost.
+The two tests `a_log_is_salvaged_whole_though_one_server_that_had_it_…` fail without that. No one else has attacked this fix.

@@ -48,9 +48,12 @@ pub(crate) async fn rediscover(
         // The log may have moved to any server, and what is settled here is settled for good.
         let silent = client.roster().keys().filter(|it| !answers.contains_key(*it)).cloned().collect();
         let silent = not_declared_lost(&client.registry, silent).await?;
-        // Servers that have missed a truncation still have the log's start. One of any quorum has what came later.
+        // Servers that have missed a truncation still have the log's start. One of any quorum has what came later, unless
+        // it has lost its disk. So a server that is declared lost or holds nothing may have been one with a silent server.
+        let holders = answers.values().filter(|it| it.held.iter().any(|(_, entries)| !entries.is_empty()));
+        let others = client.roster().len().saturating_sub(holders.count());
         let has_start = line.first().is_some_and(|(_, entries)| entries.start <= record.start);
-        if has_start && silent.len() < quorum(client.settings.copies) {
+        if has_start && (silent.is_empty() || others < quorum(client.settings.copies)) {
             return Ok(None);
         }
         match silent.first() {

@@ -33,17 +33,28 @@ async fn salvage(stream: &Stream) -> Result<u32> {
     Ok(events)
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Twist {
+    None,
+    /// The controllers have begun their takeover when the stale registry is accepted.
+    AcceptedLate,
+    /// Only two servers are not laggards, and one of those is gone for good.
+    DeclaredLost,
+    /// The same, but it starts with an empty disk.
+    Wiped,
+}
+
 fn restore_after_truncations(seed: u64, has_takeovers: bool) {
-    restore_after_truncations_with(seed, has_takeovers, 0, false);
+    restore_after_truncations_with(seed, has_takeovers, 0, Twist::None);
 }
 
 /// Laggards are log servers that go down at the backup. After the restore they start first, and the other servers last.
-/// If the stale registry `is_accepted_late`, the controllers have begun their takeover by then.
-fn restore_after_truncations_with(seed: u64, has_takeovers: bool, laggards: usize, is_accepted_late: bool) {
+fn restore_after_truncations_with(seed: u64, has_takeovers: bool, laggards: usize, twist: Twist) {
     World::run(seed, async |world| {
         let (mut tuning, mut rng) = (tiering_soon(), world.rng());
         (tuning.shape.file_bytes, tuning.shape.budget_bytes) = (32 << 10, 2 << 20);
-        tuning.shape.log_servers = rng.pick(&[3, 4]) + laggards;
+        tuning.shape.log_servers = laggards
+            + if matches!(twist, Twist::DeclaredLost | Twist::Wiped) { 2 } else { rng.pick(&[3, 4]) };
         let rig = Rig::start(&world, tuning, 6).await;
         let (deployment, cluster) = (&rig.deployment, &rig.deployment.cluster);
         let mut processes = cluster.processes();
@@ -72,11 +83,21 @@ fn restore_after_truncations_with(seed: u64, has_takeovers: bool, laggards: usiz
         cluster.registry_store.restore(&backup.unwrap());
         registry.start();
         let registry = Location::Embedded(registry.node.address(7400)).connect(&world.env());
-        if is_accepted_late {
+        if twist == Twist::AcceptedLate {
             cluster.log_servers[..laggards].iter().chain(&deployment.controllers).for_each(Process::start);
             world.sleep(3 * SECOND).await;
         }
         Salvage { evidence: "a test".into(), may_deliver_orders: true }.declare(&registry).await.unwrap();
+        if twist == Twist::DeclaredLost {
+            let lost = &cluster.log_servers[laggards];
+            cluster.declare_lost(lost).await.unwrap();
+            processes.retain(|it| !Arc::ptr_eq(it, lost));
+        }
+        if twist == Twist::Wiped {
+            cluster.log_servers[laggards].node.disk().wipe();
+            cluster.log_servers[laggards].start();
+            processes.retain(|it| !Arc::ptr_eq(it, &cluster.log_servers[laggards]));
+        }
         for _ in 0..2 {
             // They start in any order, and far apart.
             rng.shuffle(&mut processes);
@@ -111,10 +132,20 @@ fn logs_that_have_been_truncated_and_taken_over_since_the_backup_are_salvaged_wh
 
 #[test]
 fn logs_are_salvaged_whole_though_the_first_servers_to_answer_have_missed_their_truncation() {
-    (0..3).for_each(|seed| restore_after_truncations_with(seed, false, 3, false));
+    (0..3).for_each(|seed| restore_after_truncations_with(seed, false, 3, Twist::None));
 }
 
 #[test]
 fn a_log_is_salvaged_whole_though_its_takeover_began_before_the_stale_registry_was_accepted() {
-    (0..3).for_each(|seed| restore_after_truncations_with(seed, false, 4, true));
+    (0..3).for_each(|seed| restore_after_truncations_with(seed, false, 4, Twist::AcceptedLate));
+}
+
+#[test]
+fn a_log_is_salvaged_whole_though_one_server_that_had_it_is_declared_lost_and_the_other_starts_last() {
+    (0..3).for_each(|seed| restore_after_truncations_with(seed, false, 3, Twist::DeclaredLost));
+}
+
+#[test]
+fn a_log_is_salvaged_whole_though_one_server_that_had_it_is_wiped_and_the_other_starts_last() {
+    (0..3).for_each(|seed| restore_after_truncations_with(seed, false, 3, Twist::Wiped));
 }
