@@ -31,4 +31,4 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+An independent review only read the fix, and found no fault.

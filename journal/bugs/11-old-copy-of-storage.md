@@ -91,4 +91,7 @@ which is the sign to retire the only whole copy. Now no object is made with a si
 
 A cut within a sector is still missed, and `an_object_that_has_been_cut_short_within_a_sector_counts_as_missing` is expected to fail. The log would have to keep the objects' sizes, or the check read the end of each. Neither has been tried.
 
-Of the checks under a running host, the stop for an older object, and the verdicts: none yet.
+A fourth review found that **the verdicts made one case worse, which is open.** Only a container's owner can withdraw its verdict. So if it has reported a missing object and then cannot be taken over,
+no container tiers until it can, even once the object is back, and in the end the logs fill. Nothing is lost. `others_go_on_once_a_missing_object_is_back_though_its_container_cannot_be_taken_over` is expected to fail.
+No fix was tried. A verdict could name its objects, so that other hosts can look for them. Deleting the stream of a missing object does let the others go on.
+That review only read the rule about sizes, and a restored registry's verdicts, and found no fault.

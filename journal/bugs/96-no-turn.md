@@ -28,4 +28,4 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+An independent review had up to thirty processes write under one name at once, and all finished. It tried no more distant ones.

@@ -30,4 +30,5 @@ Nothing.
 
 ## Attempt to break it
 
-None yet.
+An independent review cut the power at 120 moments before, between and after the deletions. The server started each time, kept its entries and shrank
+(`a_server_that_loses_power_while_it_deletes_surplus_files_keeps_its_entries_and_shrinks`). It did not try real disks.

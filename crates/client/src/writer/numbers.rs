@@ -35,9 +35,11 @@ impl Numbers {
     pub fn acknowledge(&mut self, through: Sequence, earlier: &Stored) -> Option<Series> {
         while let Some(number) = self.window.front().copied().filter(|number| *number <= through) {
             self.window.pop_front();
-            // Some containers will not have been told how far the opening that this one follows had come.
-            let series = self.used.latest().is_none().then(|| earlier.range_through(Sequence(number.0 - 1)));
-            self.used.acknowledge(number, series.flatten());
+            // Some containers will not have been told how far other openings had come. And if they take turns with this
+            // one, only their numbers together are consecutive.
+            let before = earlier.range_through(Sequence(number.0 - 1));
+            let before = before.filter(|range| self.used.series().all(|own| range.first <= own.first));
+            self.used.acknowledge(number, before);
             self.used.acknowledge(number, Some(Series::one(number)));
         }
         self.used.latest().filter(|series| series.steps > 1)

@@ -48,6 +48,45 @@ fn processes_that_each_have_a_range_of_numbers_store_all_their_events() {
 }
 
 #[test]
+#[should_panic(expected = "acknowledged events are not stored")] // Known bug 95
+fn thirty_processes_that_each_have_every_thirtieth_number_store_all_their_events() {
+    run(1, async |cluster| {
+        let (admin, world) = (cluster.stream("events", 6).await, &cluster.world);
+        let race = async |process: u64| {
+            let (stream, mut rng) = (stream_on(&cluster, &format!("till-{process}")).await, world.rng());
+            let (mut writer, mut acks) = (stream.named_writer("till").await.unwrap(), Vec::new());
+            for number in (1 + process..).step_by(30).take(200) {
+                acks.extend(writer.write(Sequence(number), key(rng.u64(..)), payload(number)).await);
+            }
+            _ = writer.flush().await;
+            join_all(acks).await.into_iter().flatten().count()
+        };
+        let acknowledged: usize = join_all((0..30).map(race)).await.into_iter().sum();
+        assert!(read(&admin).await.len() >= acknowledged, "acknowledged events are not stored");
+    });
+}
+
+/// As when HTTP requests go to any host. Each opening's own numbers are irregular.
+#[test]
+fn consecutive_numbers_that_openings_have_written_in_turns_are_skipped_whatever_their_keys() {
+    run(2, async |cluster| {
+        let (admin, mut rng) = (cluster.stream("events", 6).await, cluster.world.rng());
+        let mut writers = join_all([(); 3].map(async |()| admin.named_writer("till").await.unwrap())).await;
+        for number in 1..=600 {
+            let writer = &mut writers[rng.usize(..3)];
+            writer.write(Sequence(number), key(number), payload(number)).await.unwrap();
+            writer.flush().await.unwrap();
+        }
+        let mut replay = admin.named_writer("till").await.unwrap();
+        for number in 1..=600 {
+            replay.write(Sequence(number), key(number + 1), payload(number)).await.unwrap();
+        }
+        replay.flush().await.unwrap();
+        assert_eq!(replay.counts(), WriteCounts { stored: 0, skipped: 600 });
+    });
+}
+
+#[test]
 fn a_replay_stores_what_a_crash_left_unsaved_below_numbers_that_are_flushed() {
     run(5, async |cluster| {
         let (admin, world) = (cluster.stream("events", 8).await, &cluster.world);

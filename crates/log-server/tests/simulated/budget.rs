@@ -257,3 +257,28 @@ fn tiny_entries_fill_the_budget_before_their_index_fills_memory() {
         assert_eq!(rig.read(QUIET, 0..6000).await, QUIET.entries(0..stored as u64));
     });
 }
+
+#[test]
+fn a_server_that_loses_power_while_it_deletes_surplus_files_keeps_its_entries_and_shrinks() {
+    let mut partly = 0;
+    for seed in 0..120 {
+        with_server(seed, async |rig| {
+            let end = rig.fill(PEN, 0).await;
+            rig.truncate(PEN, end / 4).await;
+            rig.settings.budget_bytes = BUDGET_BYTES / 2;
+            assert!(rig.power_cycle().await);
+            rig.store(CONTROL, end..end + 5).await;
+            let (start, before) = (end - end / 8, rig.disk.used_bytes());
+            let truncate = futures::future::join(rig.truncate(PEN, start), std::future::pending::<()>());
+            rig.world.env().timeout(std::time::Duration::from_micros(seed * 150), truncate).await;
+            partly += u32::from((BUDGET_BYTES / 2 + 1..before).contains(&rig.disk.used_bytes()));
+            assert!(rig.power_cycle().await, "a deleted file was taken for damage");
+            rig.truncate(PEN, start).await;
+            let full = rig.fill(PEN, end + 5).await;
+            assert!(full > end + 5 && rig.disk.used_bytes() <= BUDGET_BYTES / 2);
+            assert!(rig.power_cycle().await);
+            assert_eq!(rig.read(PEN, start..full).await, PEN.entries(start..full));
+        });
+    }
+    assert!(partly > 0, "the power never failed between two deletions");
+}

@@ -348,3 +348,38 @@ fn an_object_that_an_interrupted_copy_has_cut_short_counts_as_missing() {
 fn an_object_that_has_been_cut_short_within_a_sector_counts_as_missing() {
     cut_an_object_short(1, 100_000);
 }
+
+#[test]
+#[should_panic(expected = "though no object is missing")] // Known bug 11
+fn others_go_on_once_a_missing_object_is_back_though_its_container_cannot_be_taken_over() {
+    World::run(0, async |world| {
+        let mut tuning = tiering_soon();
+        let controller = &mut tuning.controller;
+        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        let (rig, owner, (name, object), key) = start_three(&world, tuning).await;
+        rig.deployment.shelf.lose(&name);
+        world.sleep(10 * SECOND).await;
+        rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        put(&rig, &name, &object).await;
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        world.sleep(120 * SECOND).await;
+        assert!(is_tiered(&rig, key).await, "nothing is tiered, though no object is missing");
+    });
+}
+
+#[test]
+fn others_go_on_once_the_stream_of_a_missing_object_is_deleted() {
+    World::run(0, async |world| {
+        let (rig, _, (name, _), _) = start_three(&world, tiering_soon()).await;
+        let other = rig.client.create_stream("other", 8, Default::default()).await.unwrap();
+        rig.deployment.shelf.lose(&name);
+        world.sleep(10 * SECOND).await;
+        for key in 0..40 {
+            other.writer().write(format!("{key}"), "data").await.unwrap().await.unwrap();
+        }
+        rig.stream.delete().await.unwrap();
+        rig.await_tiering().await;
+        await_whole(&rig).await;
+    });
+}
