@@ -37,7 +37,8 @@ A test that only lost its mark as a known bug is not listed.
 
 ### Three that had become looser, and are restored
 
-No one else has checked the first and the last of these restorations. Each only adds a requirement, and the store met it.
+A later review read the first and the last of these restorations against the tests as they were. The first again covers every number that the old storms required to be skipped.
+The last leaves the older test's steps and limit as they were, and adds a case. Both are as strict as before.
 
 - **Used numbers in the storms (bug 16).** A flushed number among a name's last eight had to be skipped, whatever its key. The storms came to excuse a refusal as "too old" for any number with two keys, however recent.
   Such a refusal is again a failure for the last eight that were saved when the writer was opened.
@@ -114,4 +115,11 @@ A node without the registry no longer admits an unknown caller. These tests came
 - `a_copy_gets_no_log_from_servers_that_lack_the_registry_nor_when_it_is_back` is stricter than the test that it replaces, which let the copy store entries until the registry was back.
 - `a_copys_leader_that_calls_a_host_without_the_registry_does_not_make_the_original_read_only` has a new name, and the same steps, times and seed.
   It required that a caller had been admitted in doubt, and now that an unknown one has called a node without the registry.
-- Bug 68: the tests in `truncated_since_backup.rs` give their shared body a `Twist` where they gave a flag. Their seeds, steps and checks are the same. No one else has checked this.
+- Bug 68: the tests in `truncated_since_backup.rs` give their shared body a `Twist` where they gave a flag. Their seeds, steps and checks are the same. An independent review read this, and agrees: the older tests draw the same numbers.
+
+### Bug 52, followers that outgrow their room
+
+`a_follower_whose_stream_outgrows_the_room_for_readers_is_told_to_try_again_and_misses_nothing` took the first of its 64 followers to be one that is turned away. That depends on the order in which they hear of the scale,
+so it failed when the simulator's draws shifted. Commit 2a56b8e has it judge all of them: each gets the event, or is told to try again and then gets it from its position.
+An independent review found that stricter than before, with the same seed and load, but wrong in one number. It required more than 32 to be turned away. There is room for 64 readers, and each follower counts as two after the scale,
+so exactly 32 may stay, and in one run they did. The review made it at least 32, which is what the limit on readers implies. The first test required one. No one else has checked that last change.

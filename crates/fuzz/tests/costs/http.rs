@@ -85,7 +85,8 @@ fn a_follower_whose_stream_outgrows_the_room_for_readers_is_told_to_try_again_an
                 turned_away.push(first);
             }
         }
-        assert!(turned_away.len() > 32, "only {} were turned away", turned_away.len());
+        // Each now counts as two readers, of the 64 that there is room for.
+        assert!(turned_away.len() >= 32, "only {} were turned away", turned_away.len());
         drop(followers);
         for first in turned_away {
             world.sleep(SECOND).await;
