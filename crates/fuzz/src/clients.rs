@@ -166,6 +166,12 @@ impl<'a> Scene<'a> {
         let Segment { id: segment, container, range } = caller.dice.pick(&self.segments);
         let (relayed, name, segments) = (false, WriterName([1; 16]), vec![segment; 2]);
         match caller.dice.below(9) {
+            0 if caller.dice.pick(&[true, false]) => {
+                let (generation, numbers) = (WriterGeneration(0), vec![Sequence(1), Sequence(self.calls)]);
+                let request =
+                    FindOldNumbers { relayed, container, anchor: segment, name, generation, numbers };
+                caller.call(request).await.map(drop)
+            }
             0 => caller.call(GetMarks { relayed, container, name, segments }).await.map(drop),
             1 => {
                 let register = WriterChange::Register {

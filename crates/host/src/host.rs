@@ -11,7 +11,7 @@ use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
-use anabranch_wire::calls::events::{ChangeWriter, EventsCall, GetFinalMarks, GetMarks};
+use anabranch_wire::calls::events::{ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks};
 use anabranch_wire::calls::health::HealthCall;
 use anabranch_wire::calls::orders::{Obey, OrdersCall};
 use anabranch_wire::encryption::Recipient;
@@ -189,6 +189,18 @@ impl Host {
                         Err(_) => {
                             host.owner(request.container, request.relayed)?
                                 .call(&GetFinalMarks { relayed: true, ..request })
+                                .await
+                        }
+                    }
+                })
+            }
+            EventsCall::FindOldNumbers(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.container(request.container) {
+                        Ok(container) => container.find_old_numbers(&request).await,
+                        Err(_) => {
+                            host.owner(request.container, request.relayed)?
+                                .call(&FindOldNumbers { relayed: true, ..request })
                                 .await
                         }
                     }

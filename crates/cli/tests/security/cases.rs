@@ -4,8 +4,8 @@ use anabranch_client::{Client, Stream};
 use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, GetFinalMarks, GetMarks, GetRoutes, GetTicket, IdentifySegment, Pull, Sequenced,
-    ShadowRange, Source, Subscribe, WatchRoutes, Write, WriterChange,
+    Append, ChangeWriter, FindOldNumbers, GetFinalMarks, GetMarks, GetRoutes, GetTicket, IdentifySegment,
+    Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes, Write, WriterChange,
 };
 use anabranch_wire::calls::tokens::{
     CreateToken, ExchangeRevocations, GetQuotas, ListTokens, RevokeToken, SetQuotas, TellHosts,
@@ -171,6 +171,17 @@ impl Scene {
             ),
             (
                 Request::of(ChangeWriter { relayed: true, container, segment: id, client, name, change }),
+                WRITERS,
+            ),
+            (
+                Request::of(FindOldNumbers {
+                    relayed: false,
+                    container,
+                    anchor: id,
+                    name,
+                    generation: Default::default(),
+                    numbers: Vec::new(),
+                }),
                 WRITERS,
             ),
             (Request::of(GetRoutes), Holder::ALL),

@@ -7,6 +7,7 @@
 mod atlas;
 mod forgotten;
 mod gates;
+mod lookup;
 mod pump;
 mod registration;
 mod stored;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 
 pub use atlas::{Atlas, Layout};
 pub use gates::{Dose, Gates};
+pub use lookup::Lookup;
 pub use pump::Pump;
 pub use registration::{Name, Named};
 pub use stored::{Number, Stored};
@@ -51,6 +53,14 @@ pub trait Appender: Send + 'static {
         None
     }
     fn begin_term(&mut self, _now: Instant, _term: Term, _stored: Stored) {}
+    /// Whether a named writer can send nothing new until it knows which of some old numbers are used.
+    fn needs_lookup(&self) -> bool {
+        false
+    }
+    fn lookup(&self) -> Option<Lookup> {
+        None
+    }
+    fn note_looked_up(&mut self, _now: Instant, _lookup: &Lookup, _used: &[bool]) {}
     /// Whether something has been unacknowledged since `cutoff`.
     fn has_waited_since(&self, cutoff: Instant) -> bool;
     /// Fails for good whatever has been unacknowledged since `cutoff`.

@@ -18,7 +18,9 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::term::Contention;
-use super::{Appender, Atlas, Layout, Named, Parcel, StoreClock, Stored, Ticket, forgotten, is_throttled};
+use super::{
+    Appender, Atlas, Layout, Lookup, Named, Parcel, StoreClock, Stored, Ticket, forgotten, is_throttled,
+};
 use crate::hosts::{Answer, Awaited, Need, Wait};
 use crate::tuning::{CHECKS_PER_DEADLINE, FULL_CALL_BYTES, SPINS_BEFORE_SLEEP};
 
@@ -58,7 +60,8 @@ impl<A: Appender> Pump<A> {
         let env = &self.atlas.hosts.env;
         let mut state = self.lock_eagerly();
         let plan = |appender: &A| {
-            (appender.due(), appender.outdated(), appender.bid().is_some(), appender.is_idle())
+            let needs = (appender.outdated(), appender.bid().is_some(), appender.needs_lookup());
+            (appender.due(), needs, appender.is_idle())
         };
         let before = plan(&state.appender);
         let result = change(&mut state.appender, env.now());
@@ -103,6 +106,7 @@ impl<A: Appender> Pump<A> {
         let (mut later_layout, mut later_routes) = (Fuse::terminated(), Fuse::terminated());
         let (mut alarm, mut alarm_at) = (Fuse::terminated(), None);
         let (mut takeover, mut contention) = (Fuse::terminated(), Contention::default());
+        let mut looked_up = Fuse::terminated();
         let next_check = |now| hosts.settings.write_deadline.map(|limit| now + limit / CHECKS_PER_DEADLINE);
         let mut check_at = next_check(hosts.env.now());
         loop {
@@ -122,6 +126,11 @@ impl<A: Appender> Pump<A> {
                 let timing = contention.timing(&hosts.env, bid, named.has_had_term());
                 takeover = named.begin_term(bid, timing).boxed().fuse();
             }
+            if let Some(named) = self.named.as_ref().filter(|_| looked_up.is_terminated())
+                && let Some(lookup) = self.look(A::lookup)
+            {
+                looked_up = named.look_up(lookup).boxed().fuse();
+            }
             let wake_at = due.into_iter().chain(check_at).min();
             if wake_at != alarm_at || alarm.is_terminated() {
                 alarm_at = wake_at;
@@ -134,6 +143,7 @@ impl<A: Appender> Pump<A> {
                     contention.note_ended(hosts.env.now());
                     self.begin_term(begun);
                 }
+                found = &mut looked_up => self.note_looked_up(found),
                 () = &mut later_routes => self.state.lock().appender.on_routes_changed(hosts.env.now()),
                 Some((tickets, sent, reply)) = flights.next() => {
                     if self.answer(tickets, sent.at, reply) {
@@ -262,6 +272,15 @@ impl<A: Appender> Pump<A> {
         let now = self.atlas.hosts.env.now();
         match begun {
             Ok((term, stored)) => state.appender.begin_term(now, term, stored),
+            Err(refusal) => state.appender.give_up(now, &refusal),
+        }
+    }
+
+    fn note_looked_up(&self, found: Result<(Lookup, Vec<bool>)>) {
+        let mut state = self.state.lock();
+        let now = self.atlas.hosts.env.now();
+        match found {
+            Ok((lookup, used)) => state.appender.note_looked_up(now, &lookup, &used),
             Err(refusal) => state.appender.give_up(now, &refusal),
         }
     }

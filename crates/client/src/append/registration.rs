@@ -33,12 +33,12 @@ use crate::hosts::{Awaited, Hosts, Need, Wait, retry, retry_query};
 type Marks = Vec<(KeyRange, Sequence)>;
 
 /// A container, and a segment in it that says which stream is meant.
-pub(super) type Place = (ContainerId, SegmentId);
+pub type Place = (ContainerId, SegmentId);
 
 /// A writer's name in one stream.
 pub struct Name {
     pub(super) atlas: Arc<Atlas>,
-    name: WriterName,
+    pub(super) name: WriterName,
     /// A segment in its primary container.
     pub(super) primary: Place,
 }
@@ -51,8 +51,6 @@ pub struct Named {
     /// Each has given its [anchor](Registration::anchor).
     registered: Mutex<BTreeMap<ContainerId, Arc<OnceCell<SegmentId>>>>,
     pub(super) enlisted: Enlisted,
-    /// All that the stream has had, as far as is known. With these a term can begin while the controller is away.
-    pub(super) history: Mutex<History>,
 }
 
 impl Name {
@@ -78,8 +76,8 @@ impl Name {
 
     /// Joins a generation without asking. Getting its marks fails if it is over.
     pub fn resume(self, generation: WriterGeneration) -> Named {
-        let (registered, enlisted, history) = Default::default();
-        Named { name: self, generation, registered, enlisted, history }
+        let (registered, enlisted) = Default::default();
+        Named { name: self, generation, registered, enlisted }
     }
 
     /// Forgets every generation so far, or none later than `through`.
@@ -228,9 +226,7 @@ impl Named {
             retry_query(env, deadline, || self.name.require_current(self.generation)).await?;
         }
         let (marks, registrations): (Vec<_>, Vec<_>) = found.into_iter().flatten().unzip();
-        let stored = Stored::new(marks.concat(), &registrations, history);
-        self.history.lock().clone_from(history);
-        Ok(stored)
+        Ok(Stored::new(marks.concat(), &registrations, history))
     }
 
     /// `None` if it is not registered there.

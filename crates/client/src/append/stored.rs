@@ -7,6 +7,8 @@ use anabranch_wire::calls::control::History;
 use anabranch_wire::calls::events::{Counter, Registration};
 use anabranch_wire::used_numbers::Series;
 
+use super::registration::Place;
+
 /// A series with fewer steps is looked up number by number. That leaves few to be searched in turn.
 const SHORT_SERIES_STEPS: u64 = 64;
 
@@ -15,21 +17,21 @@ pub enum Number {
     Used,
     /// When the containers were asked. Only a term keeps it so.
     Unused,
-    /// It was not stored with this key. A container that has other keys no longer knows whether it stored it.
-    Forgotten,
+    /// Only a [lookup](super::lookup) can tell.
+    Old,
 }
 
 /// An anonymous writer has nothing here.
 #[derive(Clone, Debug, Default)]
 pub struct Stored {
-    /// Highest first. An event with one of these keys, up to that number, is taken for a replay. Where openings share
-    /// the marks, those are such numbers. Otherwise they are the ones that the keys' container has forgotten.
+    /// Where openings share the marks, an event with one of these keys, up to that number, is taken for a replay.
     replays: Vec<(KeyRange, Sequence)>,
     /// Consecutive used numbers, with both their ends. They are in order, and have gaps between them.
     ranges: Vec<(Sequence, Sequence)>,
     /// The other used numbers.
     long_series: Vec<Series>,
-    pub forgotten_through: Sequence,
+    /// The containers that have left out old numbers, each with the highest of those.
+    evicted: Vec<(Place, Sequence)>,
     pub highest: Option<Sequence>,
     pub highest_flushed: Sequence,
     /// The number of the highest term, if an opening needs one of its own to store anything.
@@ -51,14 +53,9 @@ impl Stored {
         let term = all().map(|it| it.term.number).max().unwrap_or(0);
         let term_to_outbid = (term > 0 || segments.len() + forgotten_keys.len() > 1).then_some(term);
 
-        let forgotten: BTreeMap<_, _> =
-            registrations.iter().map(|(container, it)| (*container, it.used.forgotten_through())).collect();
-        let keys = segments.iter().map(|it| (it.container, it.range)).chain(forgotten_keys.iter().copied());
-        let forgotten_in = |(container, keys)| Some((keys, *forgotten.get(&container)?));
-        let mut replays = match term_to_outbid {
-            Some(_) => keys.filter_map(forgotten_in).collect(),
-            None => marks,
-        };
+        let evicted =
+            registrations.iter().map(|(container, it)| ((*container, it.anchor), it.used.evicted_through()));
+        let mut replays = if term_to_outbid.is_some() { Vec::new() } else { marks };
         replays.sort_by_key(|&(_, through)| std::cmp::Reverse(through));
 
         let (ranges, long_series) = index(series());
@@ -66,7 +63,7 @@ impl Stored {
             replays,
             ranges,
             long_series,
-            forgotten_through: forgotten.into_values().max().unwrap_or_default(),
+            evicted: evicted.filter(|(_, through)| *through > Sequence(0)).collect(),
             highest,
             highest_flushed: all().map(|it| it.used.acknowledged()).max().unwrap_or_default(),
             term_to_outbid,
@@ -91,11 +88,16 @@ impl Stored {
             || replays.any(|(range, _)| range.contains(hash))
         {
             Number::Used
-        } else if sequence <= self.forgotten_through && self.term_to_outbid.is_some() {
-            Number::Forgotten
+        } else if self.term_to_outbid.is_some() && self.places_for(sequence).next().is_some() {
+            Number::Old
         } else {
             Number::Unused
         }
+    }
+
+    /// The containers that may have this among their old numbers, each with the highest of those.
+    pub fn places_for(&self, sequence: Sequence) -> impl Iterator<Item = (Place, Sequence)> {
+        self.evicted.iter().copied().filter(move |(_, through)| sequence <= *through)
     }
 
     /// The consecutive used numbers that end with this one.

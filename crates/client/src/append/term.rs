@@ -14,9 +14,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Epoch, Error, OpeningId, Result, Sequence};
+use anabranch_model::{ContainerId, Error, OpeningId, Result, Sequence};
 use anabranch_platform::Env;
-use anabranch_wire::calls::control::GetSegments;
+use anabranch_wire::calls::control::History;
 use anabranch_wire::calls::events::{Outcome, Registration, Term, WriterChange};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ use tokio::sync::OnceCell;
 
 use super::registration::Place;
 use super::{Named, Stored};
-use crate::hosts::{Wait, retry_query};
+use crate::hosts::retry_query;
 use crate::tuning::{LONGEST_TERM_PAUSE, LONGEST_TERM_PAUSE_TAKEOVERS};
 
 /// A term's number, divided by this, leaves 0 or one more than the binary logarithm of its grace in milliseconds.
@@ -106,14 +106,7 @@ impl Named {
         found.iter().for_each(|(container, it)| self.note_registered(*container, it));
         let done = || Arc::new(OnceCell::from(()));
         *self.enlisted.lock() = found.iter().map(|(container, _)| ((term, *container), done())).collect();
-
-        let mut history = self.history.lock().clone();
-        if found.iter().any(|(_, it)| it.used.forgotten_through() >= bid.oldest) {
-            // Another opening may have stored those numbers in segments that this one has not heard of.
-            let request = GetSegments { stream: name.atlas.stream, through: Epoch(u64::MAX) };
-            history = hosts.query_until(&request, None, Wait::Suspicious).await?;
-        }
-        Ok((term, Stored::new(Vec::new(), &found, &history)))
+        Ok((term, Stored::new(Vec::new(), &found, &History::default())))
     }
 
     async fn outbid(

@@ -8,7 +8,7 @@ use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Opening, Sequenced
 use anabranch_wire::used_numbers::Gaps;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::append::{Dose, Parcel, Pass, Ticket};
+use crate::append::{Dose, Number, Parcel, Pass, Ticket};
 
 pub struct Pending {
     pub sequence: Sequence,
@@ -16,6 +16,8 @@ pub struct Pending {
     pub after: Sequence,
     pub event: Event,
     pub accepted_at: Instant,
+    /// What a lookup has found of an old number, and in which term.
+    pub looked_up: Option<(u64, Number)>,
     ack: oneshot::Sender<Result<()>>,
     room: Option<OwnedSemaphorePermit>,
     stamp: Timestamp,
@@ -35,7 +37,11 @@ impl Pending {
     ) -> (Self, oneshot::Receiver<Result<()>>) {
         let (ack, acked) = oneshot::channel();
         let (stamp, unanswered, in_doubt) = (Timestamp::default(), 0, false);
-        (Self { sequence, after, event, accepted_at, ack, room, stamp, unanswered, in_doubt }, acked)
+        let looked_up = None;
+        (
+            Self { sequence, after, event, accepted_at, looked_up, ack, room, stamp, unanswered, in_doubt },
+            acked,
+        )
     }
 
     pub fn is_unanswered(&self) -> bool {

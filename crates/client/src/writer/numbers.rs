@@ -39,8 +39,9 @@ impl Numbers {
             // one, only their numbers together are consecutive.
             let before = earlier.range_through(Sequence(number.0 - 1));
             let before = before.filter(|range| self.used.series().all(|own| range.first <= own.first));
-            self.used.acknowledge(number, before);
-            self.used.acknowledge(number, Some(Series::one(number)));
+            // What is evicted here is kept by the containers that stored it.
+            _ = self.used.acknowledge(number, before);
+            _ = self.used.acknowledge(number, Some(Series::one(number)));
         }
         self.used.latest().filter(|series| series.steps > 1)
     }

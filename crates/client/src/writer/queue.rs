@@ -5,6 +5,7 @@
 //! sequence order. A mark in any segment therefore vouches for all the writer's earlier events in its range.
 //!
 //! All the events of a named writer also wait while it needs a term, and are then judged by what that has found stored.
+//! One whose number is older than that tells of waits for a lookup, and so do all behind it.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,12 +13,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use anabranch_model::{Error, Segment, SegmentId, Sequence};
+use anabranch_wire::calls::events::MAX_CALL_ITEMS;
 use tokio::sync::oneshot;
 
 use super::lane::{Lane, Pending};
 use super::numbers::Numbers;
 use super::tally::Tally;
-use crate::append::{Layout, Number, Pass};
+use crate::append::{Layout, Lookup, Number, Pass};
 
 pub type Failure = Arc<Fates>;
 
@@ -59,11 +61,25 @@ pub struct Terrain {
     pub skip_through: Option<Sequence>,
 }
 
+impl Terrain {
+    fn judge(&self, pending: &Pending) -> Number {
+        if Some(pending.sequence) <= self.skip_through {
+            return Number::Used;
+        }
+        match (self.layout.named.judge(pending.sequence, pending.event.key_hash()), pending.looked_up) {
+            (Number::Old, Some((term, number))) if term == self.term => number,
+            (number, _) => number,
+        }
+    }
+}
+
 pub struct Queue {
     /// In key order, and none empty.
     lanes: Vec<Lane>,
     /// In sequence order.
     waiting: Vec<Pending>,
+    /// One of those has an old number that must be looked up.
+    pub needs_lookup: bool,
     /// Worked out once between answers, since that looks at every lane.
     acknowledged: Option<Sequence>,
     failure: Failure,
@@ -76,6 +92,7 @@ impl Queue {
         Self {
             lanes: Vec::with_capacity(1),
             waiting: Vec::new(),
+            needs_lookup: false,
             acknowledged: None,
             failure,
             flushes: Vec::new(),
@@ -89,10 +106,8 @@ impl Queue {
     /// Takes the writer's next event. Gives the segment of its lane, if that had nothing else to send.
     pub fn place(&mut self, pending: Pending, terrain: &mut Terrain) -> Option<Segment> {
         let hash = pending.event.key_hash();
-        let number = match Some(pending.sequence) <= terrain.skip_through {
-            true => Number::Used,
-            false => terrain.layout.named.judge(pending.sequence, hash),
-        };
+        let number = terrain.judge(&pending);
+        let may_go = terrain.outbid.is_none() && !self.needs_lookup && !self.is_stopped();
         let pending = match number {
             Number::Used => {
                 terrain.tally.iter_mut().for_each(|tally| tally.note_found_stored(&pending));
@@ -100,11 +115,9 @@ impl Queue {
                 pending.acknowledge();
                 return None;
             }
-            Number::Unused if terrain.outbid.is_none() && !self.is_stopped() => pending.unstored(),
-            Number::Unused | Number::Forgotten => {
-                if number == Number::Forgotten && terrain.outbid.is_none() {
-                    self.stop(too_old(pending.sequence));
-                }
+            Number::Unused if may_go => pending.unstored(),
+            Number::Unused | Number::Old => {
+                self.needs_lookup |= number == Number::Old;
                 self.waiting.push(pending);
                 return None;
             }
@@ -130,8 +143,26 @@ impl Queue {
         if terrain.outbid.is_some() {
             return Vec::new();
         }
+        self.needs_lookup = false;
         let waiting = std::mem::take(&mut self.waiting);
         waiting.into_iter().filter_map(|pending| self.place(pending, terrain)).collect()
+    }
+
+    /// For as many of its first old numbers as one call can hold.
+    pub fn lookup(&self, terrain: &Terrain) -> Lookup {
+        let old = self.waiting.iter().filter(|pending| terrain.judge(pending) == Number::Old);
+        let numbers = Vec::from_iter(old.map(|pending| pending.sequence).take(MAX_CALL_ITEMS));
+        let places = numbers.first().into_iter().flat_map(|it| terrain.layout.named.places_for(*it));
+        Lookup { term: terrain.term, places: places.collect(), numbers }
+    }
+
+    pub fn note_looked_up(&mut self, lookup: &Lookup, used: &[bool]) {
+        for pending in &mut self.waiting {
+            if let Ok(place) = lookup.numbers.binary_search(&pending.sequence) {
+                let number = if used[place] { Number::Used } else { Number::Unused };
+                pending.looked_up = Some((lookup.term, number));
+            }
+        }
     }
 
     pub fn lane(&mut self, segment: SegmentId) -> Option<&mut Lane> {
@@ -210,11 +241,4 @@ impl Queue {
     fn first_lane_from(&self, segment: Segment) -> usize {
         self.lanes.partition_point(|lane| lane.segment.range.end() <= segment.range.start())
     }
-}
-
-fn too_old(number: Sequence) -> Error {
-    Error::Invalid(format!(
-        "no event with this key has been stored as number {number}, and the store no longer knows whether one with \
-         another key has; replay a number with the key that it had, and give a new event a higher number"
-    ))
 }

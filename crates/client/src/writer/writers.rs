@@ -17,7 +17,8 @@ use super::lane::{Lane, Pending};
 use super::queue::{Failure, Queue, Terrain};
 use super::tally::Tally;
 use crate::append::{
-    Appender, Bid, Dose, Gates, Layout, Parcel, Pass, StoreClock, Stored, Ticket, smaller_append_bytes,
+    Appender, Bid, Dose, Gates, Layout, Lookup, Parcel, Pass, StoreClock, Stored, Ticket,
+    smaller_append_bytes,
 };
 use crate::tuning::BUSY_WRITER_FACTOR;
 
@@ -173,7 +174,7 @@ impl Writers {
         }
     }
 
-    /// Places every event that was waiting for a later epoch or for a term.
+    /// Places every event that was waiting for a later epoch, a term or a lookup.
     fn place_all_waiting(&mut self, now: Instant) {
         let Self { queues, terrain, gates, .. } = self;
         queues.retain(|&writer, queue| {
@@ -283,6 +284,20 @@ impl Appender for Writers {
         terrain.tally.iter_mut().for_each(|tally| tally.note_term(&stored.counters));
         terrain.skip_through = terrain.skip_through.map(|known| known.max(stored.highest_flushed));
         (terrain.term, terrain.outbid, terrain.layout.named) = (term.number, None, stored);
+        self.place_all_waiting(now);
+    }
+
+    fn needs_lookup(&self) -> bool {
+        let Terrain { tally, outbid, .. } = &self.terrain;
+        tally.is_some() && outbid.is_none() && self.queues.values().any(|queue| queue.needs_lookup)
+    }
+
+    fn lookup(&self) -> Option<Lookup> {
+        Some(self.queues.values().next().filter(|_| self.needs_lookup())?.lookup(&self.terrain))
+    }
+
+    fn note_looked_up(&mut self, now: Instant, lookup: &Lookup, used: &[bool]) {
+        self.queues.values_mut().for_each(|queue| queue.note_looked_up(lookup, used));
         self.place_all_waiting(now);
     }
 

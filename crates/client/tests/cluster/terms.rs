@@ -48,7 +48,6 @@ fn processes_that_each_have_a_range_of_numbers_store_all_their_events() {
 }
 
 #[test]
-#[should_panic(expected = "acknowledged events are not stored")] // Known bug 95
 fn thirty_processes_that_each_have_every_thirtieth_number_store_all_their_events() {
     run(1, async |cluster| {
         let (admin, world) = (cluster.stream("events", 6).await, &cluster.world);
@@ -63,6 +62,7 @@ fn thirty_processes_that_each_have_every_thirtieth_number_store_all_their_events
         };
         let acknowledged: usize = join_all((0..30).map(race)).await.into_iter().sum();
         assert!(read(&admin).await.len() >= acknowledged, "acknowledged events are not stored");
+        assert_eq!((acknowledged, read(&admin).await.len()), (6000, 6000));
     });
 }
 

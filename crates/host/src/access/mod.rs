@@ -17,8 +17,8 @@ use anabranch_platform::Env;
 use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, EventsCall, GetFinalMarks, GetMarks, GetRoutes, GetTicket, MAX_CALL_ITEMS, Source,
-    Subscribe, WatchRoutes, Write,
+    Append, ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, GetRoutes, GetTicket,
+    MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
 };
 use anabranch_wire::calls::tokens::{ExchangeRevocations, TellHosts, TokensCall};
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
@@ -206,6 +206,13 @@ impl Gate for Access {
                     .await?;
                 request.appends.iter_mut().for_each(|(_, it)| it.writer = principal.own_writer(it.writer));
                 call.amend(&GetFinalMarks { caller, ..request });
+            }
+            FindOldNumbers::METHOD => {
+                let request: FindOldNumbers = call.peek()?;
+                require_few(&request.numbers)?;
+                self.require(caller, principal, Right::Write, Some(request.container), &[request.anchor])
+                    .await?;
+                call.amend(&FindOldNumbers { name: principal.own_writer_name(request.name), ..request });
             }
             ChangeWriter::METHOD => {
                 let request: ChangeWriter = call.peek()?;

@@ -178,7 +178,7 @@ impl References {
         let mut all: BTreeMap<_, _> = shelves
             .map(|(&stream, shelf)| (stream, Self { oldest: shelf.next_object(), cut_pages: Vec::new() }))
             .collect();
-        for (_, segment) in state.segments() {
+        for segment in state.segments_with_hidden() {
             all.entry(segment.stream).and_modify(|it| it.note(&segment.archive, segment.head));
         }
         for (stream, extent) in state.runs().all().filter_map(|run| Some((run.stream, run.tiered.front()?))) {

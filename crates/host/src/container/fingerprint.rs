@@ -4,7 +4,7 @@ use anabranch_fingerprint::{Layout, check};
 use anabranch_model::{Checksum, ContainerId, OwnerEpoch, StreamId, WriterName, codec, formats};
 
 use super::object::{Draft, ObjectName};
-use crate::state::{ObjectNumber, Page, Record, State};
+use crate::state::{NumberPage, ObjectNumber, Page, Record, State};
 
 #[test]
 fn formats_have_not_changed_without_their_versions() {
@@ -13,7 +13,12 @@ fn formats_have_not_changed_without_their_versions() {
 
     let (number, maker) = (ObjectNumber(3), OwnerEpoch(4));
     let name = ObjectName { container: ContainerId(1), stream: StreamId(2), number, maker };
-    objects.shape::<Page>().event().sample(name.to_string()).sample(name.checksum(5, b"block"));
+    objects
+        .shape::<Page>()
+        .shape::<NumberPage>()
+        .event()
+        .sample(name.to_string())
+        .sample(name.checksum(5, b"block"));
     let mut draft = Draft::new(name);
     draft.add(&[6; 1 << 20]);
     for (block, index) in draft.finish().blocks.iter().zip(0..) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anabranch_model::{OwnerEpoch, StreamId};
 
 use super::object::ObjectName;
-use crate::state::ObjectNumber;
+use crate::state::{ObjectNumber, visible_stream};
 use crate::tuning::OLDEST_KEPT;
 
 #[derive(Default)]
@@ -34,7 +34,11 @@ impl Stock {
 impl Inventory {
     /// `None` until the first listing.
     pub fn totals(&self) -> Option<BTreeMap<StreamId, u64>> {
-        self.has_listed.then(|| self.streams.iter().map(|(&stream, stock)| (stream, stock.bytes)).collect())
+        let mut totals = BTreeMap::new();
+        for (&stream, stock) in &self.streams {
+            *totals.entry(visible_stream(stream)).or_default() += stock.bytes;
+        }
+        self.has_listed.then_some(totals)
     }
 
     pub fn note_upload(&mut self, name: ObjectName, bytes: u64) {

@@ -21,6 +21,8 @@ use crate::tuning::MAX_READ_AHEAD_BYTES;
 pub(crate) enum Origin {
     Segment(SegmentId),
     Shadow(ShadowId),
+    /// The pages of the old numbers of a stream's named writers.
+    NumberPages(StreamId),
 }
 
 /// Bytes that need not begin or end with an event.
@@ -104,6 +106,10 @@ impl Container {
                 let segment = state.segment(id)?;
                 Ok((segment.stream, segment.locate(range, state.runs())?))
             }
+            Origin::NumberPages(stream) => {
+                let segment = state.number_pages(stream)?;
+                Ok((segment.stream, segment.locate(range, state.runs())?))
+            }
             Origin::Shadow(id) => {
                 let ended = || Error::Unavailable(format!("transaction {} has ended", id.txn));
                 let run = state.shadow(id).filter(|run| run.length >= range.end.0).ok_or_else(ended)?;
@@ -162,7 +168,7 @@ impl Container {
     async fn cold_turn(&self, origin: Origin, stream: StreamId) -> ColdTurn {
         let turn = self.cold_reads.clone().acquire_owned();
         let turn = match origin {
-            Origin::Segment(_) => self.cold_readers.wait(stream, turn).await,
+            Origin::Segment(_) | Origin::NumberPages(_) => self.cold_readers.wait(stream, turn).await,
             Origin::Shadow(_) => turn.await,
         };
         Arc::new(turn.expect("it is never closed"))

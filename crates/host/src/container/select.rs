@@ -42,7 +42,7 @@ impl Container {
                     let stream = self.serving()?.state().segment(id)?.stream;
                     self.turns.wait_to_read(stream, bytes).await;
                 }
-                Origin::Shadow(_) => self.turns.wait(bytes).await,
+                Origin::Shadow(_) | Origin::NumberPages(_) => self.turns.wait(bytes).await,
             }
         }
         self.read_events_out_of_turn(origin, range, limit_bytes, by_key).await

@@ -1,15 +1,18 @@
 //! A container's side of opening, fencing, flushing and forgetting named writers, and of writers that come back after a long time.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use anabranch_ledger::Urgency;
-use anabranch_model::{Error, Resource, Result};
+use anabranch_model::{Error, Offset, Resource, Result, StreamId, codec};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::events::{
-    ChangeWriter, GetFinalMarks, GetMarks, Mark, Outcome, Registration, WriterChange, Written,
+    ChangeWriter, FindOldNumbers, GetFinalMarks, GetMarks, Mark, Outcome, Registration, WriterChange, Written,
 };
 
-use super::Container;
 use super::core::Core;
-use crate::state::Record;
+use super::{Container, Origin};
+use crate::state::{NumberPage, Record};
 
 impl Container {
     pub async fn marks(
@@ -50,6 +53,37 @@ impl Container {
             })
         })
         .await
+    }
+
+    pub async fn find_old_numbers(self: &Arc<Self>, request: &FindOldNumbers) -> Result<Vec<bool>> {
+        let begin = self.for_client(|core| {
+            let (named, stream) = (&core.state().marks().named, core.state().segment(request.anchor)?.stream);
+            Ok((stream, named.search((stream, request.name), request.generation, &request.numbers)?))
+        });
+        let (stream, mut search) = begin.await?;
+        while let Some(range) = search.next_page() {
+            self.turns.wait_to_read(stream, range.end - range.start + request.numbers.len() as u64).await;
+            search.take(self.number_page(stream, range).await?);
+        }
+        Ok(search.used)
+    }
+
+    async fn number_page(self: &Arc<Self>, stream: StreamId, mut range: Range<Offset>) -> Result<NumberPage> {
+        self.env.count("number_page_read");
+        let mut encoded = Vec::new();
+        // A read stops short at damage, which the next one then reports.
+        while !range.is_empty() {
+            let chunks = match self.read(Origin::NumberPages(stream), range.clone(), range.end).await {
+                Err(Error::Truncated { .. }) => return Err(Error::WriterForgotten),
+                chunks => chunks?,
+            };
+            assert!(!chunks.is_empty(), "a page lies within its segment");
+            for chunk in chunks {
+                encoded.extend_from_slice(&chunk.bytes);
+                range.start += chunk.bytes.len() as u64;
+            }
+        }
+        codec::decode(&encoded)
     }
 
     pub async fn change_writer(&self, request: &ChangeWriter) -> Result<Registration> {

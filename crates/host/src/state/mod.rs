@@ -8,6 +8,7 @@ mod forgotten;
 mod holdings;
 mod marks;
 mod merges;
+mod number_pages;
 mod orders;
 mod run;
 mod segment;
@@ -34,9 +35,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::append::Verdict;
 pub(crate) use self::archive::{Archived, Holder, Page, PageRef, SMALLEST_PAGE, locate_in};
 pub(crate) use self::holdings::{Holdings, Limits};
-pub(crate) use self::marks::Expiry;
+pub(crate) use self::marks::{Expiry, NumberPage};
 use self::marks::{MarkUpdate, Marks};
 use self::merges::{Pull, Step};
+use self::number_pages::is_hidden;
+pub(crate) use self::number_pages::visible_stream;
 use self::run::{Extent, RunId, Runs};
 pub(crate) use self::run::{Located, ObjectNumber, Whereabouts};
 pub(crate) use self::segment::SegmentState;
@@ -161,6 +164,11 @@ pub(crate) enum Record {
         through: Offset,
         extent: Extent<ObjectNumber>,
     },
+    /// The body is the next page of this name's old numbers.
+    NumberPage {
+        stream: StreamId,
+        name: WriterName,
+    },
 }
 
 impl Machine for State {
@@ -187,19 +195,23 @@ impl Machine for State {
             Record::Expire(expiry) => self.marks.anonymous.expire(expiry),
             Record::CompactMarks { before } => self.marks.compact(before),
             Record::ChangeWriter { client, stream, name, change } => {
-                self.marks.named.change(client, (stream, name), change)
+                self.marks.named.change(client, (stream, name), change);
+                self.truncate_number_pages(stream);
             }
+            Record::NumberPage { stream, name } => self.append_number_page((stream, name), body),
         }
     }
 }
 
 impl State {
     pub fn segment(&self, id: SegmentId) -> Result<&SegmentState> {
-        self.segments.get(&id).ok_or_else(|| match Some(id) > self.newest_segment {
-            true => Error::Unavailable(format!("segment {id} has not been created yet")),
-            false => Error::NotFound(format!(
-                "segment {id}, which may have expired or been deleted with its stream,"
-            )),
+        self.segments.get(&id).filter(|_| !is_hidden(id)).ok_or_else(|| {
+            match Some(id) > self.newest_segment {
+                true => Error::Unavailable(format!("segment {id} has not been created yet")),
+                false => Error::NotFound(format!(
+                    "segment {id}, which may have expired or been deleted with its stream,"
+                )),
+            }
         })
     }
 
@@ -215,7 +227,11 @@ impl State {
     }
 
     pub fn segments(&self) -> impl Iterator<Item = (SegmentId, &SegmentState)> {
-        self.segments.iter().map(|(id, segment)| (*id, segment))
+        self.segments.iter().map(|(id, segment)| (*id, segment)).filter(|(id, _)| !is_hidden(*id))
+    }
+
+    pub fn segments_with_hidden(&self) -> impl Iterator<Item = &SegmentState> {
+        self.segments.values()
     }
 
     pub fn segments_of(&self, stream: StreamId) -> &[SegmentId] {

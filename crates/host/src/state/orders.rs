@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anabranch_model::{OrderNumber, SegmentId, StreamId};
 use anabranch_wire::calls::orders::{Obeyed, OpenTransactions, Order};
 
+use super::number_pages::hidden_stream;
 use super::{SegmentState, ShadowKey, State, Step};
 
 impl State {
@@ -61,7 +62,10 @@ impl State {
             Order::Forget { stream, segments } => self.forget(stream, &segments),
             Order::Sweep(open) => self.sweep(open),
             Order::GiveUp(pieces) => self.give_up(&pieces),
-            Order::FreeClient(client) => self.marks.drop_client(client),
+            Order::FreeClient(client) => {
+                self.marks.drop_client(client);
+                self.truncate_all_number_pages();
+            }
         }
     }
 
@@ -77,10 +81,12 @@ impl State {
         self.cancel_steps(stream);
         self.closed.remove(&stream);
         self.stream_names.remove(&stream);
-        for id in self.segments_by_stream.remove(&stream).unwrap_or_default() {
-            self.drop_segment(id);
+        for stream in [stream, hidden_stream(stream)] {
+            for id in self.segments_by_stream.remove(&stream).unwrap_or_default() {
+                self.drop_segment(id);
+            }
+            self.shelves.remove(&stream);
         }
-        self.shelves.remove(&stream);
         self.marks.drop_stream(stream);
     }
 

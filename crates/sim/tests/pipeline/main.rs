@@ -17,6 +17,7 @@ mod long_pulls;
 mod lost_pieces;
 mod lull;
 mod moving_bytes;
+mod old_numbers;
 mod opening;
 mod pulling;
 mod raw;

@@ -27,13 +27,15 @@ crate::service! {
         8: WatchRoutes -> RouteRefresh,
         9: IdentifySegment -> Identified,
         12: GetFinalMarks -> Written,
+        13: FindOldNumbers -> Vec<bool>,
     }
 }
 
 /// The most bytes of events in one [`Append`], unless it is a single event.
 pub const MAX_APPEND_BYTES: usize = 256 << 10;
 
-/// The most appends in a client's [`Write`], and segments in its [`GetMarks`]. A host handles a call in one go.
+/// The most appends in a client's [`Write`], segments in its [`GetMarks`], and numbers in its [`FindOldNumbers`]. A host
+/// handles a call in one go.
 pub const MAX_CALL_ITEMS: usize = 4096;
 
 /// A batch of appends, by any writers to any segments. The call's body is their events, in the same order.
@@ -263,6 +265,19 @@ pub struct GetFinalMarks {
     /// As [`Append::caller`].
     pub caller: CallerId,
     pub appends: Vec<(SegmentId, Sequenced)>,
+}
+
+/// Asks, for each of some numbers, whether the container has evicted it from a name's [`UsedNumbers`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindOldNumbers {
+    pub relayed: bool,
+    pub container: ContainerId,
+    /// A segment of the stream that the container still has.
+    pub anchor: SegmentId,
+    pub name: WriterName,
+    pub generation: WriterGeneration,
+    /// They must rise.
+    pub numbers: Vec<Sequence>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,8 +1,8 @@
-//! Keeps one opening's acknowledgements from making a container forget the scattered numbers of another.
+//! Keeps one opening's acknowledgements from making a container evict the scattered numbers of another.
 //!
 //! An opening vouches only for its own events. Another that has other numbers may still have unsaved events below, and
-//! would take those for replays if its scattered numbers around them were forgotten. So they are set aside until it is
-//! back, a series takes their place, or the container has had to forget higher numbers anyway.
+//! would have to look each one up if its scattered numbers around them were evicted. So they are set aside until it is
+//! back, a series takes their place, or the container has had to evict higher numbers anyway.
 
 use std::collections::VecDeque;
 
@@ -48,13 +48,11 @@ impl UsedNumbers {
         self.own_above(acknowledged) + aside.sum::<usize>()
     }
 
-    /// Drops those that say nothing new beside `used`, or beside what is forgotten.
-    pub(super) fn prune_aside(&mut self, used: Option<Series>) {
-        let is_new = |it: &Series| {
-            it.last() > self.forgotten_through && used.is_none_or(|used| it.without(used).is_some())
-        };
+    /// Drops those that say nothing new beside `used`, and evicts those that must be looked up in any case.
+    pub(super) fn prune_aside(&mut self, used: Option<Series>, evicted: &mut Vec<Series>) {
         self.aside.retain_mut(|(_, all)| {
-            all.retain(is_new);
+            all.retain(|it| used.is_none_or(|used| it.without(used).is_some()));
+            evicted.extend(all.extract_if(.., |it| it.last() <= self.evicted_through));
             all.shrink_to_fit();
             !all.is_empty()
         });

@@ -2,7 +2,7 @@
 //!
 //! An event under one of them is acknowledged and not stored. So they must never include a number that no one has
 //! written, such as one that a writer passed over. And an event under any other number is stored, so they must leave
-//! none out without saying so.
+//! none out without saying so. What there is no room for is *evicted*: given to the caller, to be kept elsewhere.
 
 mod aside;
 mod gaps;
@@ -25,7 +25,7 @@ pub const HISTORY_SERIES: usize = 24;
 /// the number of each.
 pub const WINDOW_EVENTS: usize = 16_384;
 
-/// Every number that has been added is in one of its series, or is at most `forgotten_through`.
+/// Every number that has been added is in one of its series, or has been evicted and is at most `evicted_through`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsedNumbers {
     /// Some opening has had all its events up to this one acknowledged.
@@ -33,13 +33,13 @@ pub struct UsedNumbers {
     /// The one that has last written.
     opening: OpeningId,
     /// Series that end above what it has had acknowledged, in the order of their ends. A crash may have left any number
-    /// among them unsaved, and a replay must find out which. So they are never forgotten.
+    /// among them unsaved, and a replay must find out which. So they are not evicted.
     recent: VecDeque<Series>,
     /// Those that other openings have left, the oldest opening first.
     aside: Vec<(OpeningId, Vec<Series>)>,
     /// The highest of the others, in the same order. They may overlap.
     history: Vec<Series>,
-    forgotten_through: Sequence,
+    evicted_through: Sequence,
 }
 
 impl UsedNumbers {
@@ -52,8 +52,8 @@ impl UsedNumbers {
     }
 
     /// Numbers up to this one may be used though no series has them.
-    pub fn forgotten_through(&self) -> Sequence {
-        self.forgotten_through
+    pub fn evicted_through(&self) -> Sequence {
+        self.evicted_through
     }
 
     /// The series that ends highest among those that are acknowledged.
@@ -70,24 +70,25 @@ impl UsedNumbers {
     }
 
     /// An opening has had all its events up to `through` acknowledged, and `used` were among their numbers. One such
-    /// series takes the place of the scattered parts of it that a container has stored.
-    pub fn acknowledge(&mut self, through: Sequence, used: Option<Series>) {
+    /// series takes the place of the scattered parts of it that a container has stored. Gives what is evicted.
+    #[must_use]
+    pub fn acknowledge(&mut self, through: Sequence, used: Option<Series>) -> Vec<Series> {
         self.acknowledged = self.acknowledged.max(through);
         let used = used.filter(|used| used.is_sound() && used.last() <= through);
-        if let Some(used) = used {
-            self.add_to_history(used);
-        }
+        let mut evicted = Vec::from_iter(used.and_then(|used| self.add_to_history(used)));
         while let Some(series) = self.recent.front().copied().filter(|it| it.last() <= through) {
             self.recent.pop_front();
-            self.add_to_history(series);
+            evicted.extend(self.add_to_history(series));
         }
-        self.prune_aside(used);
+        self.prune_aside(used, &mut evicted);
         if self.recent.capacity() > 2 * self.recent.len() + 8 {
             self.recent.shrink_to_fit();
         }
+        evicted
     }
 
-    fn add_to_history(&mut self, mut new: Series) {
+    /// Gives the series that makes room for it.
+    fn add_to_history(&mut self, mut new: Series) -> Option<Series> {
         let is_single = |series: Series| series.steps == 0;
         while let Some((place, joined)) = self.find_join(new, |kept| !is_single(kept) || !is_single(new)) {
             self.history.remove(place);
@@ -95,7 +96,7 @@ impl UsedNumbers {
         }
         // Where two overlap, the longer keeps the numbers, since it is likelier to grow.
         let mut longer = self.history.iter().filter(|kept| kept.steps >= new.steps);
-        let Some(mut new) = longer.try_fold(new, |new, kept| new.without(*kept)) else { return };
+        let mut new = longer.try_fold(new, |new, kept| new.without(*kept))?;
         self.history.retain_mut(|kept| {
             kept.steps >= new.steps || kept.without(new).map(|rest| *kept = rest).is_some()
         });
@@ -106,9 +107,9 @@ impl UsedNumbers {
         self.history.reserve_exact(1);
         self.history.push(new);
         self.history.sort_by_key(|series| series.last());
-        if self.history.len() > HISTORY_SERIES {
-            self.forgotten_through = self.forgotten_through.max(self.history.remove(0).last());
-        }
+        let evicted = (self.history.len() > HISTORY_SERIES).then(|| self.history.remove(0))?;
+        self.evicted_through = self.evicted_through.max(evicted.last());
+        Some(evicted)
     }
 
     fn find_join(&self, new: Series, is_wanted: impl Fn(Series) -> bool) -> Option<(usize, Series)> {

@@ -39,19 +39,22 @@ fn false_gaps_give_no_number_outside_their_append() {
 fn no_number_is_made_up_and_none_is_left_out_without_saying_so() {
     for seed in 0..2000 {
         let (mut rng, mut used, mut truth) = (Rng::with_seed(seed), UsedNumbers::default(), BTreeSet::new());
+        let mut evicted = Vec::new();
         for round in 0..150 {
             let (first, steps) = (Sequence(rng.u64(1..20 + 8 * round)), [0, 0, 1, 2, 9][rng.usize(..5)]);
             let series = Series { first, step: rng.u64(1..7), steps };
             truth.extend(series.numbers());
             match rng.u8(..8) {
-                0 => used.acknowledge(series.last(), Some(series)),
+                0 => evicted.extend(used.acknowledge(series.last(), Some(series))),
                 _ => used.add(series),
             }
         }
         let known = BTreeSet::from_iter(used.series().flat_map(Series::numbers));
         assert!(known.is_subset(&truth), "seed {seed}");
-        assert!(truth.difference(&known).all(|number| *number <= used.forgotten_through()), "seed {seed}");
-        assert!(used.forgotten_through() <= used.acknowledged() && used.history.len() <= HISTORY_SERIES);
+        assert!(truth.difference(&known).all(|number| *number <= used.evicted_through()), "seed {seed}");
+        let evicted = BTreeSet::from_iter(evicted.into_iter().flat_map(Series::numbers));
+        assert_eq!(&known | &evicted, truth, "seed {seed}");
+        assert!(used.evicted_through() <= used.acknowledged() && used.history.len() <= HISTORY_SERIES);
     }
 }
 
@@ -59,6 +62,7 @@ fn no_number_is_made_up_and_none_is_left_out_without_saying_so() {
 fn openings_that_take_turns_make_no_number_up_and_leave_no_more_than_was_foreseen() {
     for seed in 0..500 {
         let (mut rng, mut used, mut truth) = (Rng::with_seed(seed), UsedNumbers::default(), BTreeSet::new());
+        let mut evicted = Vec::new();
         for round in 0..300 {
             let (first, steps) = (Sequence(rng.u64(1..20 + 8 * round)), [0, 0, 1, 2, 9][rng.usize(..5)]);
             let (series, opening) =
@@ -71,7 +75,7 @@ fn openings_that_take_turns_make_no_number_up_and_leave_no_more_than_was_foresee
                 used.take_all_back();
             }
             if rng.u8(..4) == 0 {
-                used.acknowledge(series.last(), Some(series));
+                evicted.extend(used.acknowledge(series.last(), Some(series)));
                 assert!(used.recent_above(Sequence(0)) <= foreseen, "seed {seed}");
             } else {
                 used.add(series);
@@ -79,7 +83,9 @@ fn openings_that_take_turns_make_no_number_up_and_leave_no_more_than_was_foresee
         }
         let known = BTreeSet::from_iter(used.series().flat_map(Series::numbers));
         assert!(known.is_subset(&truth), "seed {seed}");
-        assert!(truth.difference(&known).all(|number| *number <= used.forgotten_through()), "seed {seed}");
+        assert!(truth.difference(&known).all(|number| *number <= used.evicted_through()), "seed {seed}");
+        let evicted = BTreeSet::from_iter(evicted.into_iter().flat_map(Series::numbers));
+        assert_eq!(&known | &evicted, truth, "seed {seed}");
     }
 }
 
@@ -93,11 +99,8 @@ fn a_scattered_part_of_numbers_at_equal_intervals_comes_to_one_series() {
                 used.add(Series::one(all.last()));
             }
             if steps % 1000 == 999 {
-                used.acknowledge(all.last(), Some(all));
-                assert_eq!(
-                    (Vec::from_iter(used.series()), used.forgotten_through()),
-                    (vec![all], Sequence(0))
-                );
+                assert_eq!(used.acknowledge(all.last(), Some(all)), []);
+                assert_eq!((Vec::from_iter(used.series()), used.evicted_through()), (vec![all], Sequence(0)));
             }
         }
     }

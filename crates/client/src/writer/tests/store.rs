@@ -8,9 +8,9 @@ use anabranch_wire::calls::control::History;
 use anabranch_wire::calls::events::{
     Append, COUNTERS_PER_NAME, Counter, Mark, Outcome, Registration, Source, Term,
 };
-use anabranch_wire::used_numbers::UsedNumbers;
+use anabranch_wire::used_numbers::{Series, UsedNumbers};
 
-use crate::append::{Bid, Layout, Parcel, Stored};
+use crate::append::{Bid, Layout, Lookup, Parcel, Stored};
 use crate::testing::Epochs;
 
 pub struct Store {
@@ -35,6 +35,7 @@ struct Memory {
     marks: BTreeMap<SegmentId, Sequence>,
     stamp: Timestamp,
     used: UsedNumbers,
+    evicted: Vec<Series>,
     term: Term,
     /// All that were ever begun, each with its count and its highest event. Only the last few are looked at.
     counters: Vec<(OpeningId, u64, Sequence)>,
@@ -109,7 +110,7 @@ impl Store {
         if let Some(opening) = append.opening {
             memory.term = opening.term();
             memory.used.turn_to(opening.id);
-            memory.used.acknowledge(append.acknowledged, opening.used);
+            memory.evicted.extend(memory.used.acknowledge(append.acknowledged, opening.used));
             opening.gaps.numbers(append.first, append.last).into_iter().for_each(|it| memory.used.add(it));
             let (number, events) = (memory.counter(opening.id).number as usize, parcel.body.len() as u64);
             match memory.counters.get_mut(number) {
@@ -144,6 +145,13 @@ impl Store {
         };
         let fenced = Vec::from_iter(self.writers.iter_mut().map(fence));
         (self.term, Stored::new(Vec::new(), &fenced, &history(self.segments(self.epochs.maps.len() - 1))))
+    }
+
+    pub fn look_up(&self, Lookup { numbers, places, .. }: &Lookup) -> Vec<bool> {
+        let is_asked = |container| places.iter().any(|((asked, _), _)| *asked == container);
+        let asked = || self.writers.iter().filter(|((container, _), _)| is_asked(*container));
+        let is_used = |number| asked().flat_map(|(_, it)| &it.evicted).any(|series| series.contains(number));
+        numbers.iter().copied().map(is_used).collect()
     }
 
     fn segments(&self, through_epoch: usize) -> Vec<Segment> {

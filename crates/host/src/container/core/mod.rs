@@ -368,6 +368,7 @@ impl Core {
         }
 
         self.update_throttle(now, progress.room);
+        self.write_number_pages();
         for stream in Vec::from_iter(self.admission.unopened().filter(|&it| !self.state().is_closed(it))) {
             self.admission.take_unopened(stream).into_iter().for_each(|pending| _ = self.take_in(pending));
         }
@@ -383,6 +384,17 @@ impl Core {
         cache.lock().drop_entries_before(self.oldest_body);
 
         self.throttle.allows_at(self.wanted())
+    }
+
+    /// They come before any append that waits for room, so few numbers are left waiting when the log fills.
+    fn write_number_pages(&mut self) {
+        while self.is_serving()
+            && let Some((record, page)) = self.state().due_number_page()
+            && self.machine.allowance().is_some_and(|limit_bytes| page.len() as u64 <= limit_bytes)
+        {
+            self.env.count("numbers_paged_out");
+            self.machine.propose_or_halt(record, &page, Urgency::Data);
+        }
     }
 
     fn wanted(&self) -> Wanted {

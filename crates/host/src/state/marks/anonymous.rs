@@ -146,7 +146,7 @@ impl AnonymousWriters {
         let before = token.weight;
         token.writers.remove_if(
             |writer| writer.newest_stamp <= through,
-            |writer| {
+            |_, writer| {
                 token.weight -= writer.marks.weight();
                 token.forgotten = token.forgotten.max(Some(writer.newest_stamp));
             },
@@ -166,7 +166,8 @@ impl AnonymousWriters {
     /// No append to a deleted stream is stored, so `forgotten` need not move.
     pub(super) fn drop_stream(&mut self, stream: StreamId) {
         for (caller, token) in &mut self.tokens {
-            let weight: u64 = token.writers.remove_stream(stream).map(|writer| writer.marks.weight()).sum();
+            let weight: u64 =
+                token.writers.remove_stream(stream).map(|(_, writer)| writer.marks.weight()).sum();
             token.weight -= weight;
             self.held.change(caller.client, weight, 0);
         }

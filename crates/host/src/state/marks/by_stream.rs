@@ -49,13 +49,17 @@ impl<Id: Ord + Default, Writer> ByStream<Id, Writer> {
     }
 
     /// Each is removed only as the iterator gives it.
-    pub fn remove_stream(&mut self, stream: StreamId) -> impl Iterator<Item = Writer> {
+    pub fn remove_stream(&mut self, stream: StreamId) -> impl Iterator<Item = ((StreamId, Id), Writer)> {
         let keys = (stream, Id::default())..(StreamId(stream.0.saturating_add(1)), Id::default());
-        self.0.extract_if(keys, |_, _| true).map(|(_, writer)| writer)
+        self.0.extract_if(keys, |_, _| true)
     }
 
-    pub fn remove_if(&mut self, goes: impl Fn(&Writer) -> bool, mut removed: impl FnMut(Writer)) {
-        self.0.extract_if(.., |_, writer| goes(writer)).for_each(|(_, writer)| removed(writer));
+    pub fn remove_if(
+        &mut self,
+        goes: impl Fn(&Writer) -> bool,
+        mut removed: impl FnMut((StreamId, Id), Writer),
+    ) {
+        self.0.extract_if(.., |_, writer| goes(writer)).for_each(|(key, writer)| removed(key, writer));
     }
 }
 

@@ -9,6 +9,7 @@ mod anonymous;
 mod by_stream;
 mod counters;
 mod named;
+mod old_numbers;
 
 use anabranch_model::{CallerId, ClientId, SegmentId, Sequence, StreamId, Timestamp, WriterId};
 use anabranch_wire::calls::events::{Opening, Sequenced};
@@ -18,6 +19,7 @@ use smallvec::SmallVec;
 use self::anonymous::AnonymousWriters;
 pub(crate) use self::anonymous::Expiry;
 use self::named::NamedWriters;
+pub(crate) use self::old_numbers::NumberPage;
 
 /// So many marks take about as much memory as the rest of a writer's entry.
 const MARKS_PER_WEIGHT: usize = 8;

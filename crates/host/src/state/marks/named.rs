@@ -4,12 +4,13 @@
 //! append that comes after its writer was forgotten is refused, however late it is, and no tombstone is needed.
 //! [`WriterChange`] says why late registrations and late requests to forget are harmless too.
 //!
-//! An entry's marks are those of its latest [`Term`]. What earlier terms have stored is in its used numbers.
+//! An entry's marks are those of its latest [`Term`]. What earlier terms have stored is in its used numbers, or
+//! among its old ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::{
-    ClientId, ContainerId, Error, OpeningId, Result, SegmentId, Sequence, StreamId, WriterGeneration,
+    ClientId, ContainerId, Error, Offset, OpeningId, Result, SegmentId, Sequence, StreamId, WriterGeneration,
     WriterName, WritersRevision,
 };
 use anabranch_wire::calls::events::{Counter, MAX_CALL_ITEMS, Registration, Sequenced, Term, WriterChange};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::by_stream::ByStream;
 use super::counters::Counters;
+use super::old_numbers::{NumberPage, NumberSearch, OldNumbers};
 use super::{MarkUpdate, WriterMarks};
 use crate::state::holdings::{Holdings, Limit};
 
@@ -43,6 +45,10 @@ pub(crate) struct NamedWriters {
     forgotten_at: BTreeMap<(ClientId, u8), WritersRevision>,
     /// The same, for all that are not in `forgotten_at`.
     all_forgotten_at: WritersRevision,
+    /// The names that have enough old numbers for a page.
+    due: BTreeSet<Key>,
+    /// Where each name's pages begin.
+    first_pages: BTreeSet<(StreamId, Offset)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,6 +59,7 @@ struct Writer {
     marks: WriterMarks,
     counters: Counters,
     used: UsedNumbers,
+    old: OldNumbers,
     term: Term,
     enlisted: Vec<(ContainerId, SegmentId)>,
 }
@@ -98,6 +105,36 @@ impl NamedWriters {
     pub fn mark_for(&self, key: Key, generation: WriterGeneration, segment: SegmentId) -> Result<Sequence> {
         let writer = self.writers.get(&key).filter(|writer| writer.generation == generation);
         Ok(writer.ok_or(Error::WriterForgotten)?.marks.mark(segment))
+    }
+
+    pub fn search(
+        &self,
+        key: Key,
+        generation: WriterGeneration,
+        numbers: &[Sequence],
+    ) -> Result<NumberSearch> {
+        if numbers.len() > MAX_CALL_ITEMS || !numbers.is_sorted() {
+            return Err(Error::Invalid(format!("look up at most {MAX_CALL_ITEMS} numbers, in rising order")));
+        }
+        let writer = self.writers.get(&key).filter(|writer| writer.generation == generation);
+        Ok(writer.ok_or(Error::WriterForgotten)?.old.search(numbers.to_vec()))
+    }
+
+    pub(in crate::state) fn due_page(&self) -> Option<(Key, NumberPage)> {
+        let key = self.due.first()?;
+        Some((*key, self.writers.get(key).expect("a name is due only while it is here").old.next_page()))
+    }
+
+    pub(in crate::state) fn note_paged(&mut self, key: Key, start: Offset, bytes: u32) {
+        if self.writers.get(&key).is_some_and(|writer| writer.old.first_page().is_none()) {
+            self.first_pages.insert((key.0, start));
+        }
+        self.due.remove(&key);
+        self.modify(key, |writer| writer.old.note_paged(start, bytes));
+    }
+
+    pub(in crate::state) fn first_page(&self, stream: StreamId) -> Option<Offset> {
+        self.first_pages.range((stream, Offset(0))..=(stream, Offset(u64::MAX))).next().map(|(_, at)| *at)
     }
 
     /// Tells whether the numbers that other openings have left must give way to it.
@@ -182,17 +219,17 @@ impl NamedWriters {
         let dropped = match change {
             WriterChange::Register { generation, .. } => {
                 self.revision = self.revision.next();
-                let ((marks, counters, used, term, enlisted), registered_at) =
+                let ((marks, counters, used, old, term, enlisted), registered_at) =
                     (Default::default(), self.revision);
                 let writer =
-                    Writer { client, generation, registered_at, marks, counters, used, term, enlisted };
+                    Writer { client, generation, registered_at, marks, counters, used, old, term, enlisted };
                 self.held.change(client, 0, writer.marks.weight());
                 self.writers.insert(key, writer)
             }
             WriterChange::Flushed { opening, through, used, .. } => {
                 return self.modify(key, |writer| {
                     writer.used.turn_to(writer.apart(opening));
-                    writer.used.acknowledge(through, used);
+                    writer.acknowledge(through, used);
                 });
             }
             WriterChange::Fence { term, .. } => return self.modify(key, |writer| writer.hear_of(term)),
@@ -206,7 +243,14 @@ impl NamedWriters {
                 is_meant.then(|| self.writers.remove(&key)).flatten()
             }
         };
-        dropped.inspect(|writer| writer.release(&mut self.held, &mut self.surplus));
+        dropped.inspect(|writer| self.release(key, writer));
+    }
+
+    fn release(&mut self, key: Key, writer: &Writer) {
+        self.held.change(writer.client, writer.marks.weight(), 0);
+        self.surplus.change(writer.client, writer.surplus(), 0);
+        self.due.remove(&key);
+        writer.old.first_page().inspect(|at| _ = self.first_pages.remove(&(key.0, *at)));
     }
 
     pub(super) fn update(&mut self, key: Key, segment: SegmentId, update: &MarkUpdate) {
@@ -218,7 +262,7 @@ impl NamedWriters {
                 if update.displaces_others {
                     writer.used.take_all_back();
                 }
-                writer.used.acknowledge(update.acknowledged, opening.used);
+                writer.acknowledge(update.acknowledged, opening.used);
                 opening
                     .gaps
                     .numbers(first, update.mark)
@@ -235,6 +279,9 @@ impl NamedWriters {
         modify(writer);
         self.held.change(writer.client, weight, writer.marks.weight());
         self.surplus.change(writer.client, surplus, writer.surplus());
+        if writer.old.is_due() {
+            self.due.insert(key);
+        }
     }
 
     pub(super) fn can_compact(&self) -> bool {
@@ -247,16 +294,15 @@ impl NamedWriters {
     }
 
     pub(super) fn drop_stream(&mut self, stream: StreamId) {
-        self.writers
-            .remove_stream(stream)
-            .for_each(|writer| writer.release(&mut self.held, &mut self.surplus));
+        for (key, writer) in Vec::from_iter(self.writers.remove_stream(stream)) {
+            self.release(key, &writer);
+        }
     }
 
     pub(super) fn drop_client(&mut self, client: ClientId) {
-        self.writers.remove_if(
-            |writer| writer.client == client,
-            |writer| writer.release(&mut self.held, &mut self.surplus),
-        );
+        let mut dropped = Vec::new();
+        self.writers.remove_if(|writer| writer.client == client, |key, writer| dropped.push((key, writer)));
+        dropped.iter().for_each(|(key, writer)| self.release(*key, writer));
         self.revision = self.revision.next();
         self.forgotten_at.extend((0..=u8::MAX).map(|byte| ((client, byte), self.revision)));
     }
@@ -270,10 +316,14 @@ impl Writer {
                 // Without terms there was one segment, whose mark stood for a flush.
                 let mark = self.used.series().map(Series::last).max().unwrap_or_default();
                 self.used.take_all_back();
-                self.used.acknowledge(mark, None);
+                self.acknowledge(mark, None);
             }
             (self.term, self.marks) = (term, WriterMarks::default());
         }
+    }
+
+    fn acknowledge(&mut self, through: Sequence, used: Option<Series>) {
+        self.old.extend(self.used.acknowledge(through, used));
     }
 
     /// Openings that share the marks share their numbers too.
@@ -287,11 +337,6 @@ impl Writer {
 
     fn surplus(&self) -> u64 {
         weight_of_entries(self.entries())
-    }
-
-    fn release(&self, held: &mut Holdings, surplus: &mut Holdings) {
-        held.change(self.client, self.marks.weight(), 0);
-        surplus.change(self.client, self.surplus(), 0);
     }
 }
 

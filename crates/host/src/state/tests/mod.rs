@@ -4,6 +4,7 @@ mod layout;
 mod marks;
 mod merges;
 mod named;
+mod old_numbers;
 mod quotas;
 
 use std::collections::BTreeMap;
@@ -57,6 +58,9 @@ impl Bench {
         let place = BodyPlace { lsn: Lsn(self.bodies.len() as u64), offset: 0, bytes: body.len() as u32 };
         self.bodies.push(body.to_vec());
         self.state.apply(codec::decode(&codec::encode(record)).unwrap(), place);
+        if let Some((record, page)) = self.state.due_number_page() {
+            self.apply(&record, &page);
+        }
     }
 
     fn order(&mut self, order: Order) {

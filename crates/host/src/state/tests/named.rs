@@ -13,7 +13,7 @@ use anabranch_wire::used_numbers::{HISTORY_SERIES, Series};
 use super::marks::{mark, sequenced};
 use super::{Bench, Limits, Record, STREAM, event};
 
-const TILL: WriterName = WriterName([0; 16]);
+pub(super) const TILL: WriterName = WriterName([0; 16]);
 
 pub(super) fn nth_event(name: WriterName, generation: WriterGeneration, number: u64) -> Source {
     Source::Writer(Sequenced {
@@ -225,7 +225,7 @@ fn another_openings_scattered_numbers_are_kept_unless_the_room_is_needed() {
     let go_on = |bench: &mut Bench, step: u64| {
         let Source::Writer(append) = in_term(generation, 2, 2_000_000 + step * step) else { unreachable!() };
         assert!(bench.offer(1, Source::Writer(Sequenced { acknowledged: Sequence(2_000_000), ..append })).1);
-        bench.registration(TILL).used.forgotten_through()
+        bench.registration(TILL).used.evicted_through()
     };
     assert_eq!(go_on(&mut bench, 1), Sequence(0));
     let mut others = (1..u128::MAX).map(|name| WriterName(name.to_le_bytes()));

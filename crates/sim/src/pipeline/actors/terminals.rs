@@ -1,7 +1,5 @@
 //! Writers outside transactions: anonymous ones that come and go, and named ones that replay an outbox.
 
-use std::sync::Arc;
-
 use anabranch_client::{Ack, NamedWriter, Stream};
 use anabranch_model::{Error, Event, Result, Sequence};
 use anabranch_platform::Task;
@@ -9,7 +7,7 @@ use fastrand::Rng;
 use futures::FutureExt;
 use futures::future::try_join_all;
 
-use super::super::history::{Author, Draft, EventId, History, Opening};
+use super::super::history::{Author, Draft, EventId, Opening};
 use super::Actor;
 use crate::Chance;
 
@@ -21,9 +19,6 @@ pub struct Outbox {
     author: Author,
     events: Vec<(Sequence, Draft)>,
 }
-
-/// So many of a name's latest numbers must be skipped once they are saved, whatever key they come with.
-const ALWAYS_REMEMBERED: usize = 8;
 
 impl Actor {
     pub(super) async fn write_anonymously(&mut self) -> Result<()> {
@@ -77,7 +72,7 @@ impl Actor {
         for _ in 0..MOST_EVENTS_IN_A_ROUND {
             let events = play.outboxes.lock()[&self.name].events[next..].to_vec();
             for (sequence, draft) in events {
-                let (draft, _) = self.perhaps_rekey(&stream, draft);
+                let draft = self.perhaps_rekey(&stream, draft);
                 let ack = write_as(&mut writer, &mut opening, sequence, &draft).await.ok()?;
                 self.await_ack(draft.id, ack, Result::is_ok).detach();
                 next += 1;
@@ -88,18 +83,18 @@ impl Actor {
         Some(())
     }
 
-    /// Now and then gives a number another key, and says whether it has. If the number is known to be used, it gets
+    /// Now and then gives a number another key. If the number is known to be used, it gets
     /// another payload too, which must never appear.
-    fn perhaps_rekey(&self, stream: &Stream, draft: Draft) -> (Draft, bool) {
+    fn perhaps_rekey(&self, stream: &Stream, draft: Draft) -> Draft {
         let (history, key) = (&self.play.history, self.env.random() as u32 % self.play.workload.keys);
         if !self.env.random().is_multiple_of(8) {
-            (draft, false)
+            draft
         } else if history.is_saved(draft.id) {
             self.env.count("used_number_given_another_event");
-            (Draft { id: draft.id, ..history.draft_hidden(history.new_author(), stream, key, 0) }, true)
+            Draft { id: draft.id, ..history.draft_hidden(history.new_author(), stream, key, 0) }
         } else {
             self.env.count("unsaved_number_given_another_key");
-            (history.rekey(draft, key), true)
+            history.rekey(draft, key)
         }
     }
 
@@ -127,8 +122,6 @@ impl Actor {
         let Outbox { stream, author, events } =
             play.outboxes.lock().entry(self.name.clone()).or_insert(new).clone();
         let stream = self.open(stream).await?;
-        let latest = events.iter().rev().take(ALWAYS_REMEMBERED).map(|(_, draft)| draft.id);
-        let remembered = Vec::from_iter(latest.filter(|&event| history.is_saved(event)));
         let mut opening = history.begin_opening(author);
         let mut writer = stream.named_writer(&self.name).await?;
 
@@ -136,7 +129,7 @@ impl Actor {
         let mut last = events.last().map_or(Sequence(0), |(sequence, _)| *sequence);
         let first = self.rng.usize(..=saved);
         let mut replayed = events.into_iter().skip(self.rng.pick(&[0, first, saved]));
-        let (mut acks, mut written) = (Vec::new(), Vec::new());
+        let mut acks = Vec::new();
         for _ in 0..replayed.len() as u64 + self.rng.up_to(MOST_EVENTS_IN_A_ROUND, 3) {
             let is_replay = replayed.len() > 0;
             let (sequence, mut draft) = replayed.next().unwrap_or_else(|| {
@@ -146,16 +139,11 @@ impl Actor {
                 play.outboxes.lock().entry(self.name.clone()).and_modify(|it| it.events.push(event.clone()));
                 event
             });
-            let mut is_rekeyed = false;
             if is_replay {
-                (draft, is_rekeyed) = self.perhaps_rekey(&stream, draft);
-            }
-            if !remembered.contains(&draft.id) {
-                written.push((sequence, draft.id, is_rekeyed));
+                draft = self.perhaps_rekey(&stream, draft);
             }
             let Ok(ack) = write_as(&mut writer, &mut opening, sequence, &draft).await else {
-                let error = writer.flush().await.expect_err("it has stopped");
-                return Err(excuse(&history, &written, error));
+                return Err(writer.flush().await.expect_err("it has stopped"));
             };
             // A failure speaks only for this life.
             acks.push(self.await_ack(draft.id, ack, Result::is_ok));
@@ -164,12 +152,7 @@ impl Actor {
             }
         }
         self.note_counts_later(writer, opening);
-        let written = Arc::new(written);
-        let excused = acks.into_iter().map(|ack| {
-            let (history, written) = (history.clone(), written.clone());
-            self.env.spawn(ack.map(move |answer| answer.map_err(|error| excuse(&history, &written, error))))
-        });
-        Ok(excused.collect())
+        Ok(acks)
     }
 
     pub(super) fn await_ack(
@@ -187,18 +170,6 @@ impl Actor {
             answer
         })
     }
-}
-
-/// A number that has had two keys may be refused as too old to check, and no other may. `written` says of each of an
-/// opening's events whether it was given another key. It leaves out those that are too recent to have been forgotten.
-fn excuse(history: &History, written: &[(Sequence, EventId, bool)], error: Error) -> Error {
-    let is_meant = |number| error.reason().contains(&format!("stored as number {number},"));
-    let mut meant = written.iter().filter(|(number, ..)| is_meant(number.0));
-    if !meant.any(|&(_, event, is_rekeyed)| is_rekeyed || history.has_rival_keys(event)) {
-        return error;
-    }
-    history.world().env().count("used_number_too_old_to_check");
-    Error::Interrupted(error.reason().to_string())
 }
 
 async fn write_as(

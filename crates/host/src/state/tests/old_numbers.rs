@@ -1,0 +1,97 @@
+//! Every number that a name has stored can be found, and yet the name stays small.
+
+use std::collections::BTreeSet;
+
+use anabranch_model::{ClientId, Offset, OpeningId, Sequence, WriterGeneration, WriterId, WriterName, codec};
+use anabranch_wire::calls::events::{MAX_CALL_ITEMS, Opening, Sequenced, Source};
+use anabranch_wire::calls::orders::Order;
+use fastrand::Rng;
+
+use super::marks::sequenced;
+use super::named::TILL;
+use super::{Bench, STREAM};
+
+impl Bench {
+    /// As the only event of a term of its own, unless `term` is the same as before.
+    fn store(&mut self, (name, generation): (WriterName, WriterGeneration), term: u64, number: u64) {
+        let opening = Some(Opening { id: OpeningId(term), term, ..Opening::default() });
+        let (writer, acknowledged) = (WriterId::Named(name, generation), Sequence(number - 1));
+        let append = Sequenced { writer, opening, acknowledged, ..sequenced(0, 0, number..=number, 0) };
+        assert!(self.offer(1, Source::Writer(append)).1);
+    }
+
+    /// Gives those that are used, and how many pages were read.
+    fn find(&self, (name, generation): (WriterName, WriterGeneration), numbers: &[u64]) -> (Vec<u64>, usize) {
+        let (named, key) = (&self.state.marks().named, (STREAM, name));
+        let asked = Vec::from_iter(numbers.iter().copied().map(Sequence));
+        let (mut search, mut pages) = (named.search(key, generation, &asked).unwrap(), 0);
+        while let Some(range) = search.next_page() {
+            let located = self.state.number_pages(STREAM).unwrap().locate(&range, self.state.runs()).unwrap();
+            search
+                .take(codec::decode(&Vec::from_iter(located.iter().flat_map(|it| self.fetch(it)))).unwrap());
+            pages += 1;
+        }
+        let recent = named.registration(key).used;
+        let is_used = |(number, is_old): &(Sequence, bool)| {
+            (*is_old && *number <= recent.evicted_through()) || recent.series().any(|it| it.contains(*number))
+        };
+        (asked.into_iter().zip(search.used).filter(is_used).map(|(number, _)| number.0).collect(), pages)
+    }
+}
+
+#[test]
+fn exactly_the_stored_numbers_are_found_in_whatever_order_openings_have_written_them() {
+    for seed in 0..20 {
+        let (mut rng, mut bench, mut truth) =
+            (Rng::with_seed(seed), Bench::with_segments(1), BTreeSet::new());
+        let name = (TILL, bench.open(TILL).unwrap());
+        for term in 1..=100 {
+            let mut number = rng.u64(1..10_000);
+            for _ in 0..rng.usize(..80) {
+                number += rng.u64(1..2 + 3 * seed);
+                if truth.insert(number) {
+                    bench.store(name, term, number);
+                }
+            }
+            bench.restart_from_snapshot();
+        }
+        let all = Vec::from_iter(1..20_000);
+        let found = all.chunks(MAX_CALL_ITEMS).flat_map(|numbers| bench.find(name, numbers).0);
+        assert!(found.eq(truth), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_name_with_very_many_irregular_numbers_stays_small_and_each_is_found_in_a_few_pages() {
+    let mut bench = Bench::with_segments(1);
+    let (name, number) = ((TILL, bench.open(TILL).unwrap()), |step: u64| 1_700_000_000_000 + 2 * step * step);
+    for step in 0..100_000 {
+        bench.store(name, 1, number(step));
+        assert!(step % 97 > 0 || codec::encode(bench.state.marks()).len() < 800);
+    }
+    assert_eq!(bench.state.marks().named.surplus().total(), 0);
+    for step in (0..100_000).step_by(331) {
+        let (found, pages) = bench.find(name, &[number(step), number(step) + 1]);
+        assert!(found == [number(step)] && pages <= 12, "{found:?} in {pages} pages");
+    }
+}
+
+#[test]
+fn pages_are_dropped_only_when_no_name_needs_them() {
+    let mut bench = Bench::with_segments(1);
+    let names = [TILL, WriterName([1; 16])].map(|name| (name, bench.open(name).unwrap()));
+    for (step, name) in (1..=400).flat_map(|step| names.map(|name| (step, name))) {
+        bench.store(name, 1, step * step);
+    }
+    let kept = |bench: &Bench| bench.state.number_pages(STREAM).map(|it| it.head..it.length).unwrap();
+    bench.change(TILL, bench.forgetting()).unwrap();
+    assert!(kept(&bench).start > Offset(0));
+    assert_eq!(bench.find(names[1], &[1, 2, 4, 10_000]).0, [1, 4, 10_000]);
+    let again = (TILL, bench.open(TILL).unwrap());
+    assert_eq!(bench.find(again, &[1, 4]).0, [0; 0]);
+
+    bench.order(Order::FreeClient(ClientId::default()));
+    assert!(kept(&bench).is_empty());
+    bench.order(Order::Delete { stream: STREAM });
+    assert!(bench.state.shelves().is_empty() && bench.state.runs().all().next().is_none());
+}
