@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{
-    ClientId, ContainerId, Epoch, Error, KeyRange, OpeningId, Result, Segment, SegmentId, Sequence,
-    WriterGeneration, WriterId, WriterName,
+    ClientId, ContainerId, Epoch, Error, OpeningId, Result, Segment, SegmentId, Sequence, WriterGeneration,
+    WriterId, WriterName,
 };
 use anabranch_wire::calls::control::{GetSegments, History};
 use anabranch_wire::calls::events::{
@@ -29,8 +29,6 @@ use tokio::sync::OnceCell;
 use super::term::Enlisted;
 use super::{Atlas, Layout, Stored};
 use crate::hosts::{Awaited, Hosts, Need, Wait, retry, retry_query};
-
-type Marks = Vec<(KeyRange, Sequence)>;
 
 /// A container, and a segment in it that says which stream is meant.
 pub type Place = (ContainerId, SegmentId);
@@ -209,7 +207,7 @@ impl Named {
             .ok_or(Error::WriterForgotten)
     }
 
-    /// Its marks in these segments, but for those that are 0. They are final unless the segment is `current`.
+    /// What it has stored in these segments. That is final unless the segment is `current`.
     pub async fn marks(
         &self,
         history: &History,
@@ -225,8 +223,7 @@ impl Named {
             // It may have no marks there only because they have just been dropped.
             retry_query(env, deadline, || self.name.require_current(self.generation)).await?;
         }
-        let (marks, registrations): (Vec<_>, Vec<_>) = found.into_iter().flatten().unzip();
-        Ok(Stored::new(marks.concat(), &registrations, history))
+        Ok(Stored::new(&Vec::from_iter(found.into_iter().flatten()), history))
     }
 
     /// `None` if it is not registered there.
@@ -235,7 +232,7 @@ impl Named {
         container: ContainerId,
         segments: &[Segment],
         current: &Layout,
-    ) -> Result<Option<(Marks, (ContainerId, Registration))>> {
+    ) -> Result<Option<(ContainerId, Registration)>> {
         let (found, marks) = self.name.marks(container, segments.iter().map(|it| it.id).collect()).await?;
         let is_settled = |(&segment, mark): (_, &Mark)| mark.sealed || current.has(segment);
         if marks.len() != segments.len() || !segments.iter().zip(&marks).all(is_settled) {
@@ -245,8 +242,7 @@ impl Named {
             return Ok(None);
         }
         self.note_registered(container, &found);
-        let all = segments.iter().zip(marks).map(|(segment, mark)| (segment.range, mark.sequence));
-        Ok(Some((all.filter(|(_, mark)| *mark > Sequence(0)).collect(), (container, found))))
+        Ok(Some((container, found)))
     }
 }
 

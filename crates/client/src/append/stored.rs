@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{ContainerId, KeyHash, KeyRange, Sequence};
+use anabranch_model::{ContainerId, Sequence};
 use anabranch_wire::calls::control::History;
 use anabranch_wire::calls::events::{Counter, Registration};
 use anabranch_wire::used_numbers::Series;
@@ -15,7 +15,7 @@ const SHORT_SERIES_STEPS: u64 = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Number {
     Used,
-    /// When the containers were asked. Only a term keeps it so.
+    /// When the containers were asked. Only a term keeps it so, and without one its container will not let it be taken for used.
     Unused,
     /// Only a [lookup](super::lookup) can tell.
     Old,
@@ -24,8 +24,6 @@ pub enum Number {
 /// An anonymous writer has nothing here.
 #[derive(Clone, Debug, Default)]
 pub struct Stored {
-    /// Where openings share the marks, an event with one of these keys, up to that number, is taken for a replay.
-    replays: Vec<(KeyRange, Sequence)>,
     /// Consecutive used numbers, with both their ends. They are in order, and have gaps between them.
     ranges: Vec<(Sequence, Sequence)>,
     /// The other used numbers.
@@ -43,24 +41,20 @@ pub struct Stored {
 
 impl Stored {
     pub fn new(
-        marks: Vec<(KeyRange, Sequence)>,
         registrations: &[(ContainerId, Registration)],
         History { segments, forgotten_keys }: &History,
     ) -> Self {
         let all = || registrations.iter().map(|(_, it)| it);
         let series = || all().flat_map(|it| it.used.series());
-        let highest = marks.iter().map(|(_, mark)| *mark).chain(series().map(Series::last)).max();
+        let highest = series().map(Series::last).max();
         let term = all().map(|it| it.term.number).max().unwrap_or(0);
         let term_to_outbid = (term > 0 || segments.len() + forgotten_keys.len() > 1).then_some(term);
 
         let evicted =
             registrations.iter().map(|(container, it)| ((*container, it.anchor), it.used.evicted_through()));
-        let mut replays = if term_to_outbid.is_some() { Vec::new() } else { marks };
-        replays.sort_by_key(|&(_, through)| std::cmp::Reverse(through));
 
         let (ranges, long_series) = index(series());
         Self {
-            replays,
             ranges,
             long_series,
             evicted: evicted.filter(|(_, through)| *through > Sequence(0)).collect(),
@@ -78,17 +72,15 @@ impl Stored {
         }
     }
 
-    pub fn judge(&self, sequence: Sequence, hash: KeyHash) -> Number {
+    pub fn judge(&self, sequence: Sequence) -> Number {
         if Some(sequence) > self.highest {
             return Number::Unused;
         }
-        let mut replays = self.replays.iter().take_while(|(_, through)| sequence <= *through);
         if self.range_through(sequence).is_some()
             || self.long_series.iter().any(|series| series.contains(sequence))
-            || replays.any(|(range, _)| range.contains(hash))
         {
             Number::Used
-        } else if self.term_to_outbid.is_some() && self.places_for(sequence).next().is_some() {
+        } else if self.places_for(sequence).next().is_some() {
             Number::Old
         } else {
             Number::Unused
@@ -127,7 +119,7 @@ fn index(all: impl Iterator<Item = Series>) -> (Vec<(Sequence, Sequence)>, Vec<S
 
 #[cfg(test)]
 mod tests {
-    use anabranch_model::{Segment, SegmentId};
+    use anabranch_model::{KeyRange, Segment, SegmentId};
 
     use super::*;
 
@@ -137,6 +129,6 @@ mod tests {
         let (container, range) = (ContainerId(0), KeyRange::ALL);
         let segments = vec![Segment { id: SegmentId(1), container, range }];
         let history = History { segments, forgotten_keys: vec![(container, range)] };
-        assert_eq!(Stored::new(Vec::new(), &[], &history).term_to_outbid, Some(0));
+        assert_eq!(Stored::new(&[], &history).term_to_outbid, Some(0));
     }
 }

@@ -106,7 +106,7 @@ impl Named {
         found.iter().for_each(|(container, it)| self.note_registered(*container, it));
         let done = || Arc::new(OnceCell::from(()));
         *self.enlisted.lock() = found.iter().map(|(container, _)| ((term, *container), done())).collect();
-        Ok((term, Stored::new(Vec::new(), &found, &History::default())))
+        Ok((term, Stored::new(&found, &History::default())))
     }
 
     async fn outbid(

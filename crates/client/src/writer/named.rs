@@ -17,8 +17,8 @@ use crate::append::Named;
 /// event, since a new event under a used number is skipped too. [`NamedWriter::counts`] shows when that has happened.
 ///
 /// Each number is stored once, whatever its key, and however many processes write under the name. Those take turns, so
-/// they slow each other down. The store remembers numbers at equal intervals for good, and of irregular ones only the
-/// latest. It skips an older one that comes with the key that it had, and may refuse it with another.
+/// they slow each other down. The store remembers every number until the name is forgotten. It may have to look up an
+/// old irregular one in long-term storage.
 pub struct NamedWriter {
     writer: Writer,
     named: Arc<Named>,
@@ -53,6 +53,7 @@ impl NamedWriter {
     /// Asks the store for the highest number that any process has flushed under this name, and from now on skips every
     /// event up to it. This is for callers who never go on to a higher number before all lower ones are saved.
     pub async fn skip_through_highest_flushed(&mut self) -> Result<()> {
+        // With one segment, an append below what another process has saved since is fenced, and this one then finds out.
         let highest = if self.is_undivided() { Sequence(0) } else { self.named.highest_flushed().await? };
         self.writer.outlet.pump.change(|writers, _| writers.skip_through(highest));
         Ok(())

@@ -66,7 +66,7 @@ impl Terrain {
         if Some(pending.sequence) <= self.skip_through {
             return Number::Used;
         }
-        match (self.layout.named.judge(pending.sequence, pending.event.key_hash()), pending.looked_up) {
+        match (self.layout.named.judge(pending.sequence), pending.looked_up) {
             (Number::Old, Some((term, number))) if term == self.term => number,
             (number, _) => number,
         }

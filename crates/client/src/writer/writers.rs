@@ -98,6 +98,7 @@ impl Writers {
 
     /// Has a named writer skip every event up to this one that it has not yet sent, and any that it later finds flushed.
     pub fn skip_through(&mut self, sequence: Sequence) {
+        let sequence = sequence.max(self.terrain.layout.named.highest_flushed);
         self.terrain.skip_through = self.terrain.skip_through.max(Some(sequence));
     }
 
@@ -118,7 +119,7 @@ impl Writers {
         ((opening, numbers.acknowledged(), used), numbers.take_crowded())
     }
 
-    /// Whether the stream has only ever had one segment, as far as is known. Its mark then speaks for every key.
+    /// Whether the stream has only ever had one segment, as far as is known. Each saved event then stands for a flush.
     pub fn is_undivided(&self) -> bool {
         let map = &self.terrain.layout.map;
         map.epoch == Epoch(0) && map.segments.len() == 1

@@ -1,5 +1,7 @@
 //! Openings of one name that take the term from each other.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anabranch_client::{NamedWriter, ScalePlan, Sequence, Stream, WriteCounts};
 use anabranch_world::Impairment;
 use futures::future::join_all;
@@ -177,4 +179,60 @@ fn a_name_can_be_written_to_with_a_short_deadline_after_a_distant_process_has_ha
         let saved = late.write(Sequence(1 << 31), key(1), payload(1)).await.unwrap();
         world.env().timeout(SECOND / 2, saved).await.expect("it waited for a term that was over").unwrap();
     });
+}
+
+/// Each process writes some of the same irregular numbers, with keys of its own, and opens the name anew now and then.
+#[test]
+fn processes_that_write_any_numbers_through_faults_store_each_once_and_in_order() {
+    for (segments, scales, span) in [(1, false, 12), (1, true, 12), (1, false, 1500), (6, true, 1500)] {
+        run(if span < 100 { 15 } else { 3 }, async |cluster| {
+            let (admin, world) = (cluster.stream("events", segments).await, &cluster.world);
+            let race = async |process: u64| {
+                let (stream, mut rng) = (stream_on(&cluster, &format!("till-{process}")).await, world.rng());
+                let numbers = Vec::from_iter((1..=span).filter(|_| rng.u8(..3) == 0).map(|it| it * it));
+                let mut stored = 0;
+                for numbers in numbers.chunks(rng.usize(span as usize / 6..span as usize / 2)) {
+                    let mut writer = stream.named_writer("till").await.unwrap();
+                    for &number in numbers {
+                        let key = [process as u8, rng.u8(..4)];
+                        writer.write(Sequence(number), key, number.to_be_bytes()).await.unwrap();
+                        if rng.u64(..span) < 8 {
+                            world.sleep(rng.u32(..20) * MILLISECOND).await;
+                        }
+                    }
+                    writer.flush().await.unwrap();
+                    stored += writer.counts().stored + writer.uncounted();
+                }
+                (numbers, stored)
+            };
+            let meddle = async {
+                let mut rng = world.rng();
+                for round in 0..6 {
+                    let host = &cluster.hosts[rng.usize(..cluster.hosts.len())];
+                    let till = world.node(&format!("till-{}", rng.u8(..4)));
+                    if rng.bool() {
+                        world.cut_one_way(host, &till)
+                    } else {
+                        world.cut_one_way(&till, host)
+                    }
+                    world.sleep(rng.u32(..40) * MILLISECOND).await;
+                    world.heal();
+                    if scales && round == 2 {
+                        admin.scale(ScalePlan::To(4)).await.unwrap();
+                    }
+                }
+            };
+            let (written, ()) = futures::join!(join_all((0..4).map(race)), meddle);
+            let (mut found, mut last_by_key) = (Vec::new(), BTreeMap::new());
+            for event in read(&admin).await {
+                let number = u64::from_be_bytes(event.payload().try_into().unwrap());
+                assert!(last_by_key.insert(event.key().to_vec(), number) < Some(number));
+                found.push(number);
+            }
+            found.sort();
+            let meant = BTreeSet::from_iter(written.iter().flat_map(|(numbers, _)| numbers));
+            assert!(found.iter().eq(meant.iter().copied()), "{} stored of {}", found.len(), meant.len());
+            assert!(written.iter().map(|(_, stored)| stored).sum::<u64>() >= found.len() as u64);
+        });
+    }
 }

@@ -13,7 +13,7 @@ use anabranch_model::{
     CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, LOSS_MARKER, Offset, Resource, Result,
     SegmentId, Sequence, ShadowId, StreamId, WriterId,
 };
-use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, Sequenced, Source};
+use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, Sequenced, Source, Term};
 use anabranch_wire::voucher::Voucher;
 
 use super::marks::{MarkUpdate, Marks};
@@ -179,6 +179,11 @@ impl State {
                     (named.mark_for((stream, name), generation, id)?, named.term((stream, name)));
                 match append.opening.unwrap_or_default().term().cmp(&term) {
                     Ordering::Less => return Ok(Outcome::Fenced(term)),
+                    Ordering::Equal if term == Term::default() => {
+                        let shared = named.shared_mark((stream, name), id, sealed, append);
+                        let Some(mark) = shared else { return Ok(Outcome::Fenced(term)) };
+                        mark
+                    }
                     Ordering::Equal => mark,
                     // The term has enlisted this container itself, so no earlier one can have written here.
                     Ordering::Greater => Sequence(0),
@@ -223,7 +228,7 @@ impl State {
     pub(super) fn append(&mut self, id: SegmentId, mark: &MarkUpdate, body: BodyPlace) {
         let segment = self.segments.get_mut(&id).expect("an append was judged");
         segment.append(body, &mut self.runs);
-        self.marks.update(segment.stream, id, mark);
+        self.marks.update(segment.stream, id, segment.range, mark);
         self.shelves.entry(segment.stream).or_default().note_logged(body, false);
     }
 

@@ -230,10 +230,6 @@ impl History {
         Draft { key: key.to_le_bytes(), ..draft }
     }
 
-    pub fn has_rival_keys(&self, event: EventId) -> bool {
-        !self.notes().events[event.0].rival_keys.is_empty()
-    }
-
     pub fn note_counts(&self, opening: Opening, writer: &NamedWriter, has_flushed: bool) {
         let (counts, uncounted) = (writer.counts(), writer.uncounted());
         self.notes().counted.push(Counted { opening, counts, uncounted, has_flushed });

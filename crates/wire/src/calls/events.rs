@@ -162,7 +162,7 @@ impl Opening {
 /// The time during which one opening alone may store events under a name. A container that has heard of a term refuses
 /// the appends of every lower one, and begins the name's marks afresh.
 ///
-/// All openings share the lowest for as long as a stream has only ever had one segment, whose mark speaks for every key.
+/// All openings share the lowest for as long as a stream has only ever had one segment, and each goes on above the last.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Term {
     /// Its last few bits ask others to leave the term alone for a while. Containers only compare it.
@@ -213,7 +213,8 @@ pub enum Outcome {
     /// Not stored, because the transaction has ended.
     Ended,
     Failed(Error),
-    /// Not stored now or later, because another opening of the name has begun this term.
+    /// Not stored now or later, because another opening of the name has begun this term, or has stored a higher number
+    /// in the term that they share.
     Fenced(Term),
 }
 

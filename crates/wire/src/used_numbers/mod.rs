@@ -28,7 +28,7 @@ pub const WINDOW_EVENTS: usize = 16_384;
 /// Every number that has been added is in one of its series, or has been evicted and is at most `evicted_through`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsedNumbers {
-    /// Some opening has had all its events up to this one acknowledged.
+    /// Some opening has had all its events up to this one saved.
     acknowledged: Sequence,
     /// The one that has last written.
     opening: OpeningId,
@@ -54,6 +54,16 @@ impl UsedNumbers {
     /// Numbers up to this one may be used though no series has them.
     pub fn evicted_through(&self) -> Sequence {
         self.evicted_through
+    }
+
+    /// Whether one of its series has all these numbers.
+    pub fn has_series(&self, series: Series) -> bool {
+        self.series().any(|kept| series.without(kept).is_none())
+    }
+
+    /// For an opening that is known to have had all its events up to this one saved, though it has not said so.
+    pub fn note_saved_through(&mut self, through: Sequence) {
+        self.acknowledged = self.acknowledged.max(through);
     }
 
     /// The series that ends highest among those that are acknowledged.

@@ -144,7 +144,7 @@ impl Store {
             (container, Registration { counter: Some(memory.counter(opening)), ..memory.registration() })
         };
         let fenced = Vec::from_iter(self.writers.iter_mut().map(fence));
-        (self.term, Stored::new(Vec::new(), &fenced, &history(self.segments(self.epochs.maps.len() - 1))))
+        (self.term, Stored::new(&fenced, &history(self.segments(self.epochs.maps.len() - 1))))
     }
 
     pub fn look_up(&self, Lookup { numbers, places, .. }: &Lookup) -> Vec<bool> {
@@ -160,24 +160,11 @@ impl Store {
 
     pub fn layout(&self, epoch: usize, named: Option<WriterId>) -> Layout {
         let map = self.epochs.maps[epoch].clone();
-        let Some(named) = named else { return Layout::new(map) };
-        let all = self.segments(epoch);
-        let mark = |it: &Segment| Some((it.range, self.writers.get(&(it.container, named))?.mark(it.id)));
-        if self.shares_marks {
-            return Layout {
-                map,
-                named: Stored::new(all.iter().filter_map(mark).collect(), &[], &History::default()),
-            };
+        if named.is_none() || self.shares_marks {
+            return Layout::new(map);
         }
         let found = self.writers.iter().map(|(&(container, _), memory)| (container, memory.registration()));
-        Layout {
-            map,
-            named: Stored::new(
-                all.iter().filter_map(mark).collect(),
-                &Vec::from_iter(found),
-                &history(all.clone()),
-            ),
-        }
+        Layout { map, named: Stored::new(&Vec::from_iter(found), &history(self.segments(epoch))) }
     }
 }
 

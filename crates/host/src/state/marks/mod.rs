@@ -10,8 +10,9 @@ mod by_stream;
 mod counters;
 mod named;
 mod old_numbers;
+mod streak;
 
-use anabranch_model::{CallerId, ClientId, SegmentId, Sequence, StreamId, Timestamp, WriterId};
+use anabranch_model::{CallerId, ClientId, KeyRange, SegmentId, Sequence, StreamId, Timestamp, WriterId};
 use anabranch_wire::calls::events::{Opening, Sequenced};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -61,10 +62,16 @@ impl MarkUpdate {
 }
 
 impl Marks {
-    pub(super) fn update(&mut self, stream: StreamId, segment: SegmentId, update: &MarkUpdate) {
+    pub(super) fn update(
+        &mut self,
+        stream: StreamId,
+        segment: SegmentId,
+        keys: KeyRange,
+        update: &MarkUpdate,
+    ) {
         match update.writer {
             WriterId::Anonymous(id) => self.anonymous.update((stream, id), segment, update),
-            WriterId::Named(name, _) => self.named.update((stream, name), segment, update),
+            WriterId::Named(name, _) => self.named.update((stream, name), segment, keys, update),
         }
     }
 

@@ -10,8 +10,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::{
-    ClientId, ContainerId, Error, Offset, OpeningId, Result, SegmentId, Sequence, StreamId, WriterGeneration,
-    WriterName, WritersRevision,
+    ClientId, ContainerId, Error, KeyRange, Offset, OpeningId, Result, SegmentId, Sequence, StreamId,
+    WriterGeneration, WriterName, WritersRevision,
 };
 use anabranch_wire::calls::events::{Counter, MAX_CALL_ITEMS, Registration, Sequenced, Term, WriterChange};
 use anabranch_wire::used_numbers::{Series, UsedNumbers, WINDOW_EVENTS};
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::by_stream::ByStream;
 use super::counters::Counters;
 use super::old_numbers::{NumberPage, NumberSearch, OldNumbers};
+use super::streak::Streak;
 use super::{MarkUpdate, WriterMarks};
 use crate::state::holdings::{Holdings, Limit};
 
@@ -60,6 +61,7 @@ struct Writer {
     counters: Counters,
     used: UsedNumbers,
     old: OldNumbers,
+    streak: Streak,
     term: Term,
     enlisted: Vec<(ContainerId, SegmentId)>,
 }
@@ -105,6 +107,18 @@ impl NamedWriters {
     pub fn mark_for(&self, key: Key, generation: WriterGeneration, segment: SegmentId) -> Result<Sequence> {
         let writer = self.writers.get(&key).filter(|writer| writer.generation == generation);
         Ok(writer.ok_or(Error::WriterForgotten)?.marks.mark(segment))
+    }
+
+    /// The same for a name that has had no term. `None` means that the append's opening needs one.
+    pub fn shared_mark(
+        &self,
+        key: Key,
+        segment: SegmentId,
+        sealed: bool,
+        append: &Sequenced,
+    ) -> Option<Sequence> {
+        let writer = self.writers.get(&key)?;
+        writer.streak.mark_for(append, writer.marks.mark(segment), sealed, &writer.used)
     }
 
     pub fn search(
@@ -219,10 +233,20 @@ impl NamedWriters {
         let dropped = match change {
             WriterChange::Register { generation, .. } => {
                 self.revision = self.revision.next();
-                let ((marks, counters, used, old, term, enlisted), registered_at) =
+                let ((marks, counters, used, old, streak, term, enlisted), registered_at) =
                     (Default::default(), self.revision);
-                let writer =
-                    Writer { client, generation, registered_at, marks, counters, used, old, term, enlisted };
+                let writer = Writer {
+                    client,
+                    generation,
+                    registered_at,
+                    marks,
+                    counters,
+                    used,
+                    old,
+                    streak,
+                    term,
+                    enlisted,
+                };
                 self.held.change(client, 0, writer.marks.weight());
                 self.writers.insert(key, writer)
             }
@@ -253,8 +277,14 @@ impl NamedWriters {
         writer.old.first_page().inspect(|at| _ = self.first_pages.remove(&(key.0, *at)));
     }
 
-    pub(super) fn update(&mut self, key: Key, segment: SegmentId, update: &MarkUpdate) {
+    pub(super) fn update(&mut self, key: Key, segment: SegmentId, keys: KeyRange, update: &MarkUpdate) {
         self.modify(key, |writer| {
+            let opening = update.opening.map(|(opening, ..)| opening.id).unwrap_or_default();
+            writer.streak.note_stored(opening, writer.marks.mark(segment));
+            // A segment that has every key stores an opening's events in order, so each stands for a flush.
+            if keys == KeyRange::ALL {
+                writer.used.note_saved_through(update.mark);
+            }
             if let Some((opening, first, events)) = update.opening {
                 writer.hear_of(opening.term());
                 writer.counters.add(opening.id, events, update.mark);
@@ -313,7 +343,7 @@ impl Writer {
     fn hear_of(&mut self, term: Term) {
         if term > self.term {
             if self.term == Term::default() {
-                // Without terms there was one segment, whose mark stood for a flush.
+                // Without terms there was one segment, so no opening has unsaved events among its own numbers.
                 let mark = self.used.series().map(Series::last).max().unwrap_or_default();
                 self.used.take_all_back();
                 self.acknowledge(mark, None);
