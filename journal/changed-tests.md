@@ -123,3 +123,11 @@ A node without the registry no longer admits an unknown caller. These tests came
 so it failed when the simulator's draws shifted. Commit 2a56b8e has it judge all of them: each gets the event, or is told to try again and then gets it from its position.
 An independent review found that stricter than before, with the same seed and load, but wrong in one number. It required more than 32 to be turned away. There is room for 64 readers, and each follower counts as two after the scale,
 so exactly 32 may stay, and in one run they did. The review made it at least 32, which is what the limit on readers implies. The first test required one. No one else has checked that last change.
+### Bugs 16 and 95, old numbers
+No one else has checked these yet. No limit, time, workload or seed changed.
+- Four tests lost their marks as expected to fail. `thirty_processes_…` also requires that all 6,000 events are acknowledged and stored.
+- `old_irregular_numbers_are_skipped_in_a_true_replay_and_never_stored_again_under_another_key` required that an old number with another key is refused, which was the bug. It now requires that it is skipped.
+- The storms no longer excuse such a refusal. The audit's `used-numbers` requires that every passed-over number is stored, where it required only a true count.
+- The two tests of `UsedNumbers` against the truth also require that what is kept and what is evicted come to exactly that. `forgotten_through` is now `evicted_through`.
+- The container's bench writes each page that is due, as its driver does. The writers' model of the store keeps what is evicted and answers lookups. It gives a writer no marks, since writers no longer judge by them, so with `shares_marks` an opening starts with no knowledge.
+- The fuzzer's clients and the table of rights have the new call. The planted bug that edits `has_listed` follows its line.

@@ -72,6 +72,8 @@ Some things take longer:
 - In a stream of several segments, an opening of a named writer takes two more rounds of log writes before its first append, and again whenever another opening has stored something. It then waits for every container that the name has written to.
   Processes under one name may pause each other for up to 2 s. A named writer runs at most 16,384 events ahead. The protocol and a container's log changed ([16](bugs/16-used-numbers.md)).
 - Numbers that an opening of a name has left without a flush may count against the quota for longer. The protocol and a container's log changed ([95](bugs/95-numbers-of-their-own.md)).
+- A named writer's irregular numbers take a few bytes each of the log and of long-term storage until the name is forgotten, in objects of their own. A replay of old ones waits for a term and for storage, and is refused if such an object is damaged.
+  In a stream of one segment, a name uses terms once an opening has gone below another. The protocol, a container's log and the objects changed ([16](bugs/16-used-numbers.md), [95](bugs/95-numbers-of-their-own.md)).
 - An opening of a name may wait up to 2 s for the sake of another that had got no turn ([96](bugs/96-no-turn.md)).
 - In the simulator, the median time to replace a frozen host went from 360 to 366 ms, and the longest from 389 to 421 ms ([31](bugs/31-stranded-by-a-verdict.md)).
 - A secure host takes clients' calls in slices of a millisecond ([84](bugs/84-flood-of-cheap-calls.md)), and any host copies some small calls and slow readers' replies ([85](bugs/85-slices-keep-large-buffers.md)). With very many readers, deliveries are smaller ([86](bugs/86-deliveries-uncounted.md)), and streams share the host evenly ([87](bugs/87-one-streams-readers-hold-up-others.md)). None of this was measured.

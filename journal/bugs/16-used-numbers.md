@@ -1,7 +1,5 @@
 # Bug 16: a used number was stored again if its key was in another segment
 
-No number is stored twice any more. A limit on old irregular numbers is **open**: see the end of "Fix".
-
 ## How it showed
 
 In a stream of several segments, a named writer stored number 1, was opened again, and wrote number 1 with another key. That was stored too, and counted as stored.
@@ -23,33 +21,28 @@ One opening of a name stores at a time, and it first learns exactly what the oth
 - Each append says which numbers it has, and its container keeps them as series at equal intervals (`wire/used_numbers/`). The answers to the fences bring those, and the opening skips what they have.
 - Each term has marks of its own. So a number that a crash left unsaved is stored even under a key whose segment has higher numbers. Before, it was acknowledged and dropped.
 - The answers to the fences also bring the opening's counters, so its counts stay exact when it loses a term with appends on their way.
-- A stream that has only ever had one segment needs no terms, since its one mark speaks for every key.
+- A stream that has only ever had one segment needs no terms while each opening goes on above the last.
 - The HTTP gateway flushes before each 200, asks the primary before each request for the highest number flushed, and skips up to that, as its contract says.
 
-The controller and the registry have no part in this. A container keeps every number that is not yet known to be acknowledged, and those count against the quota of named writers. Of the rest it keeps the highest 24 series,
-and the highest number that it has forgotten. Consecutive numbers, or numbers in tens, come to one series however many there are.
+The controller and the registry have no part in this. A container keeps in memory every number that is not yet known to be acknowledged, and the highest 24 series of the rest.
+Consecutive numbers, or numbers in tens, come to one series however many there are. Irregular ones take a series for every two.
 
-**What remains.** Irregular numbers take a series for every two, so a container forgets all but about its last 48. For a number that old, an event with one of that container's keys is taken for a replay and skipped.
-Any other is refused with a clear error, since it may be new. So a true replay always works and nothing is stored twice, but:
+At first a container forgot the others, and that left three cases:
 
-1. An old used number that comes with another key may be refused, where it should be skipped.
-2. A new event under an old number that was passed over is refused or skipped, where it could be stored.
+1. An old used number that came with another key was refused, where it should have been skipped.
+2. A new event under an old number that had been passed over was **acknowledged and dropped**, or refused.
+3. In a stream that had only ever had one segment, so was a new event under any number that had been passed over.
 
-No bounded state can avoid both. There are 2^n sets of numbers below n, and any of them can be written. So with fewer than n bits, two sets leave the same state, and some number must be skipped after one and stored after the other.
+**Old numbers are paged out** (cases 1 and 2). No bounded state could do: there are 2^n sets of numbers below n, and any of them can be written. So a container now loses no number.
 
-Both cases go against what the client's documentation has always asked of a writer: numbers go "from 1 upwards, perhaps with gaps", and "a number must always mean the same event". A writer that keeps to that gets no wrong answer.
-They are bugs all the same, since the guarantees say without conditions that a used number is skipped and that an acknowledged event is saved. Nothing asks for regular numbers or limits a name's life, so a fix may require neither.
+- Series that leave memory are written in pages of 12 to 64 (`host/state/marks/old_numbers.rs`). A page may refer to earlier ones, so a name keeps at most eight references, and a lookup among a million pages of rising numbers reads about 20.
+- A stream's pages are the bytes of a hidden segment in a hidden stream (`host/state/number_pages.rs`). So the code that logs, throttles, tiers, checks, reads and collects events does the same for them.
+  They have objects of their own, since a stream's objects are deleted in order, and one page would keep every later event. While storage is out they wait in the log, and snapshots do not grow.
+- An opening asks about any number that a page may have (`client/append/lookup.rs`). It never guesses from the key. "Used" is true for good, and "unused" for as long as its term lasts.
 
-- **Keeping every number against the quota was tried, and undone.** No series was forgotten, and all but 24 counted like unacknowledged ones. Both cases then came out right in the simulator.
-  But a writer with timestamps for numbers, which kept every rule, was refused after about 41,000 events, when its series reached what is allowed for one reply. Nothing but forgetting the name would let it go on.
-  A tighter encoding or a higher limit only puts that off: even at two bytes each, 1,000 events a second add 170 MB a day to every snapshot of the container. That is worse than the bug.
-- **Refusing every forgotten number** would give no wrong answer, but would refuse true replays, which are promised. It was not tried.
-- **Paging old series out to long-term storage is left to try.** It was designed only far enough to see that the index's pages cannot be reused. Those lie in a stream's objects, which are deleted in order from the oldest in use
-  (`container/collect.rs`). Numbers must outlive retention, so one page would keep every later event of the stream. They need objects of their own, with their own collection when a name is forgotten, their own check for
-  missing objects, and a place in backups and salvage. A container must also hold back a writer whose series cannot be paged while storage is out, and a writer must look pages up, where it now judges each number at once.
-
-3. In a stream that has only ever had one segment, a new event under any number that was passed over is skipped, as it always was. Terms would cure that down to the same limit, for one more write with each opening and each flush.
-   That was built, passed its test, and was left out. Over HTTP, a number that was saved but never flushed before the first split then no longer made lower numbers skip, which breaks that API's contract, and eight older tests needed another setup. It is left to finish.
+**A shared mark speaks only for its opening's streak** (case 3, `host/state/marks/streak.rs`). In a stream of one segment, the container remembers which opening last moved the mark, and from where.
+An append of any other is stored if it is above the mark and follows nothing unacknowledged. It is answered as stored if its numbers are known to be. Otherwise it is fenced, and its opening begins a term.
+A segment that has every key stores an opening's events in order, so the container counts each as a flush. That keeps the HTTP contract through terms and through the first split.
 
 ## Tests
 
@@ -60,7 +53,11 @@ They are bugs all the same, since the guarantees say without conditions that a u
 - `lives_that_give_each_number_any_key_store_it_once_and_acknowledge_only_what_is_stored` runs the writers against a model of the store. The container's tests cover late fences, enlisting and the quota.
 - In the simulator's storms, any replayed number may get another key, saved or not, and also from a twin that races its writer.
 - On real processes, `anabranch-audit scenarios used-numbers --seed 1601` kept every promise, with and without security, over 13 faults and some 97,000 events each.
-- Expected to fail: `an_old_irregular_number_is_skipped_whatever_its_key`, `a_new_event_under_a_number_that_was_passed_over_long_ago_is_stored` and `a_new_event_under_a_number_that_was_passed_over_is_stored_in_a_stream_of_one_segment`.
+- The three that were expected to fail for cases 1 to 3, unchanged: `an_old_irregular_number_is_skipped_whatever_its_key`, `a_new_event_under_a_number_that_was_passed_over_long_ago_is_stored` and `a_new_event_under_a_number_that_was_passed_over_is_stored_in_a_stream_of_one_segment`.
+- `pipeline/old_numbers.rs` looks numbers up after retention has removed their events and the hosts have restarted, while storage is out, and with damaged objects. It also sees the objects collected.
+  The container's `tests/old_numbers.rs` compares lookups with the truth, and bounds a name's size and a lookup's reads with 100,000 irregular numbers.
+- `processes_that_write_any_numbers_through_faults_store_each_once_and_in_order` races four processes with overlapping irregular numbers, in one segment and in several.
+- The storms no longer excuse any refusal of an old number, and the audit requires that every passed-over number is stored. The real-process run above was made before paging.
 
 ## Cost
 
@@ -75,13 +72,17 @@ These were counted from the code, and no time was measured. In a stream of sever
 | a flush | one at the primary. A named HTTP append takes three in turn where it took one |
 
 - A new term waits while any container that the name has written to is away, and the first append to a container waits for the primary. A flush that gives up there is of the unknown kind, though its events are saved.
-- An opening whose oldest event is among a container's forgotten numbers asks the controller for the stream's segments, and waits while that is away.
+- An old number is looked up before it is stored or skipped, 4,096 at a time. That needs a term, and one write to the log of each container that may have it. It may also need long-term storage, and waits while that is out,
+  with all the writer's later events. It is refused if the object is damaged or missing. A writer whose numbers are higher than all before never looks anything up.
+- Irregular numbers take a few bytes each of the log and of storage, for as long as the name lives. A container makes objects for them as often as for a slow stream, and retention removes none.
+  A forgotten name's pages stay until every name of that stream and container whose first page is older has been forgotten too, or the stream is deleted.
+- In a stream of one segment, a name whose opening has once gone below another's numbers pays for terms from then on, but not for flushes.
 - Processes that write under one name at once slow each other down, and may pause for up to 2 s at a time.
 - In any stream, a named writer runs at most 16,384 events ahead of its oldest that is unacknowledged. An append has 32 events at most unless their numbers are at equal intervals, and fewer if they are far apart.
   A flush also writes to each container that was sent an event while more than 16 were unacknowledged.
 - A name that stops without a flush in the middle of a burst goes on counting as several until its next append there. In a container that is full of names, such a burst can be refused.
 - A container accepts one name for every 16 KB of a log server's budget, where it was 8 KB. So 50,000 names in one container need a budget of 800 MB.
-- The protocol and the container's log and snapshots changed.
+- The protocol, the container's log and snapshots, and the objects changed.
 
 ## What failed on the way
 
@@ -92,15 +93,21 @@ on a stream of one segment, and another test has the same steps with four segmen
 
 A second reading of terms found two faults, each of which now has a test:
 
-- With the controller away, a writer that had fallen far behind went on with the segments that it knew, and could refuse a true replay as too old. It now waits (`a_true_replay_of_old_irregular_numbers_in_unknown_segments_waits_for_the_controller_and_is_not_refused`).
+- With the controller away, a writer that had fallen far behind went on with the segments that it knew, and could refuse a true replay as too old. It then waited, and since paging it needs no controller (`a_true_replay_of_old_irregular_numbers_in_unknown_segments_waits_for_the_controller_and_is_not_refused`).
 - The first term wiped the mark that had stood for a flush while the stream had one segment, so HTTP could store a number below one that had had a 200. That mark now counts as flushed
   (`a_writer_that_skips_all_that_is_flushed_skips_a_gap_below_a_flush_from_before_the_first_split`).
+
+Keeping every number in memory, against the quota, was tried and undone. A writer with timestamps for numbers, which kept every rule, was refused after about 41,000 events.
+
+Terms in every stream of one segment cured case 3, but were left out. They cost a write for each opening and each flush, broke the HTTP contract for a number that was saved and not flushed before the first split, and needed another setup for eight older tests.
 
 Claims on ranges of numbers were considered in place of terms. They would let two processes store different numbers at once, but a container would need a fence for each range, and so state without a bound.
 
 ## Attempt to break it
 
-An independent review ran terms in the simulator, with and without datagrams. It did not run them with security, over HTTP or on real processes.
+Paging and streaks have had no such attempt yet.
+
+Before them, an independent review ran terms in the simulator, with and without datagrams. It did not run them with security, over HTTP or on real processes.
 
 - Three processes replayed the same 3,000 numbers in bursts, reopening as they went, with consecutive, evenly spaced and irregular numbers, and with true or random keys. Hosts were killed and paused, clients were paused and cut off one way or both,
   and the stream was scaled. Over 30 seeds each number was stored once, keys stayed in order, and the counts added up. So they did with 40,000 irregular numbers and two crashes.

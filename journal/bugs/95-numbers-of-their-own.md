@@ -17,8 +17,9 @@ So one that was ahead pushed the scattered numbers of one that was behind into t
 An acknowledgement speaks only for its own opening. What other openings have left is set aside (`wire/used_numbers/aside.rs`) until that opening is back, a series covers it, or the container has had to forget higher numbers anyway.
 A container does so for eight openings. What is set aside counts against the quota of named writers, and is given up if an append would otherwise be refused.
 
-The limits of bug 16 remain. A number below another's may still be taken for a replay if any of the name's numbers are irregular, if more than eight other openings have left numbers, if the quota is used up,
-or in a stream that has only ever had one segment.
+That only made it rarer. With thirty processes, more than eight openings with numbers set aside, a full quota, irregular numbers or a stream of one segment, a number below another's was still taken for a replay.
+The rule now is that **a number is skipped only if a container says that it has it**. What leaves memory is paged out and looked up, and a shared mark speaks only for the opening that moved it: see [bug 16](16-used-numbers.md).
+Setting numbers aside now only saves lookups.
 
 ## Tests
 
@@ -26,14 +27,18 @@ In `cluster/terms.rs`: `processes_that_have_every_second_or_fifth_number_each_st
 and `a_replay_stores_what_a_crash_left_unsaved_below_numbers_that_are_flushed`. The container has `another_openings_scattered_numbers_are_kept_unless_the_room_is_needed`,
 and the numbers themselves have `openings_that_take_turns_make_no_number_up_and_leave_no_more_than_was_foreseen`.
 
-The first two fail if nothing is set aside. The third passes even then, and has not been seen to fail.
+Before paging, the first two failed if nothing was set aside. The third passed even then, and has not been seen to fail.
+
+`thirty_processes_that_each_have_every_thirtieth_number_store_all_their_events` was expected to fail until numbers were paged out. `processes_that_write_any_numbers_through_faults_store_each_once_and_in_order` adds irregular numbers, faults and streams of one segment.
 
 ## Cost
 
 The protocol and a container's log and snapshots changed, and each append's record is a byte longer. A burst that an opening has left without a flush may go on counting against the quota after the name's next append, if its numbers are not consecutive and are not replayed.
-Each append looks through what is set aside. Speed was not measured.
+Each append looks through what is set aside. Speed was not measured. Bug 16 has the cost of paging.
 
 ## What failed on the way
+
+Telling from bounded state whether forgotten numbers were written in rising order was considered. It cannot tell a true replay from a later process with lower numbers of its own, so it would only have made the loss rarer.
 
 A first form set aside only three series or more. An opening that was stuck on one event, and added one or two in each term, would have got past that.
 

@@ -81,11 +81,10 @@ impl Actor for Renumberer {
 
         if case == SpacedNumbers {
             let numbers: Vec<_> = numbers.iter().map(|number| number - 5).collect();
-            // Within one segment numbers must rise, so a lower one may be taken for a repeat. Its count must say so.
             let stored =
                 Opening { name: &name, tag: &between, numbers: &numbers, shift: 0 }.write(&one, true).await?;
             let words = format!("of {events} numbers between those, {stored} were counted as stored");
-            claims.add(&between, UnusedNumbers, stored..=stored, words);
+            claims.add(&between, UnusedNumbers, events..=events, words);
         }
         life.progressed(began);
         life.pause(0..300).await;

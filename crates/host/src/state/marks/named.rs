@@ -105,8 +105,11 @@ impl NamedWriters {
 
     /// The mark to judge an append by.
     pub fn mark_for(&self, key: Key, generation: WriterGeneration, segment: SegmentId) -> Result<Sequence> {
-        let writer = self.writers.get(&key).filter(|writer| writer.generation == generation);
-        Ok(writer.ok_or(Error::WriterForgotten)?.marks.mark(segment))
+        Ok(self.current(key, generation)?.marks.mark(segment))
+    }
+
+    fn current(&self, key: Key, generation: WriterGeneration) -> Result<&Writer> {
+        self.writers.get(&key).filter(|writer| writer.generation == generation).ok_or(Error::WriterForgotten)
     }
 
     /// The same for a name that has had no term. `None` means that the append's opening needs one.
@@ -130,8 +133,7 @@ impl NamedWriters {
         if numbers.len() > MAX_CALL_ITEMS || !numbers.is_sorted() {
             return Err(Error::Invalid(format!("look up at most {MAX_CALL_ITEMS} numbers, in rising order")));
         }
-        let writer = self.writers.get(&key).filter(|writer| writer.generation == generation);
-        Ok(writer.ok_or(Error::WriterForgotten)?.old.search(numbers.to_vec()))
+        Ok(self.current(key, generation)?.old.search(numbers.to_vec()))
     }
 
     pub(in crate::state) fn due_page(&self) -> Option<(Key, NumberPage)> {
