@@ -75,7 +75,7 @@ These were counted from the code, and no time was measured. In a stream of sever
 - An old number is looked up before it is stored or skipped, 4,096 at a time. That needs a term, and one write to the log of each container that may have it. It may also need long-term storage, and waits while that is out,
   with all the writer's later events. It is refused if the object is damaged or missing. A writer whose numbers are higher than all before never looks anything up.
 - Irregular numbers take a few bytes each of the log and of storage, for as long as the name lives. A container makes objects for them as often as for a slow stream, and retention removes none.
-  A forgotten name's pages stay until every name of that stream and container whose first page is older has been forgotten too, or the stream is deleted.
+  A forgotten name's pages stay until every name of that stream and container whose first page is older has been forgotten too, or the stream is deleted ([bug 108](108-forgotten-names-keep-pages.md)).
 - In a stream of one segment, a name whose opening has once gone below another's numbers pays for terms from then on, but not for flushes.
 - Processes that write under one name at once slow each other down, and may pause for up to 2 s at a time.
 - In any stream, a named writer runs at most 16,384 events ahead of its oldest that is unacknowledged. An append has 32 events at most unless their numbers are at equal intervals, and fewer if they are far apart.

@@ -59,6 +59,7 @@ async fn run(world: World) {
     trial.empty_the_store(&mut rng).await;
     redelivery.deliver_all(cluster).await;
     trial.await_empty_store().await;
+    trial.drop_old_numbers().await;
 }
 
 async fn inspect_for_ever(

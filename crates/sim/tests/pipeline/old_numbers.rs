@@ -95,3 +95,21 @@ fn an_old_number_whose_page_is_damaged_is_refused_and_new_ones_are_stored() {
         assert_eq!(write(&rig, "first", irregular(EVENTS..EVENTS + 100)).await, Ok((100, 0)));
     });
 }
+
+#[test]
+#[should_panic(expected = "objects of the forgotten name are left")] // Known bug 108
+fn a_forgotten_names_old_numbers_are_collected_though_a_name_with_older_ones_lives() {
+    World::run(0, async |world| {
+        let rig = start(&world, 1).await;
+        let objects_before = rig.deployment.objects().len();
+        let mut writer = rig.stream.named_writer("later").await.unwrap();
+        for number in irregular(0..EVENTS) {
+            writer.write(Sequence(number), "key", "").await.unwrap();
+        }
+        writer.flush().await.unwrap();
+        rig.await_tiering().await;
+        rig.stream.forget_writer("later").await.unwrap();
+        world.sleep(60 * SECOND).await;
+        assert!(rig.deployment.objects().len() <= objects_before, "objects of the forgotten name are left");
+    });
+}
