@@ -77,4 +77,9 @@ read-only, by reading. The runbook now says so.
 
 A later review broke the repair of `rediscover.rs`, which went on while one server was silent. If the only other server with the newer entries had been declared lost, or had come back with an empty disk,
 salvage gave 400 of 4,050 events. Servers that are declared lost or hold nothing of the log now count with the silent ones. So with more servers than copies, a salvage usually waits until every server has answered or is declared lost.
-The two tests `a_log_is_salvaged_whole_though_one_server_that_had_it_…` fail without that. No one else has attacked this fix.
+The two tests `a_log_is_salvaged_whole_though_one_server_that_had_it_…` fail without that.
+
+Another review broke that repair. A server whose disk had been put back with the registry held the log's start, and so counted as sound. The controller's log went back for good, and a later stream was lost, though the one silent server had it.
+Now only a member of the log's open ledger that has not restarted counts as sound. So after a restore, every log's first takeover waits until every server has answered or is declared lost.
+`a_log_is_salvaged_whole_though_one_server_that_had_it_is_on_an_old_disk_and_the_other_starts_last` fails without that. No one else has attacked this repair.
+By reading, a server that joined after the backup is not waited for, since the registry does not know of it. The runbook therefore has every log server start before the other nodes.

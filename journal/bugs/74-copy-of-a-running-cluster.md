@@ -84,4 +84,7 @@ It found the loss through the routes that is described above, and that a host wh
 
 It only read the rest. The calls that name no boot are probes, the status page's, and the survey of `node declare-lost`, and none changes anything. Clones with memory and renamed nodes were not run, and nothing of this was run on real processes.
 
-That review came before the present rule for nodes without the registry, and the one for routes. No one has tried to break those yet.
+That review came before the present rule for nodes without the registry, and the one for routes.
+
+A later review attacked the first of those on 60 seeds, half of them secure. A copy's controller and host called the original all the time, while its nodes restarted and lost the registry at random. Log servers vouched for callers in 56 of the runs.
+No event or object was lost, and no cluster became read-only. Whenever the log servers and a leader had the registry, and another kind of node restarted, a write and a commit took under 3 s. It did not attack the rule for routes.

@@ -49,9 +49,12 @@ pub(crate) async fn rediscover(
         let silent = client.roster().keys().filter(|it| !answers.contains_key(*it)).cloned().collect();
         let silent = not_declared_lost(&client.registry, silent).await?;
         // Servers that have missed a truncation still have the log's start. One of any quorum has what came later, unless
-        // it has lost its disk. So a server that is declared lost or holds nothing may have been one with a silent server.
-        let holders = answers.values().filter(|it| it.held.iter().any(|(_, entries)| !entries.is_empty()));
-        let others = client.roster().len().saturating_sub(holders.count());
+        // it has lost its disk or gone back to an old one. Only a member that has not restarted can have done neither.
+        let members = record.ledgers.last().map_or(&[][..], |open| &open.members);
+        let sound = members
+            .iter()
+            .filter(|it| answers.get(&it.server).is_some_and(|now| now.identity == it.identity));
+        let others = client.roster().len().saturating_sub(sound.count());
         let has_start = line.first().is_some_and(|(_, entries)| entries.start <= record.start);
         if has_start && (silent.is_empty() || others < quorum(client.settings.copies)) {
             return Ok(None);

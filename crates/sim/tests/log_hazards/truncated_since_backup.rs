@@ -42,6 +42,8 @@ enum Twist {
     DeclaredLost,
     /// The same, but it starts with an empty disk.
     Wiped,
+    /// The same, but its disk is put back with the registry, and it starts with the laggards.
+    OldDisk,
 }
 
 fn restore_after_truncations(seed: u64, has_takeovers: bool) {
@@ -54,19 +56,25 @@ fn restore_after_truncations_with(seed: u64, has_takeovers: bool, laggards: usiz
         let (mut tuning, mut rng) = (tiering_soon(), world.rng());
         (tuning.shape.file_bytes, tuning.shape.budget_bytes) = (32 << 10, 2 << 20);
         tuning.shape.log_servers = laggards
-            + if matches!(twist, Twist::DeclaredLost | Twist::Wiped) { 2 } else { rng.pick(&[3, 4]) };
+            + if matches!(twist, Twist::DeclaredLost | Twist::Wiped | Twist::OldDisk) {
+                2
+            } else {
+                rng.pick(&[3, 4])
+            };
         let rig = Rig::start(&world, tuning, 6).await;
         let (deployment, cluster) = (&rig.deployment, &rig.deployment.cluster);
         let mut processes = cluster.processes();
         let registry = processes.remove(0);
         processes.retain(|it| !it.node.name().starts_with("files"));
-        let mut backup = None;
+        let (mut backup, mut old_disk) = (None, None);
         for round in 0..ROUNDS {
             deployment.finish("a write", rig.write(KEYS, 4000)).await;
             deployment.finish("a commit", rig.commit(&mut rig.begin_filled(AGES, KEYS).await)).await;
             world.sleep(SECOND).await;
             if round == 3 {
                 backup = Some(cluster.registry_store.copy());
+                old_disk =
+                    (twist == Twist::OldDisk).then(|| cluster.log_servers[laggards].node.disk().copy());
                 cluster.log_servers[..laggards].iter().for_each(|server| server.crash());
             } else if has_takeovers && round % 4 == 0 {
                 let victim = rng.pick(&processes);
@@ -98,13 +106,17 @@ fn restore_after_truncations_with(seed: u64, has_takeovers: bool, laggards: usiz
             cluster.log_servers[laggards].start();
             processes.retain(|it| !Arc::ptr_eq(it, &cluster.log_servers[laggards]));
         }
+        if let Some(old_disk) = &old_disk {
+            cluster.log_servers[laggards].node.disk().restore(old_disk);
+        }
+        let early = laggards + usize::from(old_disk.is_some());
         for _ in 0..2 {
             // They start in any order, and far apart.
             rng.shuffle(&mut processes);
             if laggards > 0 {
                 let place =
                     |it: &Arc<Process>| cluster.log_servers.iter().position(|server| Arc::ptr_eq(server, it));
-                processes.sort_by_key(|it| place(it).map_or(1, |number| 2 * usize::from(number >= laggards)));
+                processes.sort_by_key(|it| place(it).map_or(1, |number| 2 * usize::from(number >= early)));
             }
             for process in &processes {
                 process.start();
@@ -148,4 +160,9 @@ fn a_log_is_salvaged_whole_though_one_server_that_had_it_is_declared_lost_and_th
 #[test]
 fn a_log_is_salvaged_whole_though_one_server_that_had_it_is_wiped_and_the_other_starts_last() {
     (0..3).for_each(|seed| restore_after_truncations_with(seed, false, 3, Twist::Wiped));
+}
+
+#[test]
+fn a_log_is_salvaged_whole_though_one_server_that_had_it_is_on_an_old_disk_and_the_other_starts_last() {
+    (1..=3).for_each(|laggards| restore_after_truncations_with(0, false, laggards, Twist::OldDisk));
 }
