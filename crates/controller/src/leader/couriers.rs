@@ -10,7 +10,7 @@
 //! The next leader must know which orders were held back, or it would take the container's word for them. So the log says
 //! that they are withheld before it has any of them, and that they are released before any is sent.
 //!
-//! A container whose log is full cannot answer. If a deletion is among the withheld orders, it is asked again, urgently.
+//! A container whose log is full cannot answer. If a deletion is withheld, or is behind calls that wait, it is asked again, urgently.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -66,7 +66,8 @@ struct Courier {
     is_in_step: Option<bool>,
     /// No call has left since this leader learned of the container's present owner.
     is_unasked: bool,
-    has_asked_urgently: bool,
+    /// What [`Courier::heard`] gave at the last urgent call.
+    asked_urgently_at: Option<(Option<bool>, OrderNumber)>,
     /// The orders whose results were in the latest answer, and those whose results the container need not keep. Each is
     /// named, because an earlier order may wait for a pull for any length of time.
     reported: BTreeSet<OrderNumber>,
@@ -244,7 +245,9 @@ impl Couriers {
                     let (first, orders) = (queue.accepted().next(), queue.batch(through, weight));
                     let epoch = state.placement.seats[&container].epoch;
                     let (logged, is_urgent) = (courier.logged.clone(), courier.must_ask_urgently(queue));
-                    courier.has_asked_urgently |= is_urgent;
+                    if is_urgent {
+                        courier.asked_urgently_at = Some(courier.heard(queue));
+                    }
                     let request = Obey { container, epoch, first, orders, logged, is_urgent };
                     courier.obey(&self.around, &self.events, request, now);
                     self.pace.spend(1, now);
@@ -257,9 +260,16 @@ impl Couriers {
 }
 
 impl Courier {
-    /// Once is enough, since a call is repeated until it is answered.
+    /// Once is enough until an answer brings news, since a call is repeated until it is answered.
     fn must_ask_urgently(&self, queue: &Queue) -> bool {
-        self.is_in_step.is_none() && !self.has_asked_urgently && queue.withholds_relief()
+        let is_withheld = self.is_in_step.is_none() && queue.withholds_relief();
+        let unsent = self.sent.max(queue.accepted()).next()..=self.durable;
+        let is_behind = !self.obeying.is_empty() && unsent.contains(&queue.last_relief());
+        (is_withheld || is_behind) && self.asked_urgently_at != Some(self.heard(queue))
+    }
+
+    fn heard(&self, queue: &Queue) -> (Option<bool>, OrderNumber) {
+        (self.is_in_step, queue.accepted())
     }
 
     /// Each call repeats the orders that are not known to be accepted, so calls may arrive in any order.
@@ -271,10 +281,10 @@ impl Courier {
             true if queue.obeyed() < queue.accepted() => {
                 Some(self.called.map_or(now, |at| at + POLL_INTERVAL))
             }
+            false if self.must_ask_urgently(queue) => Some(self.obeying.urgent_at(now)),
             false if self.sent.max(queue.accepted()) < self.durable && !self.was_full => {
                 self.obeying.next_at(now)
             }
-            false if self.must_ask_urgently(queue) => self.obeying.next_at(now),
             _ => None,
         }
     }

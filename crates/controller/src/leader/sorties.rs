@@ -28,8 +28,12 @@ impl Sorties {
 
     /// When another may leave, unless it must wait for an answer.
     pub fn next_at(&self, now: Instant) -> Option<Instant> {
-        let at = self.out.last_key_value().map_or(now, |(_, (left, _))| *left + FOLLOWED_AFTER);
-        (self.out.len() < MOST_AT_ONCE).then_some(at)
+        (self.out.len() < MOST_AT_ONCE).then(|| self.urgent_at(now))
+    }
+
+    /// When one may leave without which none of the others might ever be answered.
+    pub fn urgent_at(&self, now: Instant) -> Instant {
+        self.out.last_key_value().map_or(now, |(_, (left, _))| *left + FOLLOWED_AFTER)
     }
 
     pub fn begin<F>(&mut self, env: &Env, now: Instant, call: impl FnOnce(Sortie) -> F)

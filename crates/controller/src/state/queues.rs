@@ -83,6 +83,10 @@ impl Queue {
         self.last_relief > self.last_released()
     }
 
+    pub fn last_relief(&self) -> OrderNumber {
+        self.last_relief
+    }
+
     pub fn oldest_unmerged(&self) -> Option<TxnId> {
         self.orders.values().find_map(|(order, _)| match order {
             Order::Merge { pieces, .. } => Some(pieces[0].shadow.txn),
