@@ -124,6 +124,6 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - An administrator's workers cannot join a reader's group until `client free` passes it on ([49](bugs/49-squatted-group.md)).
 - A proxy that passes another name on to a node without security needs `--http-name` ([51](bugs/51-web-page.md)).
 - With security, a stalled reader counts for 128 KiB more, so it is closed sooner when a node's buffers run short ([105](bugs/105-stalled-tls-connections.md)).
-- With more log servers than copies, a salvage usually waits until every server has answered or is declared lost ([68](bugs/68-accepted-stale-registry.md)).
+- A salvage usually waits until every log server has answered or is declared lost ([68](bugs/68-accepted-stale-registry.md)), and `salvage` fails at its end if any container does not answer ([65](bugs/65-old-segments.md)).
 
 Each bug's file has its smaller costs, under "Cost".

@@ -38,7 +38,7 @@ Writers meet a forgotten segment about forty times in each of its seeds, of whic
 - A writer needs the controller once to get past a forgotten segment, as it does to follow any scale. A write to a deleted stream now needs it too, to be refused.
 - A transaction whose map is over a minute old waits up to 3 s for a new one. A worker that used to keep its map asks once a minute.
 - A transaction that stays open holds up the forgetting for every stream, for as long as its timeout allows.
-- `salvage` starts from the segments that the controller knows. If its log has been put back to before some were forgotten, it does not find those that came after them.
+- `salvage` asks every container for its segments, by the new call `ListSegments`, and `DescribeStream` says how many containers there are. If one does not answer by the deadline, the command prints the rest and then fails.
 
 ## What failed on the way
 
@@ -54,4 +54,9 @@ An independent review read the fix, and ran the storm on 40 more seeds, half of 
 - **One record forgot a history of any length,** which is the fault of [bug 25](25-long-histories.md). That is just what happens when a full stream is given a retention. A record now forgets about 16,000 segments at most,
   and the next follows in five seconds. The test is `a_long_history_is_forgotten_in_steps`. It counts the segments. Each took a microsecond, so the two million that fit in the default limits would have taken 2 s; a leader that falls silent was not shown on real processes.
 
-HTTP positions, old cuts, `salvage`, and a deletion in the middle of the forgetting were only read.
+HTTP positions, old cuts, and a deletion in the middle of the forgetting were only read.
+
+A later review showed that **the fix had made `salvage` lose events.** That began at the segments which the controller knew, and followed their successors. If the controller's log had gone back to before some were forgotten,
+the trail ended there: it found none of 50 events, and no error. It now also reads every segment that any container has of the stream.
+`a_salvage_finds_the_segments_that_came_after_forgotten_ones`, in `log_hazards`, reads both ways. It copies the command's loop, since real processes would take minutes to forget a segment.
+A container that does not answer has no test, and no one else has attacked this repair.

@@ -11,7 +11,8 @@ Reads take turns at a host's thread, and at a container's fetches from storage. 
 
 ## Fix
 
-Only 16 of a stream's readers are in either queue at once, and the rest wait behind those. Pulls join the queues directly.
+Only 16 of a client's readers are in either queue at once. Its others wait in a line of its own, which takes 16 of each stream's at once. Pulls join the queues directly.
+Without security, all callers count as one client.
 
 ## Tests
 
@@ -20,12 +21,15 @@ count what is done for the crowd while the other reader waits. Both fail without
 
 ## Cost
 
-A stream with many readers gets a smaller share of a busy host than it did.
+A stream or a client with many readers gets a smaller share of a busy host than it did. With security, a relayed subscription has its client's id as its body.
 
 ## What failed on the way
 
-Nothing. The shares are by stream and not by client, since a relayed subscription does not say whose it is. So a client can still slow the other readers of a stream that it may read, and gets a share for each of its streams.
+At first the shares were only by stream, since a relayed subscription did not say whose it was. So a client could slow the other readers of a stream that it may read, and got a share for each of its streams.
 
 ## Attempt to break it
 
 An independent review found that readers at the tail got round the lines, which is [bug 98](98-followers-woken-together.md).
+
+A later review ran two clients on one stream. The second was served after 4,882 of the first one's 5,000 subscriptions. With shares by client it is served after 10, or 18 through a relay:
+`a_reader_does_not_wait_for_each_of_another_clients_subscriptions_to_the_same_stream`. No one else has attacked this repair.

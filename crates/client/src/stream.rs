@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use anabranch_model::{
-    Error, Position, Result, StreamId, StreamMap, StreamName, StreamSettings, WriterGeneration,
+    ContainerId, Error, Position, Result, Segment, StreamId, StreamMap, StreamName, StreamSettings,
+    WriterGeneration,
 };
 use anabranch_wire::calls::control::{
     ConfigureStream, DeleteStream, DescribeStream, GetHead, NewRequestId, OpenStream, Scale, ScalePlan,
     StreamDescription, TakeCut,
 };
+use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS};
 
 use crate::append::{Atlas, Name};
-use crate::hosts::{Hosts, Probe};
+use crate::hosts::{Hosts, Need, Probe, Wait, retry_query};
 use crate::writer::{Buffer, Outlet};
 use crate::{Allowance, NamedWriter, ReadOptions, Reader, Worker, WorkerOptions, Writer, position};
 
@@ -112,6 +114,25 @@ impl Stream {
         let description = self.hosts().query(&DescribeStream { name: self.name().clone() }).await?;
         self.require_same(description.summary.id)?;
         Ok(description)
+    }
+
+    /// For a salvage: the segments that one container has of it, whether or not the controller knows of them.
+    pub async fn segments_in(&self, container: ContainerId) -> Result<Vec<Segment>> {
+        let (hosts, mut segments) = (self.hosts(), Vec::<Segment>::new());
+        loop {
+            let after = segments.last().map(|it| it.id);
+            let list = async || {
+                let (route, name) = (hosts.route(Need::Relay(container))?, self.name().clone());
+                let request =
+                    ListSegments { relayed: route.direct, container, stream: self.id(), name, after };
+                hosts.attend(&route, Wait::Suspicious, route.peer.call(&request)).await
+            };
+            let page = retry_query(&hosts.env, hosts.settings.call_deadline, list).await?;
+            segments.extend(&page);
+            if page.len() < MAX_CALL_ITEMS {
+                return Ok(segments);
+            }
+        }
     }
 
     /// Replaces all its settings.

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_model::{KeyRange, Offset, Result, SegmentId};
+use anabranch_model::{KeyRange, Offset, Result};
 
 use crate::container::{Container, Origin, Selection};
 use crate::tuning::READS_PER_REPLY;
@@ -21,13 +21,13 @@ impl Haul {
     /// Takes at least one event's length of `unread`. Gives up to `limit_bytes` of events, and one more.
     pub async fn gather(
         container: &Arc<Container>,
-        segment: SegmentId,
+        origin: Origin,
         unread: Range<Offset>,
         keys: Option<KeyRange>,
         limit_bytes: u64,
         is_in_turn: bool,
     ) -> Result<Self> {
-        let (origin, by_key) = (Origin::Segment(segment), keys.is_some());
+        let by_key = keys.is_some();
         let mut haul =
             Self { selection: Selection::default(), range: unread.start..unread.start, has_commit: false };
         let mut left_bytes = limit_bytes;

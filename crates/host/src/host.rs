@@ -11,7 +11,9 @@ use anabranch_registry::records::HostRecord;
 use anabranch_registry::{QuotaStore, Registry};
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::ControlCall;
-use anabranch_wire::calls::events::{ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks};
+use anabranch_wire::calls::events::{
+    ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, ListSegments,
+};
 use anabranch_wire::calls::health::HealthCall;
 use anabranch_wire::calls::orders::{Obey, OrdersCall};
 use anabranch_wire::encryption::Recipient;
@@ -214,6 +216,18 @@ impl Host {
                         Err(_) => {
                             host.owner(request.container, request.relayed)?
                                 .call(&ChangeWriter { relayed: true, ..request })
+                                .await
+                        }
+                    }
+                })
+            }
+            EventsCall::ListSegments(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.container(request.container) {
+                        Ok(container) => container.list_segments(&request),
+                        Err(_) => {
+                            host.owner(request.container, request.relayed)?
+                                .call(&ListSegments { relayed: true, ..request })
                                 .await
                         }
                     }

@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Error, Offset, Result};
+use anabranch_model::{ClientId, Error, Offset, Result, codec};
 use anabranch_wire::calls::events::{Delivery, Subscribe};
 use anabranch_wire::rpc::{Inbound, Peer, Responder};
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
 
 use crate::burst::Burst;
-use crate::container::{Container, Selection};
+use crate::container::{Container, Origin, Selection};
 use crate::haul::Haul;
 use crate::host::Host;
 use crate::tuning::{SMALL_BYTES, STEP_BYTES, TAIL_BYTES, TIMER_GRAIN};
@@ -35,16 +36,21 @@ impl Follower {
 }
 
 impl Host {
-    pub async fn subscribe(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Subscribe>) {
+    pub async fn subscribe(self: Arc<Self>, Inbound { request, body, responder }: Inbound<Subscribe>) {
+        let client = self.believe(codec::decode::<ClientId>(&body).ok());
+        drop(body);
         let serve = async {
             self.await_open_lobby(request.container).await;
             match self.container(request.container) {
                 Ok(container) => tokio::select! {
                     biased;
-                    ended = self.deliver(&container, &request, &responder) => ended,
+                    ended = self.deliver(&container, client.unwrap_or_default(), &request, &responder) => ended,
                     () = container.closed() => Err(Error::NotOwner(container.id)),
                 },
-                Err(_) => relay(&self.owner(request.container, request.relayed)?, &request, &responder).await,
+                Err(_) => {
+                    relay(&self.owner(request.container, request.relayed)?, client, &request, &responder)
+                        .await
+                }
             }
         };
         let ended = tokio::select! {
@@ -61,6 +67,7 @@ impl Host {
     async fn deliver(
         &self,
         container: &Arc<Container>,
+        client: ClientId,
         request: &Subscribe,
         responder: &Responder<Subscribe>,
     ) -> Result<()> {
@@ -101,11 +108,19 @@ impl Host {
                 let is_at_tail = request.linger_ms == 0 && follower.is_at_tail(length - next);
                 let searched_bytes = if by_key { unread_bytes } else { unread_bytes.min(limit_bytes) };
                 let is_in_turn = !((is_at_tail || unread_bytes < SMALL_BYTES)
-                    && container.admit_out_of_turn(segment, searched_bytes).await?);
+                    && container.admit_out_of_turn(segment, client, searched_bytes).await?);
                 let charge = self.unsent.charge(limit_bytes.min(unread_bytes));
                 let limit_bytes = if charge.is_some() { limit_bytes } else { SMALL_BYTES };
                 let keys = by_key.then_some(keys);
-                let haul = Haul::gather(container, segment, unread, keys, limit_bytes, is_in_turn).await?;
+                let haul = Haul::gather(
+                    container,
+                    Origin::Segment(segment, client),
+                    unread,
+                    keys,
+                    limit_bytes,
+                    is_in_turn,
+                )
+                .await?;
                 drop(charge);
                 let bytes = haul.selection.parts.iter().map(|part| part.len() as u64).sum();
                 if let Some((burst, _charge)) = burst.as_mut().zip(self.unsent.charge(bytes)) {
@@ -150,10 +165,16 @@ impl Host {
 }
 
 /// Leaves the owner whenever the reader has no room, so that nothing is kept here for one that never reads.
-async fn relay(owner: &Peer, request: &Subscribe, responder: &Responder<Subscribe>) -> Result<()> {
+async fn relay(
+    owner: &Peer,
+    client: Option<ClientId>,
+    request: &Subscribe,
+    responder: &Responder<Subscribe>,
+) -> Result<()> {
     let mut request = Subscribe { relayed: true, ticks: None, ..request.clone() };
+    let body = client.map(|client| Bytes::from(codec::encode(&client)));
     while responder.ready().await {
-        let mut deliveries = owner.subscribe(&request, STEP_BYTES as u32);
+        let mut deliveries = owner.subscribe_with(&request, body.as_slice(), STEP_BYTES as u32);
         loop {
             let Some((delivery, body)) = deliveries.next().await.transpose()? else { return Ok(()) };
             responder.push(&delivery, &[body])?;

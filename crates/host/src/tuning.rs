@@ -31,7 +31,7 @@ pub const LONGEST_TURN_BYTES: u64 = 4 << 20;
 pub const DATAGRAMS_PER_TURN: usize = 1024;
 /// A segment or a shadow of any size may have few events in the keys that are wanted, so the search for them is bounded.
 pub const READS_PER_REPLY: usize = 32;
-/// So many of one stream's readers may wait for a turn. They fill the longest turn, so none is cut short for want of them.
+/// So many of one client's readers may wait for a turn. They fill the longest turn, so none is cut short for want of them.
 pub const READERS_IN_LINE: usize = (LONGEST_TURN_BYTES / STEP_BYTES) as usize;
 /// A holder reads a call's pieces in one go, and small ones take no turns.
 pub const PIECES_PER_CALL: usize = 512;

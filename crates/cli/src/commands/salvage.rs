@@ -2,15 +2,17 @@
 //!
 //! A cluster that can only be read takes no cuts, and its controller and containers may disagree about which segments
 //! there are and where they end. So each segment that either knows of is read by itself, as far as its container has it.
+//! Every container is asked, since the segments that led to the others may have been forgotten.
 //! A successor's id is higher than its predecessors', which keeps each key's events in order.
 
 use std::collections::BTreeMap;
 
 use anabranch_client::{ReadOptions, Start, StoredEvent, Stream};
-use anabranch_model::{Error, Event, LOSS_MARKER, Offset, Place, Position, Segment, StreamName};
+use anabranch_model::{ContainerId, Error, Event, LOSS_MARKER, Offset, Place, Position, Segment, StreamName};
 use anabranch_wire::calls::events::Subscribe;
 use anyhow::{Context, Result};
 use clap::Args;
+use futures::future::join_all;
 
 use crate::connection::ClientArgs;
 use crate::event_format::FormatArgs;
@@ -45,14 +47,22 @@ pub fn run(settings: &Settings) -> Result<()> {
             events.iter().try_for_each(|event| format.append(event, &mut printed))?;
             print(&printed)
         };
-        let known = stream.describe().await?.segments.into_iter().map(|it| (it.segment.id, it.segment));
-        let mut unread = BTreeMap::from_iter(known);
+        let described = stream.describe().await?;
+        let containers = (0..described.containers).map(ContainerId);
+        let listings = join_all(containers.clone().map(|it| stream.segments_in(it))).await;
+        let known =
+            described.segments.iter().map(|it| &it.segment).chain(listings.iter().flatten().flatten());
+        let mut unread = BTreeMap::from_iter(known.map(|&it| (it.id, it)));
         while let Some((id, segment)) = unread.pop_first() {
             let successors = read_segment(&stream, segment, show).await;
             let successors = successors.with_context(|| format!("cannot salvage segment {id}"))?;
             unread.extend(successors.into_iter().map(|it| (it.id, it)));
         }
-        Ok(())
+        // Only now, so that a container that is beyond repair does not keep the rest from being printed.
+        containers.zip(listings).try_for_each(|(container, listing)| {
+            let warning = || format!("all else has been printed, but container {container} may have more");
+            listing.map(drop).with_context(warning)
+        })
     })
 }
 

@@ -5,7 +5,7 @@ use anabranch_model::*;
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, FindOldNumbers, GetFinalMarks, GetMarks, GetRoutes, GetTicket, IdentifySegment,
-    Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes, Write, WriterChange,
+    ListSegments, Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes, Write, WriterChange,
 };
 use anabranch_wire::calls::tokens::{
     CreateToken, ExchangeRevocations, GetQuotas, ListTokens, RevokeToken, SetQuotas, TellHosts,
@@ -156,6 +156,16 @@ impl Scene {
             (self.write(detour), &[Writer, Root]),
             (Request::of(Pull { no_relay: false, container, ranges, limit_bytes: 1 }), &[]),
             (Request::of(IdentifySegment { container, segment: id }), &[]),
+            (
+                Request::of(ListSegments {
+                    relayed: false,
+                    container,
+                    stream: self.stream.id(),
+                    name: self.stream.name().clone(),
+                    after: None,
+                }),
+                READERS,
+            ),
             (subscribe(false), READERS),
             (subscribe(true), READERS),
             (Request::of(GetMarks { relayed: false, container, name, segments: vec![id] }), WRITERS),

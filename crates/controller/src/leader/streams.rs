@@ -230,6 +230,7 @@ impl Leader {
                 first_epoch,
                 epochs,
                 segments: segments.collect(),
+                containers: self.state().placement.seats.len() as u32,
             }
         });
         self.journal.answer_freshly(responder, description);

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anabranch_client::{ReadOptions, Stream};
 use anabranch_fuzz::gateway::Gateway;
-use anabranch_model::{KeyHash, KeyRange, Offset, Segment};
+use anabranch_model::{Grant, KeyHash, KeyRange, Offset, Principal, Right, Segment};
+use anabranch_sim::Credential;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::events::{GetRoutes, Subscribe, Ticks, WatchRoutes};
 use anabranch_wire::rpc::{Peer, PeerSettings};
@@ -96,6 +97,44 @@ fn a_reader_does_not_wait_for_each_of_another_streams_subscriptions() {
         println!("{served_before} were served before the reader came, and {served_meanwhile} while it read");
         assert!(served_before + served_meanwhile < 1000);
     });
+}
+
+#[test]
+fn a_reader_does_not_wait_for_each_of_another_clients_subscriptions_to_the_same_stream() {
+    for is_relayed in [false, true] {
+        World::run(0, async |world| {
+            world.set_shield(Credential::node());
+            let gateway = Gateway::start(&world).await;
+            let stream = fill(&gateway, 1, 0, b"").await;
+            let mut writer = stream.writer();
+            for key in 0..8 {
+                writer.write([key], vec![1; 100_000]).await.unwrap();
+            }
+            writer.flush().await.unwrap();
+            let (owner, hosts) = (owner_of(&gateway, &stream).await, gateway.deployment.host_addresses());
+            let host = hosts.iter().find(|it| (*it != owner.address()) == is_relayed).unwrap();
+            let connect = async |name: &str| {
+                let grants = vec![Grant { right: Right::Read, prefix: "s".into() }];
+                let token = gateway.client.create_token(Principal { client: name.parse().unwrap(), grants });
+                let env = world.node(name).env().with_shield(Some(Credential::bearer(&token.await.unwrap())));
+                let host =
+                    Peer::new(&env, host.clone(), PeerSettings { cluster: None, patience: 60 * SECOND });
+                host.call(&GetRoutes).await.map(|_| host).unwrap()
+            };
+            let (mallory, ann) = (connect("mallory").await, connect("ann").await);
+            let search = Subscribe { relayed: false, preview: true, ..subscription(&stream, KeyRange::ALL) };
+            ann.subscribe(&search, MIB as u32).next().await.unwrap().unwrap();
+
+            world.set_longest_poll(SECOND / 10_000);
+            let mut crowd = Vec::from_iter((0..5000).map(|_| mallory.subscribe(&search, MIB as u32)));
+            mallory.call(&GetRoutes).await.unwrap();
+            ann.subscribe(&search, MIB as u32).next().await.unwrap().unwrap();
+            let served = crowd.iter_mut().filter_map(|it| it.next().now_or_never()??.ok()).count();
+            println!("{served} were served first");
+            assert!(served < 1000);
+            assert!(crowd.pop().unwrap().next().await.is_some_and(|it| it.is_ok()), "the crowd was refused");
+        });
+    }
 }
 
 /// 5,000 subscriptions wait at a segment's tail for keys that have no events, and one event comes. Gives how many have

@@ -18,7 +18,7 @@ use anabranch_registry::{Gossip, QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, EventsCall, FindOldNumbers, GetFinalMarks, GetMarks, GetRoutes, GetTicket,
-    MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
+    ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes, Write,
 };
 use anabranch_wire::calls::tokens::{ExchangeRevocations, TellHosts, TokensCall};
 use anabranch_wire::rpc::{Call, Gate, Inbound, Server, Service, Unparsed};
@@ -192,7 +192,9 @@ impl Gate for Access {
             Subscribe::METHOD => {
                 let Subscribe { container, segment, .. } = call.peek()?;
                 self.require(caller, principal, Right::Read, Some(container), &[segment]).await?;
+                call.set_body(codec::encode(&caller.client).into());
             }
+            ListSegments::METHOD => principal.require(Right::Read, &call.peek::<ListSegments>()?.name)?,
             GetMarks::METHOD => {
                 let request: GetMarks = call.peek()?;
                 self.require(caller, principal, Right::Write, Some(request.container), &request.segments)

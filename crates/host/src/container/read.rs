@@ -7,7 +7,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_ledger::Urgency;
-use anabranch_model::{CommitNumber, Error, Offset, Result, Segment, SegmentId, ShadowId, StreamId, codec};
+use anabranch_model::{
+    ClientId, CommitNumber, Error, Offset, Result, Segment, SegmentId, ShadowId, StreamId, codec,
+};
+use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS};
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -19,7 +22,8 @@ use crate::tuning::MAX_READ_AHEAD_BYTES;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Origin {
-    Segment(SegmentId),
+    /// With the client whose turns it takes.
+    Segment(SegmentId, ClientId),
     Shadow(ShadowId),
     /// The pages of the old numbers of a stream's named writers.
     NumberPages(StreamId),
@@ -39,6 +43,18 @@ pub(crate) struct Chunk {
 type ColdTurn = Arc<OwnedSemaphorePermit>;
 
 impl Container {
+    pub fn list_segments(&self, request: &ListSegments) -> Result<Vec<Segment>> {
+        let core = self.serving()?;
+        let state = core.state();
+        if !state.is_named(request.stream, &request.name) {
+            return Ok(Vec::new());
+        }
+        let ids = state.segments_of(request.stream);
+        let later = &ids[ids.partition_point(|&id| Some(id) <= request.after)..];
+        let describe = |&id| Ok(Segment { id, container: self.id, range: state.segment(id)?.range });
+        later.iter().take(MAX_CALL_ITEMS).map(describe).collect()
+    }
+
     /// Whether a segment has neither bytes past `offset` nor successors, or is not here at all.
     pub fn has_nothing_more(&self, id: SegmentId, offset: Offset) -> Result<bool> {
         let core = self.serving()?;
@@ -102,7 +118,7 @@ impl Container {
         let core = self.serving()?;
         let state = core.state();
         match origin {
-            Origin::Segment(id) => {
+            Origin::Segment(id, _) => {
                 let segment = state.segment(id)?;
                 Ok((segment.stream, segment.locate(range, state.runs())?))
             }
@@ -168,7 +184,8 @@ impl Container {
     async fn cold_turn(&self, origin: Origin, stream: StreamId) -> ColdTurn {
         let turn = self.cold_reads.clone().acquire_owned();
         let turn = match origin {
-            Origin::Segment(_) | Origin::NumberPages(_) => self.cold_readers.wait(stream, turn).await,
+            Origin::Segment(_, client) => self.cold_readers.wait(client, stream, turn).await,
+            Origin::NumberPages(_) => self.cold_readers.wait(ClientId::default(), stream, turn).await,
             Origin::Shadow(_) => turn.await,
         };
         Arc::new(turn.expect("it is never closed"))

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_model::{Error, EventHeader, KeyHash, KeyRange, MAX_EVENT_BYTES, Offset, Result, SegmentId};
+use anabranch_model::{
+    ClientId, Error, EventHeader, KeyHash, KeyRange, MAX_EVENT_BYTES, Offset, Result, SegmentId,
+};
 use anabranch_wire::calls::events::Stretch;
 use bytes::Bytes;
 
@@ -38,9 +40,9 @@ impl Container {
     ) -> Result<Events> {
         if let bytes @ SMALL_BYTES.. = limit_bytes.min(range.end - range.start) {
             match origin {
-                Origin::Segment(id) => {
+                Origin::Segment(id, client) => {
                     let stream = self.serving()?.state().segment(id)?.stream;
-                    self.turns.wait_to_read(stream, bytes).await;
+                    self.turns.wait_to_read(client, stream, bytes).await;
                 }
                 Origin::Shadow(_) | Origin::NumberPages(_) => self.turns.wait(bytes).await,
             }
@@ -50,12 +52,12 @@ impl Container {
 
     /// Whether a reader may look through `bytes` without taking turns. If not, it has waited for a small one, since
     /// a small read takes none of its own.
-    pub async fn admit_out_of_turn(&self, segment: SegmentId, bytes: u64) -> Result<bool> {
+    pub async fn admit_out_of_turn(&self, segment: SegmentId, client: ClientId, bytes: u64) -> Result<bool> {
         if self.serving()?.tails.admit_out_of_turn(bytes) {
             return Ok(true);
         }
         let stream = self.serving()?.state().segment(segment)?.stream;
-        self.turns.wait_to_read(stream, SMALL_BYTES).await;
+        self.turns.wait_to_read(client, stream, SMALL_BYTES).await;
         Ok(false)
     }
 

@@ -4,7 +4,7 @@
 //! So backlogged readers, tiering and pulls work in small steps, and take turns: one step, then a look at every
 //! socket. They still get all of the thread's idle time.
 
-use anabranch_model::StreamId;
+use anabranch_model::{ClientId, StreamId};
 use anabranch_platform::Env;
 use tokio::sync::Mutex;
 
@@ -22,8 +22,8 @@ impl Turns {
         Self { env: env.clone(), left_bytes: Mutex::new(0), readers: ReaderLines::default() }
     }
 
-    pub async fn wait_to_read(&self, stream: StreamId, bytes: u64) {
-        self.readers.wait(stream, self.wait(bytes)).await;
+    pub async fn wait_to_read(&self, client: ClientId, stream: StreamId, bytes: u64) {
+        self.readers.wait(client, stream, self.wait(bytes)).await;
     }
 
     /// Small steps share a turn, or a busy host would get less done the smaller they were.

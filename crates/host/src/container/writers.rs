@@ -62,7 +62,9 @@ impl Container {
         });
         let (stream, mut search) = begin.await?;
         while let Some(range) = search.next_page() {
-            self.turns.wait_to_read(stream, range.end - range.start + request.numbers.len() as u64).await;
+            let bytes = range.end - range.start + request.numbers.len() as u64;
+            // All look-ups together get one client's share.
+            self.turns.wait_to_read(Default::default(), stream, bytes).await;
             search.take(self.number_page(stream, range).await?);
         }
         Ok(search.used)

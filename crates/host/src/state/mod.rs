@@ -238,6 +238,10 @@ impl State {
         self.segments_by_stream.get(&stream).map_or(&[], Vec::as_slice)
     }
 
+    pub fn is_named(&self, stream: StreamId, name: &StreamName) -> bool {
+        self.stream_names.get(&stream) == Some(name)
+    }
+
     pub fn shelves(&self) -> &BTreeMap<StreamId, Shelf> {
         &self.shelves
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anabranch_model::{
     CallerId, ClientId, CommitNumber, ContainerId, Error, KeyRange, Offset, OpeningId, OrderNumber,
-    Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, Timestamp, TokenId, TxnId,
-    WriterGeneration, WriterId, WriterName, WritersRevision,
+    Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, StreamName, Timestamp,
+    TokenId, TxnId, WriterGeneration, WriterId, WriterName, WritersRevision,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,7 @@ crate::service! {
         9: IdentifySegment -> Identified,
         12: GetFinalMarks -> Written,
         13: FindOldNumbers -> Vec<bool>,
+        14: ListSegments -> Vec<Segment>,
     }
 }
 
@@ -95,6 +96,17 @@ pub enum Source {
 pub struct IdentifySegment {
     pub container: ContainerId,
     pub segment: SegmentId,
+}
+
+/// For a salvage: the next [`MAX_CALL_ITEMS`] segments that a container has of a stream, in the order of their ids.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSegments {
+    pub relayed: bool,
+    pub container: ContainerId,
+    pub stream: StreamId,
+    /// Rights go by this. None are listed if the container knows the stream by another.
+    pub name: StreamName,
+    pub after: Option<SegmentId>,
 }
 
 /// A piece of a merge order that must be pulled from `holder`.
@@ -340,6 +352,8 @@ pub enum WriterChange {
 ///
 /// It ends after a delivery that reaches `until`, or that has `successors`. A segment whose creation has not
 /// yet reached its container is an error that can be retried.
+///
+/// In a secure cluster the first host makes the caller's [`ClientId`] the call's body, so that clients take turns at the owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subscribe {
     pub relayed: bool,

@@ -140,12 +140,16 @@ impl Peer {
 
     /// Asks for a stream of replies. The server sends another only while fewer than `window_bytes` are unread.
     pub fn subscribe<C: Call>(&self, request: &C, window_bytes: u32) -> Replies<C> {
+        self.subscribe_with(request, &[], window_bytes)
+    }
+
+    pub fn subscribe_with<C: Call>(&self, request: &C, body: &[Bytes], window_bytes: u32) -> Replies<C> {
         let window_bytes = window_bytes.max(1);
         let (sender, frames) = mpsc::unbounded_channel();
         let (connection, id) = self.start(
             Header { credit_bytes: window_bytes, ..request_for(C::METHOD) },
             request,
-            &[],
+            body,
             Waiter::Stream(sender),
         );
         Replies::new(self.clone(), connection, id, frames, window_bytes)

@@ -86,6 +86,8 @@ pub struct StreamDescription {
     pub epochs: Vec<Timestamp>,
     /// Those of all these epochs, in the order of their ids.
     pub segments: Vec<SegmentDescription>,
+    /// How many the whole cluster has. They are numbered from 0.
+    pub containers: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
