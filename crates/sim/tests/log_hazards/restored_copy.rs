@@ -132,6 +132,24 @@ fn a_new_process_takes_over_while_a_minority_of_the_log_servers_lacks_the_regist
     }
 }
 
+/// The third server sees the successor listed, and every other link works.
+#[test]
+#[should_panic(expected = "no takeover in two minutes")] // Known bug 109
+fn a_new_process_takes_over_while_one_log_server_that_can_vouch_for_it_has_the_registry() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        append(&scene.own(&scene.client("owner").await, 1).await, "before").await;
+        for server in &scene.cluster.log_servers[1..] {
+            world.cut(&server.node, &world.node("registry"));
+        }
+        world.sleep(10 * SECOND).await;
+        let log = scene.take_over(&scene.client("successor").await, 2, 120 * SECOND).await;
+        let log = log.expect("no takeover in two minutes");
+        assert_eq!(contents(&log).await.len(), 1);
+        append(&log, "after").await;
+    });
+}
+
 #[test]
 fn a_copy_gets_no_log_from_servers_that_lack_the_registry_nor_when_it_is_back() {
     World::run(0, async |world| {
