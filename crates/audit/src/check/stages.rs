@@ -24,12 +24,14 @@ fn judge_key(history: &History, inputs: &[Stored], outputs: &[Stored], verdict: 
             verdict.fail(Promise::StagesExactlyOnce, || {
                 format!("{output:?} was made from {source:?}, not {due:?}")
             });
-            return;
+            return verdict.count("stages' lanes", "wrong", 1);
         }
     }
     // A write whose outcome was unknown may land after the stages have caught up and stopped.
     let left = inputs[outputs.len().min(inputs.len())..]
         .iter()
         .find(|input| history.acknowledged_at(input.event.id).is_some());
+    // Only a few cases are printed, and a stage that is merely behind must not hide one that is wrong.
+    verdict.count("stages' lanes", if left.is_some() { "right but unfinished" } else { "right" }, 1);
     verdict.require(left.is_none(), Promise::StagesExactlyOnce, || format!("nothing was made from {left:?}"));
 }

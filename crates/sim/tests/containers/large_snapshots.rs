@@ -1,0 +1,80 @@
+//! Snapshots that fit the budget, as the guarantees ask, leave writers enough of a busy log.
+
+use std::time::Duration;
+
+use anabranch_client::{ScalePlan, Stream};
+use anabranch_sim::pipeline::Tuning;
+use anabranch_storage::file_store::Conditions;
+use anabranch_world::World;
+use futures::future::{join_all, try_join_all};
+
+use crate::rig::Rig;
+
+const BUDGET_BYTES: u64 = 24 << 20;
+const OTHER_WRITERS: u32 = 12;
+
+/// Leaves old segments and writers' marks.
+async fn grow_the_snapshots(rig: &Rig) {
+    for segments in [256, 16].into_iter().cycle().take(120) {
+        rig.stream.scale(ScalePlan::To(segments)).await.unwrap();
+        rig.write(500, 1).await.unwrap();
+    }
+    let write = async |_| {
+        let mut writer = rig.stream.writer();
+        for key in 0..24_u8 {
+            drop(writer.write([key], "mark").await?);
+        }
+        writer.flush().await
+    };
+    for _ in 0..200 {
+        try_join_all((0..100).map(write)).await.unwrap();
+    }
+}
+
+async fn write_and_flush(stream: &Stream, events: u32, keys: u32) {
+    let mut writer = stream.writer();
+    for number in 0..events {
+        drop(writer.write((number % keys).to_le_bytes(), vec![0; 50_000]).await.unwrap());
+    }
+    writer.flush().await.unwrap();
+}
+
+/// Storage takes any amount, and other streams' writers send all that they can.
+fn time_a_backlog(has_large_snapshots: bool) -> Duration {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 3, ..Tuning::default() };
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (BUDGET_BYTES, 256 << 10);
+        (tuning.host.containers, tuning.host.object_bytes) = (2, 512 << 10);
+        let rig = Rig::start(&world, tuning, 16).await;
+        if has_large_snapshots {
+            grow_the_snapshots(&rig).await;
+        }
+        // The reserve takes a quarter, and the snapshots what else is withheld.
+        let room = rig.client.status().await.unwrap().log_servers[0].room.unwrap();
+        assert!(room.total_bytes > BUDGET_BYTES / 2, "the budget is too small for the snapshots");
+        let latency = Duration::from_millis(20);
+        rig.deployment.set_storage(Conditions { latency, ..Conditions::default() }).await;
+
+        let create =
+            async |name: String| rig.client.create_stream(&name, 6, Default::default()).await.unwrap();
+        let others = join_all((0..OTHER_WRITERS).map(async |number| {
+            let stream = create(format!("other-{number}")).await;
+            loop {
+                write_and_flush(&stream, 20, 20).await;
+            }
+        }));
+        let (stream, began) = (create("bursts".into()).await, world.elapsed());
+        tokio::select! {
+            biased;
+            () = write_and_flush(&stream, 500, 2) => world.elapsed() - began,
+            _ = others => unreachable!(),
+        }
+    })
+}
+
+#[test]
+#[should_panic(expected = "over twice as long")] // Known bug 110
+fn writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget() {
+    let [before, after] = [false, true].map(time_a_backlog);
+    assert!(after < 2 * before, "a backlog took over twice as long: {after:.1?}, and {before:.1?} before");
+}
