@@ -124,11 +124,14 @@ so it failed when the simulator's draws shifted. Commit 2a56b8e has it judge all
 An independent review found that stricter than before, with the same seed and load, but wrong in one number. It required more than 32 to be turned away. There is room for 64 readers, and each follower counts as two after the scale,
 so exactly 32 may stay, and in one run they did. The review made it at least 32, which is what the limit on readers implies. The first test required one. No one else has checked that last change.
 ### Bugs 16 and 95, old numbers
-No one else has checked these yet. No limit, time, workload or seed changed.
+No one else has checked these yet. No older test's limit, time, workload or seed changed.
+
 - Four tests lost their marks as expected to fail. `thirty_processes_…` also requires that all 6,000 events are acknowledged and stored.
 - `old_irregular_numbers_are_skipped_in_a_true_replay_and_never_stored_again_under_another_key` required that an old number with another key is refused, which was the bug. It now requires that it is skipped.
 - **The storms' last step changed.** It required that storage is empty once every stream is deleted or retains nothing. But a name's numbers must outlive retention (W6), and now lie in storage, so seeds 31 of `pipeline` and 3, 4 and 6 of `redelivery` failed there.
   That step now allows only the objects of old numbers of streams that still exist. A further step deletes those streams, and requires that nothing at all is left, with the same limit.
+- The new `an_opening_that_must_look_its_number_up_in_slow_storage_…` at first allowed 10 s, and seed 1 missed that after the fix. One uncontended pass through storage takes that long in its rig, so the limit did not measure starvation.
+  It now allows four lookups, with the same seeds, load and faults.
 - The storms no longer excuse such a refusal. The audit's `used-numbers` requires that every passed-over number is stored, where it required only a true count.
 - The two tests of `UsedNumbers` against the truth also require that what is kept and what is evicted come to exactly that. `forgotten_through` is now `evicted_through`.
 - The container's bench writes each page that is due, as its driver does. The writers' model of the store keeps what is evicted and answers lookups. It gives a writer no marks, since writers no longer judge by them, so with `shares_marks` an opening starts with no knowledge.

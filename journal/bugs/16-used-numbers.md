@@ -39,6 +39,7 @@ At first a container forgot the others, and that left three cases:
 - A stream's pages are the bytes of a hidden segment in a hidden stream (`host/state/number_pages.rs`). So the code that logs, throttles, tiers, checks, reads and collects events does the same for them.
   They have objects of their own, since a stream's objects are deleted in order, and one page would keep every later event. While storage is out they wait in the log, and snapshots do not grow.
 - An opening asks about any number that a page may have (`client/append/lookup.rs`). It never guesses from the key. "Used" is true for good, and "unused" for as long as its term lasts.
+  In a later term it searches only the pages that have been written since.
 
 **A shared mark speaks only for its opening's streak** (case 3, `host/state/marks/streak.rs`). In a stream of one segment, the container remembers which opening last moved the mark, and from where.
 An append of any other is stored if it is above the mark and follows nothing unacknowledged. It is answered as stored if its numbers are known to be. Otherwise it is fenced, and its opening begins a term.
@@ -100,6 +101,9 @@ A second reading of terms found two faults, each of which now has a test:
 Keeping every number in memory, against the quota, was tried and undone. A writer with timestamps for numbers, which kept every rule, was refused after about 41,000 events.
 
 Terms in every stream of one segment cured case 3, but were left out. They cost a write for each opening and each flush, broke the HTTP contract for a number that was saved and not flushed before the first split, and needed another setup for eight older tests.
+
+At first a lookup began afresh in each term. On slow storage, an opening with an old number then never got a turn while another kept writing
+(`an_opening_that_must_look_its_number_up_in_slow_storage_gets_its_turn_while_another_keeps_writing`).
 
 Claims on ranges of numbers were considered in place of terms. They would let two processes store different numbers at once, but a container would need a fence for each range, and so state without a bound.
 

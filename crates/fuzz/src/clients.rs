@@ -168,8 +168,15 @@ impl<'a> Scene<'a> {
         match caller.dice.below(9) {
             0 if caller.dice.pick(&[true, false]) => {
                 let (generation, numbers) = (WriterGeneration(0), vec![Sequence(1), Sequence(self.calls)]);
-                let request =
-                    FindOldNumbers { relayed, container, anchor: segment, name, generation, numbers };
+                let request = FindOldNumbers {
+                    relayed,
+                    container,
+                    anchor: segment,
+                    name,
+                    generation,
+                    numbers,
+                    since: Offset(0),
+                };
                 caller.call(request).await.map(drop)
             }
             0 => caller.call(GetMarks { relayed, container, name, segments }).await.map(drop),

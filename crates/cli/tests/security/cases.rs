@@ -191,6 +191,7 @@ impl Scene {
                     name,
                     generation: Default::default(),
                     numbers: Vec::new(),
+                    since: start,
                 }),
                 WRITERS,
             ),

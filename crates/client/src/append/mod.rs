@@ -21,7 +21,7 @@ use bytes::Bytes;
 
 pub use atlas::{Atlas, Layout};
 pub use gates::{Dose, Gates};
-pub use lookup::Lookup;
+pub use lookup::{LookedUp, Lookup, Searched};
 pub use pump::Pump;
 pub use registration::{Name, Named};
 pub use stored::{Number, Stored};
@@ -60,7 +60,7 @@ pub trait Appender: Send + 'static {
     fn lookup(&self) -> Option<Lookup> {
         None
     }
-    fn note_looked_up(&mut self, _now: Instant, _lookup: &Lookup, _used: &[bool]) {}
+    fn note_looked_up(&mut self, _now: Instant, _found: LookedUp) {}
     /// Whether something has been unacknowledged since `cutoff`.
     fn has_waited_since(&self, cutoff: Instant) -> bool;
     /// Fails for good whatever has been unacknowledged since `cutoff`.

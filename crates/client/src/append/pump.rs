@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 
 use super::term::Contention;
 use super::{
-    Appender, Atlas, Layout, Lookup, Named, Parcel, StoreClock, Stored, Ticket, forgotten, is_throttled,
+    Appender, Atlas, Layout, LookedUp, Named, Parcel, StoreClock, Stored, Ticket, forgotten, is_throttled,
 };
 use crate::hosts::{Answer, Awaited, Need, Wait};
 use crate::tuning::{CHECKS_PER_DEADLINE, FULL_CALL_BYTES, SPINS_BEFORE_SLEEP};
@@ -276,11 +276,11 @@ impl<A: Appender> Pump<A> {
         }
     }
 
-    fn note_looked_up(&self, found: Result<(Lookup, Vec<bool>)>) {
+    fn note_looked_up(&self, found: Result<LookedUp>) {
         let mut state = self.state.lock();
         let now = self.atlas.hosts.env.now();
         match found {
-            Ok((lookup, used)) => state.appender.note_looked_up(now, &lookup, &used),
+            Ok(found) => state.appender.note_looked_up(now, found),
             Err(refusal) => state.appender.give_up(now, &refusal),
         }
     }

@@ -87,9 +87,9 @@ impl Stored {
         }
     }
 
-    /// The containers that may have this among their old numbers, each with the highest of those.
-    pub fn places_for(&self, sequence: Sequence) -> impl Iterator<Item = (Place, Sequence)> {
-        self.evicted.iter().copied().filter(move |(_, through)| sequence <= *through)
+    /// The containers that may have this among their old numbers.
+    pub fn places_for(&self, sequence: Sequence) -> impl Iterator<Item = Place> {
+        self.evicted.iter().filter(move |(_, through)| sequence <= *through).map(|(place, _)| *place)
     }
 
     /// The consecutive used numbers that end with this one.

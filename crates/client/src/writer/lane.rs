@@ -1,6 +1,7 @@
 //! One writer's unacknowledged events for one segment, and what is known of each one's fate.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, Event, Result, Segment, Sequence, Timestamp, WriterId};
@@ -8,7 +9,7 @@ use anabranch_wire::calls::events::{Append, MAX_APPEND_BYTES, Opening, Sequenced
 use anabranch_wire::used_numbers::Gaps;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::append::{Dose, Number, Parcel, Pass, Ticket};
+use crate::append::{Dose, Number, Parcel, Pass, Searched, Ticket};
 
 pub struct Pending {
     pub sequence: Sequence,
@@ -16,8 +17,8 @@ pub struct Pending {
     pub after: Sequence,
     pub event: Event,
     pub accepted_at: Instant,
-    /// What a lookup has found of an old number, and in which term.
-    pub looked_up: Option<(u64, Number)>,
+    /// What a lookup has found of an old number.
+    pub looked_up: Option<(Number, Arc<Searched>)>,
     ack: oneshot::Sender<Result<()>>,
     room: Option<OwnedSemaphorePermit>,
     stamp: Timestamp,

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use super::lane::{Lane, Pending};
 use super::numbers::Numbers;
 use super::tally::Tally;
-use crate::append::{Layout, Lookup, Number, Pass};
+use crate::append::{Layout, LookedUp, Lookup, Number, Pass};
 
 pub type Failure = Arc<Fates>;
 
@@ -66,8 +66,9 @@ impl Terrain {
         if Some(pending.sequence) <= self.skip_through {
             return Number::Used;
         }
-        match (self.layout.named.judge(pending.sequence), pending.looked_up) {
-            (Number::Old, Some((term, number))) if term == self.term => number,
+        match (self.layout.named.judge(pending.sequence), &pending.looked_up) {
+            (Number::Old, Some((Number::Used, _))) => Number::Used,
+            (Number::Old, Some((number, searched))) if searched.term == self.term => *number,
             (number, _) => number,
         }
     }
@@ -148,19 +149,25 @@ impl Queue {
         waiting.into_iter().filter_map(|pending| self.place(pending, terrain)).collect()
     }
 
-    /// For as many of its first old numbers as one call can hold.
+    /// For its first old numbers: as many as one call can hold, and as have been searched for equally far.
     pub fn lookup(&self, terrain: &Terrain) -> Lookup {
-        let old = self.waiting.iter().filter(|pending| terrain.judge(pending) == Number::Old);
-        let numbers = Vec::from_iter(old.map(|pending| pending.sequence).take(MAX_CALL_ITEMS));
-        let places = numbers.first().into_iter().flat_map(|it| terrain.layout.named.places_for(*it));
-        Lookup { term: terrain.term, places: places.collect(), numbers }
+        let old = || self.waiting.iter().filter(|pending| terrain.judge(pending) == Number::Old);
+        let (first, term) = (old().next(), terrain.term);
+        let last_search = |pending: &Pending| pending.looked_up.as_ref().map(|(_, it)| Arc::as_ptr(it));
+        let alike = old().take_while(|pending| Some(last_search(pending)) == first.map(last_search));
+        let numbers = Vec::from_iter(alike.map(|pending| pending.sequence).take(MAX_CALL_ITEMS));
+        let since = |container| first?.looked_up.as_ref()?.1.pages.get(&container).copied();
+        let places = first.into_iter().flat_map(|first| terrain.layout.named.places_for(first.sequence));
+        let places = places.map(|place| (place, since(place.0).unwrap_or_default())).collect();
+        Lookup { term, numbers, places }
     }
 
-    pub fn note_looked_up(&mut self, lookup: &Lookup, used: &[bool]) {
-        for pending in &mut self.waiting {
-            if let Ok(place) = lookup.numbers.binary_search(&pending.sequence) {
-                let number = if used[place] { Number::Used } else { Number::Unused };
-                pending.looked_up = Some((lookup.term, number));
+    pub fn note_looked_up(&mut self, LookedUp { numbers, searched }: LookedUp) {
+        let searched = Arc::new(searched);
+        for (sequence, is_used) in numbers {
+            if let Ok(place) = self.waiting.binary_search_by_key(&sequence, |pending| pending.sequence) {
+                let number = if is_used { Number::Used } else { Number::Unused };
+                self.waiting[place].looked_up = Some((number, searched.clone()));
             }
         }
     }

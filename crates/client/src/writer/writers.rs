@@ -17,7 +17,7 @@ use super::lane::{Lane, Pending};
 use super::queue::{Failure, Queue, Terrain};
 use super::tally::Tally;
 use crate::append::{
-    Appender, Bid, Dose, Gates, Layout, Lookup, Parcel, Pass, StoreClock, Stored, Ticket,
+    Appender, Bid, Dose, Gates, Layout, LookedUp, Lookup, Parcel, Pass, StoreClock, Stored, Ticket,
     smaller_append_bytes,
 };
 use crate::tuning::BUSY_WRITER_FACTOR;
@@ -297,8 +297,10 @@ impl Appender for Writers {
         Some(self.queues.values().next().filter(|_| self.needs_lookup())?.lookup(&self.terrain))
     }
 
-    fn note_looked_up(&mut self, now: Instant, lookup: &Lookup, used: &[bool]) {
-        self.queues.values_mut().for_each(|queue| queue.note_looked_up(lookup, used));
+    fn note_looked_up(&mut self, now: Instant, found: LookedUp) {
+        if let Some(queue) = self.queues.values_mut().next() {
+            queue.note_looked_up(found);
+        }
         self.place_all_waiting(now);
     }
 

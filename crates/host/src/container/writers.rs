@@ -7,7 +7,8 @@ use anabranch_ledger::Urgency;
 use anabranch_model::{Error, Offset, Resource, Result, StreamId, codec};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::events::{
-    ChangeWriter, FindOldNumbers, GetFinalMarks, GetMarks, Mark, Outcome, Registration, WriterChange, Written,
+    ChangeWriter, FindOldNumbers, FoundNumbers, GetFinalMarks, GetMarks, Mark, Outcome, Registration,
+    WriterChange, Written,
 };
 
 use super::core::Core;
@@ -55,19 +56,21 @@ impl Container {
         .await
     }
 
-    pub async fn find_old_numbers(self: &Arc<Self>, request: &FindOldNumbers) -> Result<Vec<bool>> {
+    pub async fn find_old_numbers(self: &Arc<Self>, request: &FindOldNumbers) -> Result<FoundNumbers> {
+        let &FindOldNumbers { anchor, name, generation, ref numbers, since, .. } = request;
         let begin = self.for_client(|core| {
-            let (named, stream) = (&core.state().marks().named, core.state().segment(request.anchor)?.stream);
-            Ok((stream, named.search((stream, request.name), request.generation, &request.numbers)?))
+            let (state, stream) = (core.state(), core.state().segment(anchor)?.stream);
+            let search = state.marks().named.search((stream, name), generation, numbers, since)?;
+            Ok((stream, search, state.number_pages(stream).map_or(Offset(0), |pages| pages.length)))
         });
-        let (stream, mut search) = begin.await?;
+        let (stream, mut search, searched) = begin.await?;
         while let Some(range) = search.next_page() {
-            let bytes = range.end - range.start + request.numbers.len() as u64;
+            let bytes = range.end - range.start + numbers.len() as u64;
             // All look-ups together get one client's share.
             self.turns.wait_to_read(Default::default(), stream, bytes).await;
             search.take(self.number_page(stream, range).await?);
         }
-        Ok(search.used)
+        Ok(FoundNumbers { used: search.used, searched })
     }
 
     async fn number_page(self: &Arc<Self>, stream: StreamId, mut range: Range<Offset>) -> Result<NumberPage> {

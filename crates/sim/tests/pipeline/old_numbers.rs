@@ -96,6 +96,47 @@ fn an_old_number_whose_page_is_damaged_is_refused_and_new_ones_are_stored() {
     });
 }
 
+/// Its lookup takes far longer than its bid, and is void if the other has taken the term back by then.
+#[test]
+fn an_opening_that_must_look_its_number_up_in_slow_storage_gets_its_turn_while_another_keeps_writing() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let rig = start(&world, 6).await;
+            rig.deployment.set_storage(Conditions { latency: SECOND / 4, ..Conditions::default() }).await;
+            let trickle = async {
+                let mut writer = rig.stream.named_writer("till").await.unwrap();
+                for number in irregular(EVENTS..100 * EVENTS) {
+                    writer.write(Sequence(number), "key", "").await.unwrap().await.unwrap();
+                    world.sleep(SECOND / 200).await;
+                }
+            };
+            let late = async {
+                for step in (0..EVENTS).step_by(2000) {
+                    world.sleep(10 * SECOND).await;
+                    let passed_over = write(&rig, "late", irregular(step..step + 1).map(|it| it + 1));
+                    // One lookup alone takes 6 to 10 s here, with no cache and an index that is as deep as can be.
+                    let lookups_before = world.count("named_writer_looked_up");
+                    let starve = async {
+                        while world.count("named_writer_looked_up") <= lookups_before + 4 {
+                            world.sleep(SECOND / 10).await;
+                        }
+                    };
+                    tokio::select! {
+                        biased;
+                        counts = passed_over => assert_eq!(counts, Ok((1, 0))),
+                        () = starve => panic!("it never got a turn"),
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = late => {}
+                () = trickle => unreachable!(),
+            }
+        });
+    }
+}
+
 #[test]
 #[should_panic(expected = "objects of the forgotten name are left")] // Known bug 108
 fn a_forgotten_names_old_numbers_are_collected_though_a_name_with_older_ones_lives() {

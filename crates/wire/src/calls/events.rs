@@ -27,7 +27,7 @@ crate::service! {
         8: WatchRoutes -> RouteRefresh,
         9: IdentifySegment -> Identified,
         12: GetFinalMarks -> Written,
-        13: FindOldNumbers -> Vec<bool>,
+        13: FindOldNumbers -> FoundNumbers,
         14: ListSegments -> Vec<Segment>,
     }
 }
@@ -291,6 +291,15 @@ pub struct FindOldNumbers {
     pub generation: WriterGeneration,
     /// They must rise.
     pub numbers: Vec<Sequence>,
+    /// The `searched` of an earlier answer that found none of them, or 0.
+    pub since: Offset,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FoundNumbers {
+    pub used: Vec<bool>,
+    /// How far the container's pages of old numbers went.
+    pub searched: Offset,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Writers against a network that loses, delays and reorders, while the stream scales.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, ErrorKind, Event, OpeningId, WriterId};
@@ -236,6 +237,31 @@ fn lives_that_give_each_number_any_key_store_it_once_and_acknowledge_only_what_i
             assert!(is_exact || run.lives.len() as u64 > COUNTERS_PER_NAME, "seed {seed}");
         }
         assert!(run.lives.into_iter().flat_map(Life::fates).all(|(_, fate)| fate.is_ok()), "seed {seed}");
+    }
+}
+
+#[test]
+fn lives_that_race_with_old_irregular_numbers_store_each_once() {
+    for seed in 0..SEEDS / 8 {
+        let mut run = Run::new(seed, TILL);
+        run.lives.extend([(); 2].map(|()| Life::new(TILL, &run.store, run.origin)));
+        // Each life has some of the numbers, and they go at very different speeds.
+        let (mut steps, mut meant) = ([0; 3], BTreeSet::new());
+        run.outbox.clear();
+        for _ in 0..10 * STEPS {
+            run.step();
+            let index = [0, 0, 0, 1, 1, 2][run.rng.usize(..6)];
+            if run.rng.u8(..3) == 0 {
+                steps[index] += run.rng.u64(1..3);
+                let number = steps[index] * steps[index];
+                run.lives[index].write(run.now, event(run.rng.u64(..KEYS), number));
+                meant.insert(number);
+            }
+        }
+        run.settle();
+        let mut stored = Vec::from_iter(run.store.events().map(|event| event.time().0));
+        stored.sort();
+        assert_eq!(stored, Vec::from_iter(meant), "seed {seed}");
     }
 }
 

@@ -3,14 +3,16 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use anabranch_model::{ContainerId, Event, OpeningId, Segment, SegmentId, Sequence, Timestamp, WriterId};
+use anabranch_model::{
+    ContainerId, Event, Offset, OpeningId, Segment, SegmentId, Sequence, Timestamp, WriterId,
+};
 use anabranch_wire::calls::control::History;
 use anabranch_wire::calls::events::{
     Append, COUNTERS_PER_NAME, Counter, Mark, Outcome, Registration, Source, Term,
 };
 use anabranch_wire::used_numbers::{Series, UsedNumbers};
 
-use crate::append::{Bid, Layout, Lookup, Parcel, Stored};
+use crate::append::{Bid, Layout, LookedUp, Lookup, Parcel, Searched, Stored};
 use crate::testing::Epochs;
 
 pub struct Store {
@@ -147,11 +149,16 @@ impl Store {
         (self.term, Stored::new(&fenced, &history(self.segments(self.epochs.maps.len() - 1))))
     }
 
-    pub fn look_up(&self, Lookup { numbers, places, .. }: &Lookup) -> Vec<bool> {
-        let is_asked = |container| places.iter().any(|((asked, _), _)| *asked == container);
-        let asked = || self.writers.iter().filter(|((container, _), _)| is_asked(*container));
-        let is_used = |number| asked().flat_map(|(_, it)| &it.evicted).any(|series| series.contains(number));
-        numbers.iter().copied().map(is_used).collect()
+    /// Each evicted series counts as a page.
+    pub fn look_up(&self, Lookup { term, numbers, places }: Lookup) -> LookedUp {
+        let (mut unsearched, mut pages) = (Vec::<Series>::new(), BTreeMap::new());
+        for ((container, _), since) in places {
+            let (_, memory) = self.writers.iter().find(|((of, _), _)| *of == container).unwrap();
+            unsearched.extend(&memory.evicted[since.0 as usize..]);
+            pages.insert(container, Offset(memory.evicted.len() as u64));
+        }
+        let with_use = |number| (number, unsearched.iter().any(|series| series.contains(number)));
+        LookedUp { numbers: numbers.into_iter().map(with_use).collect(), searched: Searched { term, pages } }
     }
 
     fn segments(&self, through_epoch: usize) -> Vec<Segment> {

@@ -129,11 +129,12 @@ impl NamedWriters {
         key: Key,
         generation: WriterGeneration,
         numbers: &[Sequence],
+        since: Offset,
     ) -> Result<NumberSearch> {
         if numbers.len() > MAX_CALL_ITEMS || !numbers.is_sorted() {
             return Err(Error::Invalid(format!("look up at most {MAX_CALL_ITEMS} numbers, in rising order")));
         }
-        Ok(self.current(key, generation)?.old.search(numbers.to_vec()))
+        Ok(self.current(key, generation)?.old.search(numbers.to_vec(), since))
     }
 
     pub(in crate::state) fn due_page(&self) -> Option<(Key, NumberPage)> {

@@ -76,9 +76,10 @@ impl OldNumbers {
         self.first_page.get_or_insert(start);
     }
 
-    /// `numbers` must rise.
-    pub fn search(&self, numbers: Vec<Sequence>) -> NumberSearch {
-        let mut search = NumberSearch { used: vec![false; numbers.len()], numbers, unread: Vec::new() };
+    /// `numbers` must rise. Pages before `since` are left out.
+    pub fn search(&self, numbers: Vec<Sequence>, since: Offset) -> NumberSearch {
+        let mut search =
+            NumberSearch { used: vec![false; numbers.len()], numbers, since, unread: Vec::new() };
         search.take(NumberPage { series: self.unpaged.clone(), earlier: self.roots.clone() });
         search
     }
@@ -87,6 +88,7 @@ impl OldNumbers {
 /// Finds out which of some numbers are in a name's pages. The caller reads each page that it asks for.
 pub(crate) struct NumberSearch {
     numbers: Vec<Sequence>,
+    since: Offset,
     /// For each of them. It is final once no page is asked for.
     pub used: Vec<bool>,
     unread: Vec<NumberPageRef>,
@@ -95,7 +97,8 @@ pub(crate) struct NumberSearch {
 impl NumberSearch {
     pub fn next_page(&mut self) -> Option<Range<Offset>> {
         while let Some(page) = self.unread.pop() {
-            if self.used[self.places(page.lowest, page.highest)].contains(&false) {
+            if page.start >= self.since && self.used[self.places(page.lowest, page.highest)].contains(&false)
+            {
                 return Some(page.start..page.start + page.bytes.into());
             }
         }

@@ -24,7 +24,7 @@ impl Bench {
     fn find(&self, (name, generation): (WriterName, WriterGeneration), numbers: &[u64]) -> (Vec<u64>, usize) {
         let (named, key) = (&self.state.marks().named, (STREAM, name));
         let asked = Vec::from_iter(numbers.iter().copied().map(Sequence));
-        let (mut search, mut pages) = (named.search(key, generation, &asked).unwrap(), 0);
+        let (mut search, mut pages) = (named.search(key, generation, &asked, Offset(0)).unwrap(), 0);
         while let Some(range) = search.next_page() {
             let located = self.state.number_pages(STREAM).unwrap().locate(&range, self.state.runs()).unwrap();
             search
