@@ -57,8 +57,8 @@ A segment that has every key stores an opening's events in order, so the contain
 - The three that were expected to fail for cases 1 to 3, unchanged: `an_old_irregular_number_is_skipped_whatever_its_key`, `a_new_event_under_a_number_that_was_passed_over_long_ago_is_stored` and `a_new_event_under_a_number_that_was_passed_over_is_stored_in_a_stream_of_one_segment`.
 - `pipeline/old_numbers.rs` looks numbers up after retention has removed their events and the hosts have restarted, while storage is out, and with damaged objects. It also sees the objects collected.
   The container's `tests/old_numbers.rs` compares lookups with the truth, and bounds a name's size and a lookup's reads with 100,000 irregular numbers.
-- `processes_that_write_any_numbers_through_faults_store_each_once_and_in_order` races four processes with overlapping irregular numbers, in one segment and in several.
-- The storms no longer excuse any refusal of an old number, and the audit requires that every passed-over number is stored. The real-process run above was made before paging.
+- `processes_that_write_any_numbers_through_faults_store_each_once_and_in_order` races four processes with overlapping irregular numbers, in one segment and in several. It fails if a shared mark answers for any opening.
+- The storms no longer excuse any refusal of an old number, and the audit requires that every passed-over number is stored. With paging and streaks, the same audit again kept every promise, with and without security, and 1,000 further `redelivery` seeds passed.
 
 ## Cost
 
