@@ -1,6 +1,6 @@
-# Bug 94: on a throttled log, cuts and scales still wait for minutes while stages are behind
+# Bug 94: on a throttled log, cuts and scales still waited for minutes while stages are behind
 
-It breaks P1 of [the promises](../../docs/promises.md), and is what remains of [bug 80](80-stages-that-are-behind.md). It is open.
+It breaks P1 of [the promises](../../docs/promises.md), and is what remains of [bug 80](80-stages-that-are-behind.md).
 
 ## How it showed
 
@@ -28,22 +28,26 @@ Whether that is all that happened in the audit's run is not known, since it has 
 
 ## Fix
 
-In part. A stream's pulls now get sixteen times the share of its transactions, since they finish what has been committed. A small transaction still goes ahead of both.
+While a pull is waiting, it may have half of a throttled log's rate, and writers and transactions share the other half as usual ([throttle](../../crates/host/src/container/throttle.rs)).
+A stream's pulls get sixteen times the share of its transactions, or four times that of all streams' transactions together if that is more. A small transaction still goes ahead of both.
 A large event that is pulled [no longer waits for room](43-large-event-never-pulled.md#attempt-to-break-it) in a throttled log.
 
-**What is left.** Writers keep three quarters of a throttled log's rate, and each container has a rate of its own. So a pull may get a quarter of one container's part, however much is waiting for it.
-Letting pulls take from the writers' part would break what is promised to them, and has not been tried.
+A pull must store its events again, so it takes at least as long as storage needs for them. Each container has a rate of its own, so it takes longer while other containers want theirs too.
 
 ## Tests
 
-`cargo test --workspace --test containers workers_behind::a_large`
+`cargo test --workspace --test containers workers_behind`
 
-- `a_large_commit_is_pulled_ahead_of_transactions_that_are_not_committed` took 43 s before, and takes 8 s. With three hosts and a writer that sends all it can, a like run went from 96 s to 43 s.
-- `a_large_commit_is_pulled_within_two_minutes_beside_a_writer_that_wants_all_of_a_slow_log` is expected to fail.
+- `a_large_commit_is_pulled_ahead_of_transactions_that_are_not_committed` took 43 s before, and takes 8 s.
+- `a_large_commit_is_pulled_within_two_minutes_beside_a_writer_that_wants_all_of_a_slow_log` failed before. It takes 68 s, where storage alone needs 40 s.
+- `a_pull_gets_a_good_part_of_a_slow_log_however_many_streams_have_transactions_and_so_does_a_writer` has sixty such streams. It took 264 s with the larger part but a fixed weight, and takes 68 s.
+
+The audit's run that first showed the bug has not been repeated.
 
 ## Cost
 
-On a throttled log, large transactions get less while anything is being pulled.
+**While a container has a pull waiting on a throttled log, its writers have first claim on three eighths of the rate, where it was three quarters.** In the last test the writer got 38% of what storage took.
+No fix could avoid that: the second test needs a third of storage's bandwidth, and writers left a quarter. A client that commits across scales again and again can keep it so. Large transactions get less meanwhile, too.
 
 ## Attempt to break it
 

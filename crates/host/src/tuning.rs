@@ -90,9 +90,13 @@ pub const STOPPED_BELOW: f64 = 1.0 / 64.0;
 pub const HORIZON_S: f64 = 2.0;
 /// Of a throttled log's rate, this is reserved for writers. The rest keeps stages and pulls moving.
 pub const WRITERS_SHARE: f64 = 0.75;
+/// While a pull is waiting, it may have half of the rate, and the other half is shared as usual.
+pub const WRITERS_SHARE_BESIDE_PULLS: f64 = WRITERS_SHARE / 2.0;
 /// A stream's pulls get this many times the share of its transactions. They finish what has been committed, which readers,
 /// cuts and scales are waiting for.
 pub const PULL_WEIGHT: u64 = 16;
+/// Or this many times the share of all streams' transactions together, if that is more.
+pub const PULL_WEIGHT_PER_RIVAL: u64 = 4;
 /// One call of a pull brings what a throttled log takes in this time, so that the streams' turns come round soon.
 pub const THROTTLED_PULL_TIME: Duration = Duration::from_millis(250);
 /// Roughly what a waiting append costs beyond its events, with its part of a read buffer.

@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use super::fair_queue::FairQueue;
 use crate::state::State;
-use crate::tuning::PULL_WEIGHT;
+use crate::tuning::{PULL_WEIGHT, PULL_WEIGHT_PER_RIVAL};
 use crate::write::Pending;
 
 /// One sender's appends to one stream, which stay in order.
@@ -33,6 +33,7 @@ pub(super) struct Group {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {
+    /// These sort first.
     Pulled,
     Shadow,
     Writer,
@@ -71,11 +72,6 @@ impl Lane {
             Source::Writer(_) | Source::Unchecked => (Kind::Writer, Sender::Anyone),
         };
         Self { group: Group { kind, stream }, sender }
-    }
-
-    /// What so many bytes count as, in choosing whose turn it is.
-    fn weighed(self, bytes: u64) -> u64 {
-        if self.group.kind == Kind::Pulled { bytes.div_ceil(PULL_WEIGHT) } else { bytes }
     }
 
     /// `None` if it gets no turn.
@@ -129,6 +125,10 @@ impl Admission {
         self.groups.is_empty()
     }
 
+    pub fn has_pulls(&self) -> bool {
+        self.groups.first_key_value().is_some_and(|(group, _)| group.kind == Kind::Pulled)
+    }
+
     pub fn unopened(&self) -> impl Iterator<Item = StreamId> {
         self.unopened.iter().copied()
     }
@@ -147,6 +147,13 @@ impl Admission {
         self.first(Lane { group, sender })
     }
 
+    /// What so many bytes count as, in choosing whose turn it is.
+    fn weighed(&self, lane: Lane, bytes: u64) -> u64 {
+        let rivals = self.turns[Class::Bulk as usize].group_count() as u64;
+        let weight = PULL_WEIGHT.max(rivals * PULL_WEIGHT_PER_RIVAL);
+        if lane.group.kind == Kind::Pulled { bytes.div_ceil(weight) } else { bytes }
+    }
+
     fn first(&self, lane: Lane) -> Option<&Pending> {
         self.groups.get(&lane.group)?.queues.get(&lane.sender)?.appends.front()
     }
@@ -162,12 +169,13 @@ impl Admission {
         if self.held_bytes > self.limit_bytes / 2 {
             pending.events = Bytes::copy_from_slice(&pending.events);
         }
+        let bytes = self.weighed(lane, pending.events.len() as u64);
         let lanes = self.groups.entry(lane.group).or_default();
         let queue = lanes.queues.entry(lane.sender).or_default();
         for held_bytes in [&mut queue.held_bytes, &mut lanes.held_bytes, &mut self.held_bytes] {
             *held_bytes += pending.held_bytes();
         }
-        let (is_new, bytes) = (queue.appends.is_empty(), lane.weighed(pending.events.len() as u64));
+        let is_new = queue.appends.is_empty();
         queue.appends.push_back(pending);
         match lane.class() {
             Some(class) if is_new => self.turns[class as usize].enter(lane.group, lane.sender, bytes),
@@ -214,8 +222,9 @@ impl Admission {
 
     /// Notes what came of a turn. A repeat stores nothing, so it costs its lane nothing.
     pub fn charge(&mut self, Turn { lane, class, is_contested }: Turn, stored_bytes: u64) {
-        let next_bytes = self.first(lane).map(|next| lane.weighed(next.events.len() as u64));
-        self.turns[class as usize].serve(lane.group, lane.sender, lane.weighed(stored_bytes), next_bytes);
+        let next_bytes = self.first(lane).map(|next| self.weighed(lane, next.events.len() as u64));
+        let charged_bytes = self.weighed(lane, stored_bytes);
+        self.turns[class as usize].serve(lane.group, lane.sender, charged_bytes, next_bytes);
         if is_contested {
             self.writers_lead_bytes += stored_bytes as i64 * if class == Class::Writers { 1 } else { -1 };
         }

@@ -44,6 +44,11 @@ impl<G: Copy + Ord, L: Copy + Ord> FairQueue<G, L> {
         self.finishes.first().map(|&(_, group, lane)| (group, lane))
     }
 
+    /// Those that are waiting, or have lately been served.
+    pub fn group_count(&self) -> usize {
+        self.groups.len()
+    }
+
     /// Notes that a lane which had nothing waiting now has an item of this size.
     pub fn enter(&mut self, group: G, lane: L, bytes: u64) {
         let start = self.remove(group, lane).map_or(self.clock, |place| place.start.max(self.clock));

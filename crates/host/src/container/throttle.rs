@@ -6,6 +6,7 @@
 //!
 //! Stages that are catching up want all the room that tiering frees, for as long as that takes. So most of the rate is
 //! reserved for writers, and the rest for transactions and pulls. What either class does not use is the other's.
+//! While a pull is waiting, its class gets more. Cuts, scales and readers wait for pulls, and those come to an end.
 //!
 //! An append waits until its class has saved up its size. If it could overdraw, everyone else would wait for its debt.
 //! Meanwhile smaller appends, whose turns come sooner, are paid for out of the same savings.
@@ -15,10 +16,10 @@ use std::time::{Duration, Instant};
 use anabranch_ledger::Room;
 
 use super::admission::Class;
-use crate::tuning::{HORIZON_S, LIMITED_BELOW, POLL_INTERVAL, STOPPED_BELOW, TIMER_GRAIN, WRITERS_SHARE};
-
-/// By class.
-const SHARES: [f64; 2] = [1.0 - WRITERS_SHARE, WRITERS_SHARE];
+use crate::tuning::{
+    HORIZON_S, LIMITED_BELOW, POLL_INTERVAL, STOPPED_BELOW, TIMER_GRAIN, WRITERS_SHARE,
+    WRITERS_SHARE_BESIDE_PULLS,
+};
 
 /// For each class, the size of the append whose turn it is, if any is waiting.
 pub(super) type Wanted = [Option<u64>; 2];
@@ -28,11 +29,12 @@ pub(super) struct Throttle {
     /// By class.
     saved_bytes: [f64; 2],
     updated: Instant,
+    pub is_pull_waiting: bool,
 }
 
 impl Throttle {
     pub fn new(now: Instant) -> Self {
-        Self { bytes_per_s: None, saved_bytes: [0.0; 2], updated: now }
+        Self { bytes_per_s: None, saved_bytes: [0.0; 2], updated: now, is_pull_waiting: false }
     }
 
     /// `index_use` is the share of the index's room that is taken. Gives whether limiting has just begun.
@@ -61,8 +63,10 @@ impl Throttle {
             }
             (spare_bytes + wanted[class].unwrap_or(0) as f64 - *saved_bytes).max(0.0)
         });
+        let writers_share = if self.is_pull_waiting { WRITERS_SHARE_BESIDE_PULLS } else { WRITERS_SHARE };
+        let shares = [1.0 - writers_share, writers_share];
         for (class, other) in [(0, 1), (1, 0)] {
-            let others_bytes = room_bytes[other].min(earned_bytes * SHARES[other]);
+            let others_bytes = room_bytes[other].min(earned_bytes * shares[other]);
             self.saved_bytes[class] += room_bytes[class].min(earned_bytes - others_bytes);
         }
     }

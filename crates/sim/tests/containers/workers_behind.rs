@@ -241,7 +241,44 @@ fn a_large_event_is_pulled_though_a_throttled_log_never_has_room_for_it() {
 
 /// Storage could take it in 40 s. Cuts and scales of its stream wait for as long as this does.
 #[test]
-#[should_panic(expected = "not merged in two minutes")] // Known bug 94
 fn a_large_commit_is_pulled_within_two_minutes_beside_a_writer_that_wants_all_of_a_slow_log() {
     assert!(time_a_pull(200_000, true, 2000, 4000).is_some(), "it was not merged in two minutes");
+}
+
+#[test]
+fn a_pull_gets_a_good_part_of_a_slow_log_however_many_streams_have_transactions_and_so_does_a_writer() {
+    const STORAGE_BYTES_PER_S: u64 = 200_000;
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (24 << 20, 256 << 10);
+        tuning.host.object_bytes = 512 << 10;
+        let rig = Rig::start(&world, tuning, 2).await;
+        let mut transaction = rig.begin_filled(AGES, 0).await;
+        rig.fill_with(&mut transaction, 2000, 4000).await.unwrap();
+        rig.scale(1).await;
+        let write_bytes_per_s = Some(STORAGE_BYTES_PER_S);
+        rig.deployment.set_storage(Conditions { write_bytes_per_s, ..Conditions::default() }).await;
+
+        let create = async |name: &str| rig.client.create_stream(name, 1, Default::default()).await.unwrap();
+        let backfill = create("backfill").await;
+        let _writer = world.env().spawn(write_flat_out(backfill.clone()));
+        let load = join_all(
+            (0..60).map(async |it| transact_flat_out(&rig, &create(&format!("other-{it}")).await).await),
+        );
+        let written_bytes = async || backfill.describe().await.unwrap().segments[0].length.0;
+        let measure = async {
+            world.sleep(60 * SECOND).await;
+            let before_bytes = written_bytes().await;
+            rig.commit(&mut transaction).await.unwrap();
+            let took = time(&rig, rig.await_merges(transaction.id())).await;
+            (took, (written_bytes().await - before_bytes) / took.as_secs())
+        };
+        let (took, writers_bytes_per_s) = tokio::select! {
+            biased;
+            measured = measure => measured,
+            _ = load => unreachable!(),
+        };
+        println!("{took:.1?}, and the writer had {writers_bytes_per_s} bytes a second");
+        assert!(took < 120 * SECOND && writers_bytes_per_s > STORAGE_BYTES_PER_S / 4);
+    });
 }

@@ -413,6 +413,7 @@ impl Core {
     fn update_throttle(&mut self, now: Instant, room: Room) {
         let index_use =
             self.state().runs().logged_extents() as f64 / self.settings.max_logged_extents() as f64;
+        self.throttle.is_pull_waiting = self.admission.has_pulls();
         if self.throttle.update(now, room, index_use, self.wanted()) {
             self.env.count("throttle_engaged");
         }
