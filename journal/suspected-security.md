@@ -43,5 +43,5 @@ An independent review listed what it had only read of, what the documents admitt
   The flood is part of the cause. That is [bug 100](bugs/100-busy-node-found-sick.md), which is open.
 - **A million shadows in one container.** A client's quota allows that many, if the host has 2 GB and the log servers 4 GB. Each snapshot then encodes some 50 MB, and each sweep goes through them all, on the thread that serves.
   The pause has not been measured, and may get the host replaced. A lower quota of `shadows` bounds it.
-- **TLS connections that stall.** That is [bug 105](bugs/105-stalled-tls-connections.md). One that stops reading is now counted. One that stops sending can still keep 64 KiB that nothing counts. A lower quota of `connections` bounds it.
+- **TLS connections that stall.** That is [bug 105](bugs/105-stalled-tls-connections.md). What they keep is now counted.
 - **Dependencies** have not been checked against a database of advisories.

@@ -1,35 +1,43 @@
-# Bug 105: a stalled TLS connection keeps memory that nothing counts
-
-It is fixed for a client that stops reading, and **open** for one that stops half-way through sending.
+# Bug 105: a stalled TLS connection kept memory that nothing counted
 
 ## How it showed
 
 It was [suspected from reading](../suspected-security.md). Forty callers each left a reply of 63 KiB unread, behind a buffer like that of TLS. A server with a limit of 1 MiB for its buffers closed none of them.
 
+After its token, a client could also send most of a handshake message of 64 KiB, or of an ordinary record, and stop. On a real host, 2,000 connections that had each sent most of a record took 41 KiB each, where idle ones took 15, and a connection is allowed 32.
+
 ## Cause
 
 A reply stopped counting once TLS had taken it, and TLS takes up to 64 KiB that it cannot send. A server that has stopped reading a connection also keeps what TLS has read ahead.
+TLS keeps the parts of a record or a handshake message until that is whole.
 
 ## Fix
 
 A client's connection that has been behind for 250 ms is charged another 128 KiB, until it has caught up ([outbox](../../crates/wire/src/rpc/outbox.rs)). So the longest stalled are closed when buffers run short.
 
+A server gives TLS one of a client's records at a time ([records](../../crates/tls/src/records.rs)), so it knows how many bytes have brought no data yet ([accepted](../../crates/tls/src/accepted.rs)).
+Twice that is charged to the same buffers. Beyond 17 KiB, which is more than a record, the connection is closed.
+The HTTP port closes such connections too. It makes neither charge, and is bounded by its 2,048 connections.
+
 ## Tests
 
-`replies_that_are_stalled_inside_tls_count_against_the_buffers_until_they_are_taken`, in `rpc`, failed before. It runs in the simulator, with a plain buffer in the place of TLS. No real process's memory was measured.
+`replies_that_are_stalled_inside_tls_count_against_the_buffers_until_they_are_taken`, in `rpc`, failed before. It runs in the simulator, with a plain buffer in the place of TLS.
+So does `records_that_are_unfinished_inside_tls_count_against_the_buffers`, which fails without the charge. No real process's memory was measured with the fixes.
+
+These use real TLS, in `anabranch-tls`:
+
+- `a_client_that_sends_most_of_a_huge_handshake_message_after_its_token_is_not_waited_for` failed before.
+- `the_server_is_told_of_the_part_of_a_record_that_tls_keeps`.
+- `records_of_the_largest_size_are_taken_between_updates_of_the_key_however_they_are_read` shows that honest clients are not closed.
 
 ## Cost
 
 With security, slow readers are closed sooner when buffers run short: a host with the least limit, 128 MiB, keeps at most 1,024 that are stalled at once.
+TLS grows its buffer anew for each large record from a client. That was not measured. Nodes' connections are read as before, once the handshake is over.
 
-## What remains
+## What failed on the way
 
-After its token, a client can send most of a handshake message of 64 KiB, and TLS keeps that for as long as the connection lasts.
-`a_client_that_sends_most_of_a_huge_handshake_message_after_its_token_is_not_waited_for`, in `anabranch-tls`, shows that with real TLS, and is expected to fail.
-By reading, part of an ordinary record, up to 16 KiB, is not counted either. Nor does the charge above apply on the HTTP port, which has limits of its own.
-
-A fix would close a connection that sends more than a record's worth without any data. Counting between reads is not enough, since one read of `tokio-rustls` takes many records, and would close honest connections.
-It needs a read loop of our own for every client's connection, which has not been tried.
+Only closing the connection left the 41 KiB above. And while TLS could read past the end of a record, a few bytes of the next kept its buffer large without being counted.
 
 ## Attempt to break it
 

@@ -2,6 +2,8 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use anabranch_model::Address;
 use async_trait::async_trait;
@@ -16,6 +18,8 @@ pub struct Socket {
     pub damper: Damper,
     /// Known only if it was accepted on a real network.
     pub peer: Option<IpAddr>,
+    /// The memory that `reader` keeps, as of its last poll, for what has arrived and cannot be read yet.
+    pub kept_bytes: Option<Arc<AtomicUsize>>,
 }
 
 impl Socket {
@@ -23,7 +27,13 @@ impl Socket {
         reader: impl AsyncRead + Send + Unpin + 'static,
         writer: impl AsyncWrite + Send + Unpin + 'static,
     ) -> Self {
-        Self { reader: Box::new(reader), writer: Box::new(writer), damper: Damper::default(), peer: None }
+        Self {
+            reader: Box::new(reader),
+            writer: Box::new(writer),
+            damper: Damper::default(),
+            peer: None,
+            kept_bytes: None,
+        }
     }
 }
 

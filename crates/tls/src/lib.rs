@@ -3,9 +3,11 @@
 //! A cluster has an [`Authority`] of its own. Whoever holds a certificate from it is a node ([`NodeCerts`]). A client
 //! has no certificate: it checks the host's, and then sends its token as the first bytes inside TLS ([`Credentials`]).
 
+mod accepted;
 mod authority;
 mod credentials;
 mod node;
+mod records;
 mod stream;
 
 pub use authority::Authority;

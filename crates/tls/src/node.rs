@@ -15,6 +15,7 @@ use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 use tokio_rustls::TlsAcceptor;
 
+use crate::accepted::{self, by_record};
 use crate::credentials::{certificates, provider, roots, trusting};
 use crate::stream::{join, split};
 use crate::{Credentials, unusable};
@@ -76,7 +77,7 @@ impl NodeCerts {
 
     /// Proves nothing about the caller.
     pub async fn accept_https(&self, socket: Socket) -> io::Result<Socket> {
-        Ok(split(self.https.accept(join(socket)).await?))
+        Ok(accepted::socket(self.https.accept(by_record(join(socket))).await?))
     }
 }
 
@@ -91,18 +92,21 @@ impl Shield for NodeCerts {
         if plain.fill_buf().await?.first() != Some(&FIRST_BYTE_OF_TLS) {
             return Ok((split(plain), Caller::Stranger));
         }
-        let mut stream = self.calls.accept(plain).await?;
+        let mut stream = self.calls.accept(by_record(plain)).await?;
         if stream.get_ref().1.peer_certificates().is_some() {
+            stream.get_mut().0.reader_mut().pass_all();
             return Ok((split(stream), Caller::Node));
         }
-        let mut token = Secret(Default::default());
-        stream.read_exact(&mut token.0).await?;
-        Ok((split(stream), Caller::Bearer(token)))
+        let (mut socket, mut token) = (accepted::socket(stream), Secret(Default::default()));
+        socket.reader.read_exact(&mut token.0).await?;
+        Ok((socket, Caller::Bearer(token)))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::Ordering::Relaxed;
+
     use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256};
     use rustls::crypto::cipher::OutboundPlainMessage;
     use rustls::{CipherSuite, ConnectionTrafficSecrets, ContentType, NamedGroup, ProtocolVersion};
@@ -160,13 +164,79 @@ mod tests {
         server.reader.read_to_end(&mut Vec::new()).await.unwrap_err()
     }
 
-    /// TLS keeps the parts until the message is whole, and nothing counts them.
+    /// TLS would keep the parts until the message is whole, and nothing counts them.
     #[test]
-    #[should_panic(expected = "it was all kept")] // Known bug 105
     fn a_client_that_sends_most_of_a_huge_handshake_message_after_its_token_is_not_waited_for() {
         let key_update = [&[24, 0, 0xfa, 0][..], &[0; 60_000]].concat();
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let error = runtime.block_on(send_as_handshake(&key_update));
         assert_ne!(error.kind(), io::ErrorKind::UnexpectedEof, "it was all kept, until the client hung up");
+    }
+
+    #[tokio::test]
+    async fn records_of_the_largest_size_are_taken_between_updates_of_the_key_however_they_are_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
+        let data = Vec::from_iter((0..1_000_000_u32).map(|it| (it % 251) as u8));
+        for (pipe_bytes, read_bytes) in [(1 << 21, 1 << 20), (1 << 21, 7), (1000, 1 << 20), (5000, 16 << 10)]
+        {
+            let (near, far) = tokio::io::duplex(pipe_bytes);
+            let send = async {
+                let connector = TlsConnector::from(certs.for_bearers.clone());
+                let mut client = connector.connect("a".try_into().unwrap(), near).await?;
+                client.write_all(&[1; 32]).await?;
+                for part in data.chunks(48 << 10) {
+                    client.get_mut().1.refresh_traffic_keys().unwrap();
+                    client.write_all(part).await?;
+                }
+                client.shutdown().await.map(|()| client)
+            };
+            let receive = async {
+                let (mut server, _) = certs.accept(split(far)).await?;
+                let (mut all, mut buffer) = (Vec::<u8>::new(), vec![0; read_bytes]);
+                while let bytes @ 1.. = server.reader.read(&mut buffer).await? {
+                    all.extend(&buffer[..bytes]);
+                }
+                Ok((all, server))
+            };
+            let (_, (received, _)) = tokio::try_join!(send, receive).unwrap();
+            assert!(received == data);
+        }
+    }
+
+    /// The part follows a whole record at once, as it would to keep the buffer of TLS large.
+    #[tokio::test]
+    async fn the_server_is_told_of_the_part_of_a_record_that_tls_keeps() {
+        let folder = tempfile::tempdir().unwrap();
+        let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let connect = async {
+            let connector = TlsConnector::from(certs.for_bearers.clone());
+            let mut client = connector.connect("a".try_into().unwrap(), near).await?;
+            client.write_all(&[1; 32]).await.map(|()| client)
+        };
+        let (client, (mut server, _)) = tokio::try_join!(connect, certs.accept(split(far))).unwrap();
+        let ((mut near, mut client), mut two_records) = (client.into_inner(), Vec::new());
+        io::Write::write_all(&mut client.writer(), &[0; 32 << 10]).unwrap();
+        client.write_tls(&mut two_records).unwrap();
+        let (kept_bytes, record_bytes) = (server.kept_bytes.unwrap(), two_records.len() / 2);
+        let mut buffer = vec![0; 1 << 20];
+
+        let (first, rest) = two_records.split_at(record_bytes + 3);
+        near.write_all(first).await.unwrap();
+        assert_eq!(server.reader.read(&mut buffer).await.unwrap(), 16 << 10);
+        assert_eq!(kept_bytes.load(Relaxed), 6);
+
+        let (most, last) = rest.split_at(rest.len() - 1);
+        near.write_all(most).await.unwrap();
+        tokio::select! {
+            biased;
+            read = server.reader.read(&mut buffer) => panic!("{read:?}"),
+            () = std::future::ready(()) => assert!(kept_bytes.load(Relaxed) > 32 << 10),
+        }
+
+        near.write_all(last).await.unwrap();
+        assert_eq!(server.reader.read(&mut buffer).await.unwrap(), 16 << 10);
+        assert_eq!(kept_bytes.load(Relaxed), 0);
     }
 }

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use anabranch_model::Error;
@@ -48,6 +49,8 @@ pub(super) struct Inbox {
     seat: Option<Arc<Seat>>,
     /// All of the buffer's allocation, of which `buffer` may be only the tail.
     buffer_bytes: usize,
+    /// What the reader itself keeps, and how much of that the seat has been charged.
+    reader_bytes: Option<(Arc<AtomicUsize>, usize)>,
 }
 
 impl Inbox {
@@ -56,10 +59,16 @@ impl Inbox {
             reader,
             seat,
             buffer_bytes: 0,
+            reader_bytes: None,
             buffer: BytesMut::new(),
             read_bytes: MIN_READ_BYTES,
             bytes_since_yield: 0,
         }
+    }
+
+    /// See [`Socket::kept_bytes`](anabranch_platform::Socket::kept_bytes).
+    pub fn counting(self, kept_bytes: Option<Arc<AtomicUsize>>) -> Self {
+        Self { reader_bytes: kept_bytes.map(|kept_bytes| (kept_bytes, 0)), ..self }
     }
 
     pub async fn take(&mut self, bytes: usize) -> io::Result<Bytes> {
@@ -130,6 +139,7 @@ impl Inbox {
             self.count(self.buffer.capacity());
         }
         let read = pin!(self.reader.read_buf(&mut self.buffer)).poll(cx);
+        self.count_reader();
         if read.is_ready() {
             self.count(self.buffer_bytes);
         } else if self.buffer.is_empty() && self.buffer_bytes > KEPT_BYTES {
@@ -137,6 +147,15 @@ impl Inbox {
             self.count(0);
         }
         read
+    }
+
+    fn count_reader(&mut self) {
+        if let (Some(seat), Some((kept_bytes, charged_bytes))) = (&self.seat, &mut self.reader_bytes) {
+            let before = std::mem::replace(charged_bytes, kept_bytes.load(Relaxed));
+            if before != *charged_bytes {
+                seat.moved(before, *charged_bytes);
+            }
+        }
     }
 
     fn count(&mut self, buffer_bytes: usize) {

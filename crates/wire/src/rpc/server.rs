@@ -229,7 +229,7 @@ impl Server {
         mut running: watch::Receiver<()>,
     ) {
         let seat = &session.seat;
-        let mut inbox = Inbox::new(socket.reader, seat.clone());
+        let mut inbox = Inbox::new(socket.reader, seat.clone()).counting(socket.kept_bytes);
         let read = async {
             if let Err(Broken::Protocol(error)) = self.converse(session, guest, &mut inbox).await {
                 // Every restart brings a few of these, until the callers have heard of it.

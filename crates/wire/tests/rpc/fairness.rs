@@ -30,6 +30,9 @@ const HONEST: Identity = Identity(2);
 /// The server's end of its connections takes bytes that it cannot send yet, as TLS does.
 const ENCRYPTED: Identity = Identity(3);
 const TLS_SEND_BYTES: usize = 64 << 10;
+/// The server's end of its connections says that it keeps a part of a record, as TLS can.
+const UNFINISHED: Identity = Identity(4);
+const RECORD_BYTES: usize = 32 << 10;
 
 #[async_trait]
 impl Shield for Identity {
@@ -42,6 +45,7 @@ impl Shield for Identity {
         if who == ENCRYPTED.0 {
             socket.writer = Box::new(BufWriter::with_capacity(TLS_SEND_BYTES, socket.writer));
         }
+        socket.kept_bytes = (who == UNFINISHED.0).then(|| Arc::new(RECORD_BYTES.into()));
         Ok((socket, if who == NODE.0 { Caller::Node } else { Caller::Bearer(Secret([who; 32])) }))
     }
 }
@@ -262,6 +266,21 @@ fn replies_that_are_stalled_inside_tls_count_against_the_buffers_until_they_are_
     let stalled = 40 - evictions_after_replies(false) as usize;
     assert!(stalled * TLS_SEND_BYTES <= LIMITS.buffer_bytes, "{stalled} connections keep their replies");
     assert_eq!(evictions_after_replies(true), 0);
+}
+
+#[test]
+fn records_that_are_unfinished_inside_tls_count_against_the_buffers() {
+    Fixture::run(60, async |fixture| {
+        let (env, mut sockets) = (fixture.world.env(), Vec::new());
+        for _ in 0..60 {
+            let mut socket = env.with_shield(Some(UNFINISHED)).connect(&fixture.address).await.unwrap();
+            socket.writer.write_all(&hello(PROTOCOL_VERSION, CLUSTER)).await.unwrap();
+            env.sleep(PATIENCE).await;
+            sockets.push(socket);
+        }
+        let stalled = 60 - fixture.world.count("connection_evicted") as usize;
+        assert!(stalled * RECORD_BYTES <= LIMITS.buffer_bytes, "{stalled} connections keep their records");
+    });
 }
 
 /// The clock is real, since a simulated one stands still while a call is handled. What is checked is a count.

@@ -1,0 +1,81 @@
+//! Gives TLS no more than one record at a time, so that it is known how much TLS has been given and has made no data of.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncBufRead, AsyncRead, ReadBuf};
+
+use crate::stream::Buffered;
+
+/// It ends with the length of the body, in two bytes.
+const HEADER_BYTES: usize = 5;
+/// The largest record with its overhead and padding, and some small ones before it, such as updates of the key.
+const MAX_BYTES_WITHOUT_DATA: usize = 17 << 10;
+
+pub struct Records {
+    reader: Buffered,
+    /// `None` if all is passed on as it comes.
+    place: Option<Place>,
+    /// `None` during the handshake, which has limits of its own.
+    pub bytes_without_data: Option<usize>,
+}
+
+#[derive(Clone, Copy)]
+enum Place {
+    Header { taken_bytes: usize, last_two: u16 },
+    Body { left_bytes: usize },
+}
+
+impl Place {
+    const START: Self = Self::Header { taken_bytes: 0, last_two: 0 };
+
+    /// Moves past the part of `bytes` that is in this record, and gives its length.
+    fn advance(&mut self, bytes: &[u8]) -> usize {
+        let mut rest = bytes;
+        while let Self::Header { taken_bytes, last_two } = *self {
+            let Some(&byte) = rest.split_off_first() else { return bytes.len() };
+            let (taken_bytes, last_two) = (taken_bytes + 1, last_two << 8 | u16::from(byte));
+            *self = match taken_bytes {
+                HEADER_BYTES => Self::Body { left_bytes: last_two.into() },
+                _ => Self::Header { taken_bytes, last_two },
+            };
+        }
+        let Self::Body { left_bytes } = *self else { unreachable!("the header is over") };
+        let body_bytes = left_bytes.min(rest.len());
+        *self = if body_bytes == left_bytes {
+            Self::START
+        } else {
+            Self::Body { left_bytes: left_bytes - body_bytes }
+        };
+        bytes.len() - rest.len() + body_bytes
+    }
+}
+
+impl Records {
+    pub fn new(reader: Buffered) -> Self {
+        Self { reader, place: Some(Place::START), bytes_without_data: None }
+    }
+
+    /// For a node, which is trusted, and sends much.
+    pub fn pass_all(&mut self) {
+        self.place = None;
+    }
+}
+
+impl AsyncRead for Records {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { reader, place, bytes_without_data } = self.get_mut();
+        if *bytes_without_data > Some(MAX_BYTES_WITHOUT_DATA) {
+            let reason = "the caller has sent more than a TLS record without any data";
+            return Poll::Ready(Err(io::Error::new(io::ErrorKind::InvalidData, reason)));
+        }
+        let ready = ready!(Pin::new(&mut *reader).poll_fill_buf(context))?;
+        let ready = &ready[..ready.len().min(out.remaining())];
+        let bytes = place.as_mut().map_or(ready.len(), |place| place.advance(ready));
+        out.put_slice(&ready[..bytes]);
+        Pin::new(reader).consume(bytes);
+        bytes_without_data.iter_mut().for_each(|sum| *sum += bytes);
+        Poll::Ready(Ok(()))
+    }
+}
