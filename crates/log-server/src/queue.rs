@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{Error, LogId, Result};
 use anabranch_platform::Env;
 use anabranch_wire::calls::log_server::{Append, Fence, Room, Stored, WriteBack};
 use anabranch_wire::rpc::{Inbound, Responder};
@@ -12,6 +12,8 @@ use crate::store::{Admission, Store, Write};
 
 /// Over all connections. Each also has a limit of its own, at which it is merely left unread.
 const MAX_WAITING_BYTES: u64 = 128 << 20;
+/// The controller may go beyond that by this much. A leader that is refused has lost its quorum, and fails every call.
+const CONTROLLERS_BYTES: u64 = 32 << 20;
 
 pub enum Writer {
     Append(Responder<Append>),
@@ -34,7 +36,8 @@ enum Owed {
 
 #[derive(Default)]
 pub struct Queue {
-    /// In the order of their arrival, which a ledger's appends rely on.
+    /// Each log's are in the order of their arrival, which a ledger's appends rely on. The controller's come first: every
+    /// call to it waits for its log, and a slow disk may have a long queue of events.
     waiting: VecDeque<(Write, Writer)>,
     waiting_bytes: u64,
     /// Each is due when the journal is durable up to its position.
@@ -43,12 +46,20 @@ pub struct Queue {
 
 impl Queue {
     pub fn push_write(&mut self, env: &Env, write: Write, writer: Writer) {
-        if self.waiting_bytes > MAX_WAITING_BYTES {
+        let is_controllers = |write: &Write| write.log() == LogId::Controller;
+        let (at, limit_bytes) = match is_controllers(&write) {
+            true => (
+                self.waiting.partition_point(|(it, _)| is_controllers(it)),
+                MAX_WAITING_BYTES + CONTROLLERS_BYTES,
+            ),
+            false => (self.waiting.len(), MAX_WAITING_BYTES),
+        };
+        if self.waiting_bytes > limit_bytes {
             env.count("log_server_overloaded");
             return writer.finish(Err(Error::Unavailable("the log server's disk is too far behind".into())));
         }
         self.waiting_bytes += write.bytes();
-        self.waiting.push_back((write, writer));
+        self.waiting.insert(at, (write, writer));
     }
 
     /// A fence overtakes the writes that are waiting, which were promised nothing.

@@ -38,6 +38,10 @@ impl Write {
         Ok(Self { label, owner, urgency, boot, follows: None, entries: verify(entries, body)? })
     }
 
+    pub fn log(&self) -> LogId {
+        self.label.log
+    }
+
     pub fn bytes(&self) -> u64 {
         self.entries.iter().map(|(_, payload)| payload.len() as u64).sum()
     }
