@@ -80,7 +80,8 @@ Some things take longer:
 - Replacing a leader can take some seconds more ([27](bugs/27-stuck-claimant.md), [30](bugs/30-moves-restart-a-wait.md), [78](bugs/78-sound-leader-deposed.md)). A container that has been moved several times without being served waits up to 25 s for its next move ([29](bugs/29-slow-registry.md)).
 - `node wait` lasts until a verdict on a sick node is lifted, which is 5 to 40 s after the node is well ([19](bugs/19-whole-when-it-is-not.md)). After a broken link is mended, it or a drain may take up to 80 s more ([26](bugs/26-parted-hosts.md)).
 - A transaction whose map is over a minute old waits up to 3 s for a new one, and is aborted if it gets none and writes to a segment that has been forgotten. A write to a deleted stream needs the controller to be refused ([65](bugs/65-old-segments.md)).
-- On a throttled log, large transactions get less while anything is being pulled ([94](bugs/94-cuts-behind-pulls.md)). A pulled event that does not fit in such a log waits for storage, and so do the other pulls from its holder ([43](bugs/43-large-event-never-pulled.md)).
+- On a log server whose disk is behind, events wait for all of the controller's entries ([107](bugs/107-controller-behind-events.md)). One whose reserve is low copies entries to free files ([23](bugs/23-reserve.md)).
+- On a throttled log, while a container has a pull waiting, its writers are sure of three eighths of the rate in place of three quarters, and large transactions get less ([94](bugs/94-cuts-behind-pulls.md)). A pulled event that does not fit in such a log waits for storage, and so do the other pulls from its holder ([43](bugs/43-large-event-never-pulled.md)).
 - On a full log, containers stay away from their preferred hosts ([23](bugs/23-reserve.md)), and the status page and the metrics list no streams, groups or transactions if that log is the controller's ([64](bugs/64-status-page-reserve.md)).
 - A node accepts at most half as many TLS connections a second as before ([57](bugs/57-unknown-tokens-cost-much.md)).
 - With security, an append to a transaction is about 10 bytes longer, and a host's first check of a segment whose container is silent takes 100 ms more. The protocol and both kinds of log changed ([36](bugs/36-secure-appends-need-the-controller.md), [83](bugs/83-voucher-for-other-keys.md)).
@@ -123,7 +124,7 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - Hosts that share a folder as long-term storage must run under one user id ([48](bugs/48-files-open-to-all.md)).
 - An administrator's workers cannot join a reader's group until `client free` passes it on ([49](bugs/49-squatted-group.md)).
 - A proxy that passes another name on to a node without security needs `--http-name` ([51](bugs/51-web-page.md)).
-- With security, a stalled reader counts for 128 KiB more, so it is closed sooner when a node's buffers run short ([105](bugs/105-stalled-tls-connections.md)).
 - A salvage usually waits until every log server has answered or is declared lost ([68](bugs/68-accepted-stale-registry.md)), and `salvage` fails at its end if any container does not answer ([65](bugs/65-old-segments.md)).
+- With security, a stalled reader counts for 128 KiB more, so it is closed sooner when a node's buffers run short. What TLS keeps of an unfinished record counts too, and clients' records are decrypted one at a time ([105](bugs/105-stalled-tls-connections.md)).
 
 Each bug's file has its smaller costs, under "Cost".

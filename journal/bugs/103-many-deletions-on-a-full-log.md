@@ -1,6 +1,6 @@
 # Bug 103: repeated deletions on a full log stop being answered
 
-This is **open**. It loses nothing, and ends when long-term storage returns.
+It now takes about ten times as many deletions, and beyond that it is **open**. It loses nothing, and ends when long-term storage returns.
 
 ## How it showed
 
@@ -27,18 +27,22 @@ Only then does a server ask the controller to give files back (`Budget::pinned_b
 
 ## Fix
 
-None has been tried. Letting deletions use the whole reserve is a small change, but deleting many empty streams could then leave no room for the entries that tiering needs, and the cluster would not recover when storage
-returned, as in [bug 23](23-reserve.md). That is worse. A safe fix would give the whole reserve only to a deletion that frees files, or have containers' logs give back their files as the controller's does.
+In part. Servers now [compact](23-reserve.md#events-all-through-a-snapshot) files in which containers have little. So the entries of a deletion no longer keep the files that takeovers have filled,
+and what the controller logged for it is given back. At 2 MB the first deletion with no answer is now about the 360th. Some of that gain is padding, which a journal with files of over 4 MB does not get back, since it charges 4 KB for each entry.
+
+**What is left.** A container must log a deletion before that is answered, or it could acknowledge a later write. Its log is truncated only from the front, where events wait for storage, so those entries stay.
+Any reserve therefore holds only so many deletions. A fix needs logs that can drop entries from the middle, in ledgers, repair and takeover alike, and has not been tried.
+Letting all deletions use the whole reserve could leave no room for the entries that tiering needs, as in [bug 23](23-reserve.md), which is worse.
 
 ## Tests
 
-`an_administrator_can_delete_many_streams_on_a_full_log` and `an_administrator_can_go_on_deleting_streams_on_a_full_log_while_hosts_restart`, in `control`, are expected to fail.
-Both first require that the deletion is answered and that writes resume with storage back, and the mark does not excuse a failure of that.
+In `control`, `an_administrator_can_delete_many_streams_on_a_full_log` and `an_administrator_can_go_on_deleting_streams_on_a_full_log_while_hosts_restart` failed before.
+`an_administrator_can_delete_hundreds_of_streams_on_a_full_log` is expected to fail. It first requires that the deletion is answered and that writes resume with storage back, and the mark does not excuse a failure of that.
 
 ## Cost
 
-None.
+That of compaction.
 
 ## Attempt to break it
 
-There is no fix to attack.
+None yet.

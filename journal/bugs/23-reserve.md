@@ -1,7 +1,5 @@
 # Bug 23: An outage of storage used up the reserve, and stopped the cluster for good
 
-One case is **open**: see "What remains".
-
 ## How it showed
 
 With a budget of 256 MB, long-term storage was out and the log was full. Twelve minutes of 5,000 transactions a minute were enough: when storage returned, nothing could be logged, even after restarting every node.
@@ -54,18 +52,27 @@ On real processes, the streams were listed for 100 s on a full log, and a host w
 - The reserve is at least four times the controller's snapshot, up to a quarter of the budget. That takes room from events only if the snapshot is over 32 MiB.
 - While the controller's state grows, it takes more snapshots and surveys, and servers keep more room from events. That is never over half of the budget, as before.
 - A log server refuses a budget of under eight journal files. That can be one that was lowered from over 1 GB to under about 270 MB.
-- What is left is the general limit in the guarantees: a budget must hold about four times its logs' snapshots. By arithmetic, a controller's snapshot of over a sixth of the budget still cannot be replaced
-  if events lie in the same files all through it. The controller's limits keep it smaller than that, unless the budget is under 6 MiB or has been lowered.
+- What is left is the general limit in the guarantees: a budget must hold about four times its logs' snapshots.
 
-## What remains
+## Events all through a snapshot
 
-That arithmetic has now been tried. With storage out, a writer sent events while the controller's state grew to about 180 KB, and a tenth of the controller's packets to the log servers were lost, to draw out each snapshot.
+One case remained after all that. With storage out, a writer sent events while the controller's state grew to about 180 KB, and a tenth of the controller's packets to the log servers were lost, to draw out each snapshot.
 Then the log was filled, and hosts were restarted 600 times. With a snapshot of a sixth of the budget, writes resumed when storage returned. With a fifth and with nearly a quarter, none did in ten minutes.
 Without lost packets, all three resumed. Each was run with one seed, and the files' contents were not listed.
-The guarantees promise progress down to a budget of about four snapshots, so this is a bug. `the_reserve_is_reused_though_events_lie_all_through_a_snapshot_of_nearly_a_quarter_of_the_budget` is expected to fail.
+The guarantees promise progress down to a budget of about four snapshots, so this was a bug.
 
-A snapshot that shares its files with events gives no room back, so the controller needs room for two more and three files, and the reserve is at most half of the budget. No fix has been tried.
-One would be to write snapshots to files of their own. A larger reserve would do too, but takes the room from events just when the budget is smallest.
+A snapshot that shared its files with events gave no room back when it was truncated.
+
+**Fix.** Once only the takeovers' part of the reserve is left, a server [compacts](../../crates/log-server/src/compaction.rs) each file in which the controller has nothing and containers have under half.
+It reads their entries, checks them, and adds them to the journal again. It gives the file up when the index names a durable copy of each. A start that finds both copies takes the later, as it does after a repair, so no format changed.
+A server that started with damage compacts nothing, and a file stays while one of its entries is damaged. The controller is now also asked to truncate files in which containers have a little.
+
+**Tests,** in `control`, module `reserve`:
+
+- `the_reserve_is_reused_though_events_lie_all_through_a_snapshot_of_nearly_a_quarter_of_the_budget` failed before, and passes at its six seeds.
+- `no_event_is_lost_though_log_servers_lose_power_while_they_compact_their_files`. It failed when a planted bug left some entries uncopied and gave the file up at once.
+
+**Cost.** A server whose reserve is low reads and writes up to half a file, and at most 32 MiB, for each file that it frees. It looks through its files after each write meanwhile. No one else has yet tried to break this part.
 
 ## What failed on the way
 

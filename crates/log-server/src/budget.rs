@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use anabranch_model::{LogId, Lsn};
 use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, Room, Urgency};
 
-use crate::journal::{File, Journal, Usage};
+use crate::journal::{File, Geometry, Journal, Usage};
 
 const RESERVE_SHARE: u64 = 10;
 /// What it takes to free room does not shrink with the budget: a snapshot of each log, and some takeovers. So a
@@ -34,6 +34,13 @@ const NEARLY_EMPTY_SHARE: u64 = 8;
 const TOLERATED_SNAPSHOTS: u64 = 32;
 /// That is within these limits, and an eighth of the budget's files at most.
 const TOLERATED_FILES: (usize, usize) = (2, 16);
+/// A compaction has all that it copies in memory.
+const MAX_COPIED_BYTES: u64 = 32 << 20;
+
+/// Whether copying so much is worth a file.
+pub fn is_worth_copying(geometry: Geometry, bytes: u64) -> bool {
+    bytes <= MAX_COPIED_BYTES.min(geometry.file_bytes / 2)
+}
 
 pub enum Fit {
     Now,
@@ -105,10 +112,15 @@ impl Budget {
         if room.free_bytes < room.total_bytes / 2 {
             let older_half = files.full().take(files.used_count() / 2);
             // No older file may come free while long-term storage is out, and the controller must go on logging
-            // takeovers. These fill files that no other log is in, so it can give that part of the reserve back.
-            let may_recycle = self.free_bytes(journal, Urgency::Administration) < ENTRY_CHARGE_BYTES
-                && self.free_bytes(journal, Urgency::Relief) > snapshot_bytes;
-            let is_own = |file: &&File| may_recycle && file.logs().all(|it| it == log);
+            // takeovers. These fill files that other logs have little in, so it can give that part of the reserve back.
+            let may_recycle =
+                self.is_reserve_low(journal) && self.free_bytes(journal, Urgency::Relief) > snapshot_bytes;
+            let is_sparse =
+                |file: &File| is_worth_copying(journal.geometry(), file.containers_bytes(journal.geometry()));
+            let is_own = |file: &&File| {
+                may_recycle
+                    && (file.logs().all(|it| it == log) || (log == LogId::Controller && is_sparse(file)))
+            };
             let own = files.full().filter(is_own).filter(nearly_empty);
             return older_half.chain(own).filter_map(|file| file.pinned_before(log)).max();
         }
@@ -118,6 +130,11 @@ impl Budget {
         let worth_files = (worth_bytes / journal.geometry().file_bytes) as usize;
         let tolerated = worth_files.min(self.max_files / 8).clamp(TOLERATED_FILES.0, TOLERATED_FILES.1);
         ends.iter().copied().max().filter(|_| ends.len() > tolerated)
+    }
+
+    /// Whether only the part that is kept for takeovers, and for freeing room, is left.
+    pub fn is_reserve_low(&self, journal: &Journal) -> bool {
+        self.free_bytes(journal, Urgency::Administration) < ENTRY_CHARGE_BYTES
     }
 
     fn free_bytes(&self, journal: &Journal, urgency: Urgency) -> u64 {

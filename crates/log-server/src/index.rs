@@ -20,7 +20,7 @@ pub struct Located {
 }
 
 impl Located {
-    fn bytes(&self) -> u32 {
+    pub fn bytes(&self) -> u32 {
         self.extents.iter().map(|extent| extent.bytes).sum()
     }
 }
@@ -161,6 +161,14 @@ pub struct Index {
 impl Index {
     pub fn log(&mut self, log: LogId) -> &mut Log {
         self.logs.entry(log).or_default()
+    }
+
+    /// Those of these entries that are not truncated, or `None` if it does not hold them all.
+    pub fn all_of(&self, log: LogId, ledger: LedgerNumber, entries: Range<Lsn>) -> Option<Vec<&Located>> {
+        let first = entries.start.max(self.logs.get(&log)?.start.lsn);
+        let count = entries.end.0.saturating_sub(first.0) as usize;
+        Some(Vec::from_iter(self.ledger(log, ledger)?.run_from(first).take(count)))
+            .filter(|it| it.len() == count)
     }
 
     pub fn ledger(&self, log: LogId, ledger: LedgerNumber) -> Option<&Ledger> {

@@ -6,10 +6,11 @@
 //! | --- | --- |
 //! | decides, without I/O | `store`, on top of `index`, `budget` and `journal` |
 //! | starts | `boot`, `folder`, `recovery`, `mark` |
-//! | serves | `server`, `queue`, `writer`, `company`, `rate_limit`, `reader`, `marking` |
+//! | serves | `server`, `queue`, `writer`, `company`, `rate_limit`, `reader`, `marking`, `compaction` |
 
 mod boot;
 mod budget;
+mod compaction;
 mod company;
 #[cfg(test)]
 mod fingerprint;

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::boot::{Booted, boot};
+use crate::compaction::compact_files;
 use crate::company::Company;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
@@ -81,6 +82,8 @@ impl LogServer {
             }),
             job_queued: Notify::new(),
             file_wanted: Notify::new(),
+            compaction_wanted: Notify::new(),
+            batch_written: Notify::new(),
             write_limit: watch::Sender::new(None),
             confirmed: watch::Sender::new(confirmed),
             reads: Semaphore::new(READS_AT_ONCE),
@@ -116,6 +119,7 @@ impl LogServer {
             Err(error) = &mut marks => return error,
             Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
             never = server.run(listener) => match never {},
+            never = compact_files(&shared) => match never {},
         };
         // A failing disk is the likeliest to spoil its last batch, and only a mark tells that from a torn write.
         stopping.notify_one();
@@ -130,6 +134,8 @@ pub(crate) struct Shared {
     pub state: Mutex<State>,
     pub job_queued: Notify,
     pub file_wanted: Notify,
+    pub compaction_wanted: Notify,
+    pub batch_written: Notify,
     pub write_limit: watch::Sender<Option<u64>>,
     pub confirmed: watch::Sender<ConfirmedMarks>,
     reads: Semaphore,
@@ -145,10 +151,10 @@ pub(crate) struct State {
 
 impl Shared {
     /// Makes a change, then does all that it has made possible.
-    pub fn update(&self, change: impl FnOnce(&mut State)) {
+    pub fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let state = &mut *self.state.lock();
         state.store.confirmed = *self.confirmed.borrow();
-        change(state);
+        let result = change(state);
         state.store.shrink_to_budget();
         state.queue.advance(&self.env, &mut state.store);
         if state.store.journal.has_jobs() {
@@ -157,6 +163,10 @@ impl Shared {
         if state.store.wants_file() {
             self.file_wanted.notify_one();
         }
+        if state.store.files_to_compact().next().is_some() {
+            self.compaction_wanted.notify_one();
+        }
+        result
     }
 
     fn handle(self: &Arc<Self>, call: LogServerCall, boots: &Arc<KnownBoots>) {

@@ -9,9 +9,10 @@ use anabranch_wire::calls::log_server::{
 };
 use bytes::Bytes;
 
-use crate::budget::{Budget, Fit};
+use crate::budget::{Budget, Fit, is_worth_copying};
+use crate::compaction::{Run, Survivor};
 use crate::index::Index;
-use crate::journal::{Batch, Journal, Label, Position, Slot};
+use crate::journal::{Batch, File, Journal, Label, Position, Slot, Turn, packed_bytes};
 
 /// An [`Append`] or a [`WriteBack`], whose entries match their checksums.
 pub struct Write {
@@ -206,6 +207,78 @@ impl Store {
         if surplus > 0 {
             self.journal.delete_files(surplus);
         }
+    }
+
+    /// See [compaction](crate::compaction).
+    pub fn files_to_compact(&self) -> impl Iterator<Item = Turn> {
+        let files = self.may_compact().then(|| self.journal.files.full()).into_iter().flatten();
+        files.filter(|file| self.is_compactable(file)).map(|file| file.listed.turn)
+    }
+
+    /// A file with damage must stay, so that the next start finds that too, and the index does not say which those are.
+    fn may_compact(&self) -> bool {
+        !self.damaged && self.budget.is_reserve_low(&self.journal)
+    }
+
+    /// The controller's entries are never copied, since it can truncate them.
+    fn is_compactable(&self, file: &File) -> bool {
+        let geometry = self.journal.geometry();
+        file.pinned_before(LogId::Controller).is_none()
+            && is_worth_copying(geometry, file.containers_bytes(geometry))
+            && file.listed.turn < geometry.turn_and_offset(self.journal.durable()).0
+    }
+
+    /// `None` if the file is not to be compacted after all.
+    pub fn runs_to_copy(&self, turn: Turn) -> Option<Vec<Run>> {
+        self.may_compact().then(|| self.runs_in(turn))?
+    }
+
+    /// The entries that lie in a file, even in part. An entry that has proved damaged keeps its file: its record there may
+    /// be all that tells the next start that this server once had it.
+    fn runs_in(&self, turn: Turn) -> Option<Vec<Run>> {
+        let (geometry, mut runs, mut bytes) = (self.journal.geometry(), Vec::<Run>::new(), 0);
+        for (log, ledger, pinned) in
+            self.journal.files.get(turn).filter(|it| self.is_compactable(it))?.pinned()
+        {
+            for entry in self.index.all_of(log, ledger, pinned)? {
+                if entry.extents.iter().all(|extent| geometry.turn_and_offset(extent.start).0 != turn) {
+                    continue;
+                }
+                bytes += packed_bytes(geometry, entry.bytes().into(), 1);
+                let lsn = entry.info.lsn;
+                match runs
+                    .last_mut()
+                    .filter(|run| (run.log, run.ledger, run.entries.end) == (log, ledger, lsn))
+                {
+                    Some(run) => run.entries.end = lsn.next(),
+                    None => runs.push(Run { log, ledger, entries: lsn..lsn.next() }),
+                }
+            }
+        }
+        is_worth_copying(geometry, bytes).then_some(runs)
+    }
+
+    /// Gives where the copies end. It makes none if there is no room, or the file's `runs` have changed since they were read.
+    pub fn copy_forward(&mut self, turn: Turn, runs: &[Run], survivors: &[Survivor]) -> Option<Position> {
+        self.runs_in(turn).filter(|now| now == runs)?;
+        let after = self.journal.usage_after(survivors.iter().map(|it| it.payload.len() as u64));
+        let fit = self.budget.fit(&self.journal, after, Urgency::Relief);
+        self.needs_file |= matches!(fit, Fit::WithMoreFiles);
+        matches!(fit, Fit::Now).then(|| {
+            survivors.iter().fold(Position::default(), |_, &Survivor { log, ledger, info, ref payload }| {
+                let acknowledged = self.index.ledger(log, ledger).expect("it has runs").acknowledged;
+                self.journal.add(Label { log, ledger, acknowledged }, info, payload)
+            })
+        })
+    }
+
+    /// The index names a copy only once that is durable.
+    pub fn release_if_copied(&mut self, turn: Turn) -> bool {
+        let is_copied = self.runs_in(turn).is_some_and(|runs| runs.is_empty());
+        if is_copied {
+            self.journal.files.unpin(turn);
+        }
+        is_copied
     }
 
     pub fn wants_file(&self) -> bool {

@@ -29,6 +29,7 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
                 batch.buffer = shared.folder.file(slot).write_synced(offset, batch.buffer).await?;
                 shared.env.vitals().time(Timing::Sync, shared.env.now() - began);
                 shared.update(|state| state.store.note_written(batch));
+                shared.batch_written.notify_one();
             }
             Job::Summary { slot, offset, buffer } => {
                 limit.earn(&shared.env, buffer.len()).await;

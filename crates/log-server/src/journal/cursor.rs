@@ -8,6 +8,16 @@ use super::batch::{HEADER_BYTES, RECORD_BYTES, batch_bytes};
 const FILE_BYTES_PER_RECORD: u64 = 4096;
 const MIN_RECORDS_PER_FILE: u64 = 1024;
 
+fn records_per_file(geometry: Geometry) -> u64 {
+    (geometry.file_bytes / FILE_BYTES_PER_RECORD).max(MIN_RECORDS_PER_FILE)
+}
+
+/// How much of a file so many records take, with their payload and summary, if there is no padding between them.
+pub fn packed_bytes(geometry: Geometry, payload_bytes: u64, records: u64) -> u64 {
+    (payload_bytes + 2 * records * RECORD_BYTES)
+        .max(records * geometry.file_bytes / records_per_file(geometry))
+}
+
 pub enum Step {
     /// Put this much of the entry in the open batch, with a record.
     Put(u64),
@@ -84,9 +94,7 @@ impl Cursor {
     }
 
     fn records_left(&self) -> u64 {
-        (self.geometry.file_bytes / FILE_BYTES_PER_RECORD)
-            .max(MIN_RECORDS_PER_FILE)
-            .saturating_sub(self.file_records)
+        records_per_file(self.geometry).saturating_sub(self.file_records)
     }
 
     /// The payload that one more record may bring, leaving room for the file's summary.

@@ -1,11 +1,13 @@
 //! Which files are in use, and by whom. A full file is free once every entry in it is truncated.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anabranch_model::{LedgerNumber, LogId, Lsn};
 use anabranch_wire::calls::log_server::LogStart;
 
-use super::{Listed, Record, Slot, Turn};
+use super::cursor::packed_bytes;
+use super::{Geometry, Listed, Record, Slot, Turn};
 
 pub struct File {
     pub listed: Listed,
@@ -17,6 +19,7 @@ struct Pin {
     first: Lsn,
     end: Lsn,
     bytes: u64,
+    records: u64,
 }
 
 impl File {
@@ -27,6 +30,17 @@ impl File {
 
     pub fn pinned_bytes(&self) -> u64 {
         self.pins.values().map(|pin| pin.bytes).sum()
+    }
+
+    /// At most what the containers' entries would take if they lay together.
+    pub fn containers_bytes(&self, geometry: Geometry) -> u64 {
+        let pins = self.pins.iter().filter(|((log, _), _)| *log != LogId::Controller);
+        pins.map(|(_, pin)| packed_bytes(geometry, pin.bytes, pin.records)).sum()
+    }
+
+    /// Some entries within these ranges may lie in other files.
+    pub fn pinned(&self) -> impl Iterator<Item = (LogId, LedgerNumber, Range<Lsn>)> {
+        self.pins.iter().map(|(&(log, ledger), pin)| (log, ledger, pin.first..pin.end))
     }
 
     pub fn logs(&self) -> impl Iterator<Item = LogId> {
@@ -52,6 +66,10 @@ impl Files {
 
     pub fn slot(&self, turn: Turn) -> Slot {
         self.used[&turn].listed.slot
+    }
+
+    pub fn get(&self, turn: Turn) -> Option<&File> {
+        self.used.get(&turn)
     }
 
     pub fn listing(&self) -> Vec<Listed> {
@@ -84,10 +102,15 @@ impl Files {
     pub fn pin(&mut self, turn: Turn, record: &Record) {
         let file = self.used.get_mut(&turn).expect("a record lies in a file that is in use");
         let lsn = record.entry.lsn;
-        let pin =
-            file.pins.entry((record.log, record.ledger)).or_insert(Pin { first: lsn, end: lsn, bytes: 0 });
+        let pin = file.pins.entry((record.log, record.ledger)).or_insert(Pin {
+            first: lsn,
+            end: lsn,
+            bytes: 0,
+            records: 0,
+        });
         (pin.first, pin.end) = (pin.first.min(lsn), pin.end.max(lsn.next()));
         pin.bytes += u64::from(record.extent.bytes);
+        pin.records += 1;
     }
 
     pub fn truncate(&mut self, log: LogId, start: LogStart) {
@@ -108,6 +131,12 @@ impl Files {
             };
             file.pins.extract_if(earlier, is_spent).for_each(drop);
         }
+        self.release();
+    }
+
+    /// For a full file whose entries are all durable elsewhere.
+    pub fn unpin(&mut self, turn: Turn) {
+        self.used.entry(turn).and_modify(|file| file.pins.clear());
         self.release();
     }
 
