@@ -33,7 +33,10 @@ impl Container {
         let (env, slice_ends) = (self.env.clone(), self.env.now() + self.settings.time_slice);
         let is_unnumbered = self.is_read_only && obey.first == Obey::UNNUMBERED;
         self.merges_accepted.notify_one();
-        self.durably(if obey.is_urgent { Urgency::Relief } else { Urgency::Control }, move |core| {
+        // A deletion is sent again if its answer was lost, and that answer must not wait for room either.
+        let accepted = obey.orders.iter().zip(obey.first.0..=self.inspect(State::obeyed).0);
+        let is_urgent = obey.is_urgent || accepted.map(|(order, _)| order).any(Order::frees_room);
+        self.durably(if is_urgent { Urgency::Relief } else { Urgency::Control }, move |core| {
             if let (true, [Order::GiveUp(pieces)]) = (is_unnumbered, &obey.orders[..]) {
                 core.propose(Record::GiveUp(pieces.clone()), Urgency::Control);
                 return Ok(core.state().results());
