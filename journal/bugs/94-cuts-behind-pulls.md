@@ -42,7 +42,7 @@ A pull must store its events again, so it takes at least as long as storage need
 - `a_large_commit_is_pulled_within_two_minutes_beside_a_writer_that_wants_all_of_a_slow_log` failed before. It takes 68 s, where storage alone needs 40 s.
 - `a_pull_gets_a_good_part_of_a_slow_log_however_many_streams_have_transactions_and_so_does_a_writer` has sixty such streams. It took 264 s with the larger part but a fixed weight, and takes 68 s.
 
-The audit's run that first showed the bug has not been repeated.
+The audit's run that first showed the bug has not been repeated with this fix. Without it, that seed has since shown another cause, bug 110, so it would probably still fail.
 
 ## Cost
 
