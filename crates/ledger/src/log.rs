@@ -310,6 +310,7 @@ impl Shared {
                 .skip(1)
                 .map(|it| LogStart { ledger: it.number, lsn: it.first })
                 .collect(),
+            still_open: None,
         }
     }
 

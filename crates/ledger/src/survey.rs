@@ -28,6 +28,17 @@ impl LogClient {
     /// Surveys `servers`, until all have answered or failed, or `enough` machines have answered and a moment has
     /// passed. That moment is not spent on servers that are avoided, if a ledger can do without them.
     pub(crate) async fn survey(&self, survey: Survey, servers: Vec<NodeName>, enough: usize) -> Answers {
+        self.survey_until(survey, servers, enough, |_| false).await
+    }
+
+    /// As [`LogClient::survey`], but it also ends as soon as the answers `suffice`.
+    pub(crate) async fn survey_until(
+        &self,
+        survey: Survey,
+        servers: Vec<NodeName>,
+        enough: usize,
+        suffice: impl Fn(&Answers) -> bool,
+    ) -> Answers {
         let call = |name: NodeName| {
             let reply = self.prompt_peer(&name).ok()?.call(&survey);
             Some(reply.map(|reply| (name, reply)))
@@ -45,11 +56,11 @@ impl LogClient {
                     let Some((name, reply)) = reply else { return answers };
                     awaited.remove(&name);
                     if let Some(holdings) = reply.ok().filter(|it| self.is_current(&name, it.identity)) {
-                        self.witnesses.note(&name, holdings.confirmed);
+                        self.witnesses.note_holdings(&name, &holdings);
                         machines.extend(self.roster.borrow().get(&name).map(|it| it.machine.clone()));
                         answers.insert(name, holdings);
                     }
-                    if awaited.is_empty() && machines.len() >= enough.max(copies) {
+                    if suffice(&answers) || (awaited.is_empty() && machines.len() >= enough.max(copies)) {
                         return answers;
                     }
                 }

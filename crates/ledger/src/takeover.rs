@@ -6,16 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
 use anabranch_registry::records::{Ledger, LogRecord, LostDisk, Member, Salvage};
 use anabranch_wire::calls::health::Component;
-use anabranch_wire::calls::log_server::{Entry, Fence, Parts, Superseded, Survey, Tail, Urgency};
+use anabranch_wire::calls::log_server::{Entry, Fence, Holdings, Parts, Superseded, Survey, Tail, Urgency};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::sync::OnceCell;
 
 use crate::absence::Evidence;
 use crate::copier::Copier;
@@ -28,7 +26,7 @@ use crate::selection::{choose, on_distinct_machines};
 use crate::settings::quorum;
 use crate::survey::Answers;
 use crate::vigil::Vigil;
-use crate::witnesses::await_witness;
+use crate::witnesses::{await_witness, find_lost_ledger};
 use crate::{LogClient, Stopped};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -43,10 +41,12 @@ const WRITE_BACK_PATIENCES: u32 = 10;
 const PROOF: &str = "proof of where the log ends";
 /// The fault may then be in the way to this node.
 const UNREADABLE: &str = "its last entries cannot be read";
+/// Any log server may then end the wait, and another node may reach one that this one does not.
+const UNWITNESSED: &str = "it may have gone on with";
 
 /// Whether a takeover that says it waits for `what` would wait as long on any node that reaches the same servers.
 pub fn is_wait_for_proof(what: &str) -> bool {
-    what.starts_with(PROOF) && !what.contains(UNREADABLE)
+    what.starts_with(PROOF) && !what.contains(UNREADABLE) && !what.contains(UNWITNESSED)
 }
 
 /// Gives the survey by which the new ledger's members were chosen, and why the cluster is read-only if it is.
@@ -58,8 +58,7 @@ pub(crate) async fn open_next_ledger(
     waiting: &(dyn Fn(String) + Sync),
 ) -> Result<(Answers, Option<Salvage>), Stopped> {
     let record = ownership.record().clone();
-    let (epoch, (witnessed, lacks_witness)) = (record.owner.epoch, Default::default());
-    let takeover = Takeover { client, log, epoch, record: &record, waiting, witnessed, lacks_witness };
+    let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
     if is_read_only
         && !ownership.has_been_salvaged()
         && let Some(found) = rediscover(client, log, &record, waiting).await?
@@ -68,13 +67,21 @@ pub(crate) async fn open_next_ledger(
     }
     let (copies, began) = (client.settings.copies, client.env.now());
     let survey = takeover.survey(quorum(copies)).map(Ok);
-    let ((first, stand_ins), answers) = futures::try_join!(takeover.settle(), survey)?;
+    let settle = async {
+        // A fence would leave a trace of a stale registry on the server, which would then refuse the right one.
+        let witnesses = takeover.find_witnesses().await?;
+        Ok::<_, Stopped>((takeover.settle().await?, witnesses))
+    };
+    let (((first, stand_ins), witnesses), answers) = futures::try_join!(settle, survey)?;
     let recent = (client.env.now() < began + ANSWERS_KEPT).then_some(answers);
     let (members, answers) = takeover.choose_members(recent).await;
     // A stale registry would have the log end where an older ledger did. One that goes back after this loses the claim,
     // and so refuses the next write.
-    let ((), salvage) =
+    let ((), mut salvage) =
         futures::try_join!(client.witnesses.require_current(&client.registry), client.find_salvage())?;
+    if salvage.is_none() {
+        salvage = takeover.declare_if_ledger_is_lost(first, answers.iter().chain(&witnesses)).await?;
+    }
     if salvage.is_some() {
         // The stale registry may have been accepted only while this takeover waited for a witness.
         if !is_read_only
@@ -112,9 +119,6 @@ struct Takeover<'a> {
     epoch: OwnerEpoch,
     record: &'a LogRecord,
     waiting: &'a (dyn Fn(String) + Sync),
-    /// See [`await_witness`].
-    witnessed: OnceCell<()>,
-    lacks_witness: AtomicBool,
 }
 
 impl Takeover<'_> {
@@ -187,9 +191,7 @@ impl Takeover<'_> {
 
             let believe = vigil.note_believable(evidence.believed_end().is_some());
             let Some(unsettled) = evidence.unsettled(believe) else {
-                if !self.lacks_witness.load(Relaxed) {
-                    (self.waiting)(want_of_proof(&evidence.describe()));
-                }
+                (self.waiting)(want_of_proof(&evidence.describe()));
                 continue;
             };
             match self.write_back(ledger, &evidence, unsettled.clone(), &mut failed_copies).await {
@@ -208,21 +210,41 @@ impl Takeover<'_> {
         lost_members(&self.client.registry, self.log, ledger).await
     }
 
-    fn has_restarted(&self, member: &Member) -> bool {
-        self.client.roster().get(&member.server).is_some_and(|now| now.identity != member.identity)
+    /// The open ledger, unless an operator has set `believe_after`, and so chosen to go on without servers that stay away.
+    fn ledger_to_vouch_for(&self) -> Option<&Ledger> {
+        self.record.ledgers.last().filter(|_| self.client.settings.believe_after.is_none())
     }
 
-    async fn find_witness(&self, ledger: &Ledger) -> Result<()> {
+    async fn find_witnesses(&self) -> Result<Answers> {
+        let Some(ledger) = self.ledger_to_vouch_for() else { return Ok(Answers::new()) };
         let waiting = |silent: Vec<NodeName>| {
-            self.lacks_witness.store(true, Relaxed);
             let names = Vec::from_iter(silent.iter().map(NodeName::as_str)).join(", ");
             (self.waiting)(want_of_proof(&format!(
-                "its servers have restarted, and it may have gone on with {names}, which have not answered"
+                "its servers have restarted or been out of touch, and {UNWITNESSED} {names}, which have not answered"
             )));
         };
-        let found = await_witness(self.client, self.log, ledger, waiting).await;
-        self.lacks_witness.store(false, Relaxed);
-        found
+        self.client.roster_known().await;
+        await_witness(self.client, self.log, ledger, waiting).await
+    }
+
+    /// Makes the cluster read-only if the log went on past `end`, in a ledger that the registry has lost.
+    async fn declare_if_ledger_is_lost<'a>(
+        &self,
+        end: Lsn,
+        answers: impl Iterator<Item = (&'a NodeName, &'a Holdings)>,
+    ) -> Result<Option<Salvage>> {
+        let LogClient { env, registry, .. } = self.client;
+        let Some(open) = self.ledger_to_vouch_for() else { return Ok(None) };
+        let Some(evidence) = find_lost_ledger(open, end, self.epoch, answers) else { return Ok(None) };
+        // The entries may then have been lost with disks that an operator has given up.
+        if !lost_members(registry, self.log, open).await?.is_empty() {
+            return Ok(None);
+        }
+        let evidence = format!("log {} has gone back: {evidence}", self.log);
+        tracing::error!("the cluster can only be read from now on: {evidence}");
+        env.count("logs_out_of_step");
+        Salvage { evidence, may_deliver_orders: false }.declare(registry).await?;
+        self.client.find_salvage().await
     }
 
     async fn fence(
@@ -233,13 +255,6 @@ impl Takeover<'_> {
     ) -> Result<Result<Tail, Superseded>> {
         if let Some(delay) = delay {
             self.client.env.sleep(delay).await;
-        }
-        // A fence would leave a trace of a stale registry on the server, which would then refuse the right one.
-        // An operator who has set `believe_after` has chosen to go on without servers that stay away.
-        if self.client.settings.believe_after.is_none()
-            && ledger.members.iter().any(|it| it.server == *server && self.has_restarted(it))
-        {
-            self.witnessed.get_or_try_init(|| self.find_witness(ledger)).await?;
         }
         let fence = Fence { log: self.log, owner: self.epoch, ledger: ledger.number };
         let sent = self.client.env.now();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anabranch_model::Lsn;
 use anabranch_registry::records::LogRecord;
 use anabranch_wire::calls::health::Component;
-use anabranch_wire::calls::log_server::Holdings;
+use anabranch_wire::calls::log_server::{Holdings, Survey};
 
 use crate::Stopped;
 use crate::log::Shared;
@@ -59,7 +59,10 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
             record.servers().chain(followers.iter().map(|one| &one.member.server)).cloned().collect();
         let servers: Vec<_> = holders.union(&last_surveyed).cloned().collect();
         let sent = client.env.now();
-        let request = log.survey_request();
+        // Without a quorum it may have been fenced unawares.
+        let open = record.ledgers.last().filter(|_| log.progress.borrow().has_quorum);
+        let still_open = open.map(|open| client.witnesses.still_open(open));
+        let request = Survey { still_open, ..log.survey_request() };
         log.announced_bytes.store(request.snapshot_bytes, Relaxed);
         let answers = client.survey(request, servers, usize::MAX).await;
         for Follower { member, .. } in &followers {

@@ -22,6 +22,7 @@ mod marking;
 mod queue;
 mod rate_limit;
 mod reader;
+mod recency;
 mod recovery;
 mod rejoin;
 mod server;

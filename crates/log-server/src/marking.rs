@@ -46,6 +46,7 @@ pub async fn note_marks(
         let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
         marks.require(name, confirmed)?;
         shared.confirmed.send_if_modified(|known| std::mem::replace(known, confirmed) != confirmed);
+        shared.state.lock().contacts.note_registry_read(shared.env.now());
     }
 }
 

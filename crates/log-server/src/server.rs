@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
@@ -22,6 +22,7 @@ use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
 use crate::marking::{note_marks, remember_marks, require_current_registry};
 use crate::queue::{Queue, Writer};
+use crate::recency::Contacts;
 use crate::store::{Store, Write};
 use crate::{Settings, reader, writer};
 
@@ -77,6 +78,7 @@ impl LogServer {
             state: Mutex::new(State {
                 store,
                 company: Company::default(),
+                contacts: Contacts::new(noted.mark.identity.boot, env.now()),
                 queue: Queue::default(),
                 surveyed: BTreeSet::new(),
             }),
@@ -144,6 +146,7 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub store: Store,
     pub company: Company,
+    pub contacts: Contacts,
     queue: Queue,
     /// Since the registry was last consulted.
     surveyed: BTreeSet<LogId>,
@@ -181,7 +184,7 @@ impl Shared {
             LogServerCall::Fence(call) => self.update(|state| state.queue.push_fence(&mut state.store, call)),
             LogServerCall::Read(call) => self.env.spawn(self.clone().read(call)).detach(),
             LogServerCall::Survey(call) => {
-                self.update(|state| call.responder.reply(&state.survey(&call.request)))
+                self.update(|state| call.responder.reply(&state.survey(&call.request, self.env.now())))
             }
             LogServerCall::GetAcknowledged(Inbound { request, responder, .. }) => {
                 responder.reply(&self.state.lock().store.tail(request.log, request.ledger).acknowledged)
@@ -213,7 +216,7 @@ impl Shared {
 }
 
 impl State {
-    fn survey(&mut self, survey: &Survey) -> Holdings {
+    fn survey(&mut self, survey: &Survey, now: Instant) -> Holdings {
         self.surveyed.insert(survey.log);
         self.store.truncate(survey.log, survey.start);
         let mut previous = LedgerNumber(0);
@@ -221,8 +224,9 @@ impl State {
             self.store.supersede(survey.log, std::mem::replace(&mut previous, later.ledger), *later);
         }
         self.store.expect_snapshot(survey.log, survey.snapshot_bytes);
-        let holdings = self.store.holdings(survey.log);
-        Holdings { room: self.queue.less_waiting(holdings.room), ..holdings }
+        survey.still_open.iter().for_each(|word| self.contacts.note_still_open(survey.log, word));
+        let (holdings, recency) = (self.store.holdings(survey.log), self.contacts.recency(survey.log, now));
+        Holdings { room: self.queue.less_waiting(holdings.room), recency, ..holdings }
     }
 
     fn take_unsurveyed(&mut self) -> BTreeSet<LogId> {

@@ -190,6 +190,8 @@ impl Store {
         let ledgers = log.ledgers.iter();
         Holdings {
             fence: log.fence(),
+            latest: log.ledgers.last_key_value().map(|(&number, ledger)| (number, ledger.acknowledged)),
+            recency: Default::default(),
             held: ledgers.flat_map(|(&number, ledger)| ledger.held().map(move |run| (number, run))).collect(),
             identity: self.identity,
             room: self.room(),

@@ -88,7 +88,6 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_with_servers_that_were_down_s
 }
 
 #[test]
-#[should_panic(expected = "of 11 acknowledged entries")] // Known bug 73
 fn a_takeover_does_not_go_on_from_a_stale_registry_with_servers_that_were_cut_off_since_the_backup() {
     restore_beside_servers_that_were_away(true, false);
 }
@@ -216,7 +215,6 @@ fn no_commit_is_lost_whose_detour_goes_to_a_container_that_has_had_a_sweep_which
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged commit is lost")] // Known bug 73
 fn no_commit_is_lost_while_the_only_container_that_could_show_a_roll_to_be_lost_is_out_of_reach() {
     if let Some((merged, events)) = commit_before_the_first_answer_with(Loss::Roll, true, false) {
         assert_eq!(events, 2, "an acknowledged commit is lost: {merged:?}");

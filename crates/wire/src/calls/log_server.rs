@@ -4,6 +4,7 @@
 //! and who it is, and the owner judges what that is worth.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anabranch_model::{BootId, Checksum, Error, LedgerNumber, Lineage, LogId, Lsn, OwnerEpoch, Result};
 use bytes::Bytes;
@@ -264,12 +265,43 @@ pub struct Survey {
     /// Where each ledger after the first begins, if the caller is the owner. What a lower ledger has from there on was
     /// sent again under the later one, or given up, and will never be read.
     pub later_ledgers: Vec<LogStart>,
+    /// If the caller is the owner, and has a quorum.
+    pub still_open: Option<StillOpen>,
+}
+
+/// An owner's word that every entry which the log has acknowledged is in `ledger` or an earlier one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StillOpen {
+    pub ledger: LedgerNumber,
+    /// Each member's boot, and its last [`Recency::uptime`]. The word is no older than that, however late it arrives.
+    pub as_of: Vec<(BootId, Duration)>,
+}
+
+/// What a takeover needs to tell whether the log can have gone on in a time that the registry has lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recency {
+    pub uptime: Duration,
+    /// For how long the server has kept reading the registry, with no gap over [`Recency::LONGEST_GAP`].
+    pub registry_read_for: Duration,
+    /// The ledger of the latest [`StillOpen`], and that word's age.
+    pub still_open: Option<(LedgerNumber, Duration)>,
+}
+
+impl Recency {
+    /// A server reads the registry once a second, and this allows for a slow answer.
+    pub const LONGEST_GAP: Duration = Duration::from_secs(3);
 }
 
 impl Survey {
     /// One that only asks.
     pub fn of(log: LogId) -> Self {
-        Self { log, start: LogStart::default(), snapshot_bytes: 0, later_ledgers: Vec::new() }
+        Self {
+            log,
+            start: LogStart::default(),
+            snapshot_bytes: 0,
+            later_ledgers: Vec::new(),
+            still_open: None,
+        }
     }
 }
 
@@ -284,6 +316,9 @@ pub struct Holdings {
     /// The log keeps old journal files from being reused. Truncating it at this entry would release them.
     pub pinned_before: Option<Lsn>,
     pub confirmed: ConfirmedMarks,
+    /// The log's latest ledger here, and its [`Tail::acknowledged`].
+    pub latest: Option<(LedgerNumber, Lsn)>,
+    pub recency: Recency,
 }
 
 /// For an operator: caps the rate at which a server writes its journal, until it restarts. Reads are not capped.
