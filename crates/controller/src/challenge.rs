@@ -14,15 +14,27 @@ use crate::witnesses;
 /// In half patiences: how long a leader may lack log servers that a standby can reach.
 const QUORUM_GRACE: u32 = 4;
 
-/// Waits until this controller has shown that it can do what an owner of this standing cannot.
-pub async fn outdo(around: &Surroundings, standing: Standing, failed_takeovers: u32) {
-    match standing {
-        Standing::WithoutQuorum => {
+/// Waits until this controller has shown that it can do what an owner of the present standing cannot.
+pub async fn outdo(around: &Surroundings, mut standing: watch::Receiver<Standing>, failed_takeovers: u32) {
+    let present = *standing.borrow();
+    match present {
+        Standing::WithoutQuorum | Standing::CannotRoll => {
             keep_reaching_log_servers(around).await;
             // The leader may be rolling to other servers, where a takeover might have to wait for the missing one.
-            if around.logs.reach(LogId::Controller).await != Reach::ALL {
-                around.env.sleep(around.settings.patience).await;
-                keep_reaching_log_servers(around).await;
+            let allow_for_a_roll = async {
+                if around.logs.reach(LogId::Controller).await != Reach::ALL {
+                    around.env.sleep(around.settings.patience).await;
+                    keep_reaching_log_servers(around).await;
+                }
+            };
+            let cannot_roll = async {
+                standing.wait_for(|it| *it == Standing::CannotRoll).await.is_ok()
+                    && around.logs.reaches(LogId::Controller).await
+            };
+            tokio::select! {
+                biased;
+                () = allow_for_a_roll => {}
+                true = cannot_roll => {}
             }
         }
         Standing::WithoutRegistry => {
@@ -54,7 +66,7 @@ pub async fn outdo_unheard(
             let lasting = if std::mem::replace(&mut last, found) == found { found } else { Standing::Sound };
             standing.send_replace(lasting);
             if lasting == Standing::WithoutRegistry {
-                outdo(around, lasting, 0).await;
+                outdo(around, standing.subscribe(), 0).await;
                 if witnesses::infer_standing(around).await == lasting {
                     return;
                 }

@@ -50,7 +50,9 @@ impl Duty {
                 Some("it is taking over".into())
             }
             Self::TakingOver(Some(what)) => Some(format!("it is taking over, and waiting for {what}")),
-            Self::Leading(Standing::WithoutQuorum) => Some("it leads, but has too few log servers".into()),
+            Self::Leading(Standing::WithoutQuorum | Standing::CannotRoll) => {
+                Some("it leads, but has too few log servers".into())
+            }
             Self::Leading(Standing::WithoutHosts) => Some("it leads, but reaches no host".into()),
         };
         let readings = vec![

@@ -392,13 +392,20 @@ impl Candidate {
                 if !matches!(present, Standing::TakingOver | Standing::Waiting { .. }) {
                     self.failed_takeovers = 0;
                 }
+                // The wait goes on for as long as the trouble is the same.
+                let hear_of_change = async {
+                    while let Some(Ok((next, _))) = standings.next().await {
+                        standing.send_replace(next);
+                        if !(present.lacks_quorum() && next.lacks_quorum()) {
+                            return true;
+                        }
+                    }
+                    false
+                };
                 tokio::select! {
                     biased;
-                    next = standings.next() => match next {
-                        Some(Ok((next, _))) => _ = standing.send_replace(next),
-                        _ => break,
-                    },
-                    () = outdo(&self.around, present, self.failed_takeovers) => return,
+                    is_connected = hear_of_change => if !is_connected { break },
+                    () = outdo(&self.around, standing.subscribe(), self.failed_takeovers) => return,
                 }
             }
         }

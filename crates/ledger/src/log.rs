@@ -35,6 +35,8 @@ pub struct Progress {
     pub room: Room,
     /// Whether enough servers are answering. If not, the log may well have another owner by now.
     pub has_quorum: bool,
+    /// Whether the last look for other servers found enough for a ledger, or none was needed.
+    pub has_servers_to_roll_to: bool,
     /// A server would like the log truncated at this entry.
     pub pinned_before: Option<Lsn>,
     pub stopped: Option<Stopped>,
@@ -90,6 +92,7 @@ impl Log {
             acknowledged: ledger.first,
             room: window.room(),
             has_quorum: true,
+            has_servers_to_roll_to: true,
             pinned_before: None,
             stopped: None,
         };

@@ -80,7 +80,13 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
     let client = &log.client;
     let (env, copies) = (&client.env, client.settings.copies);
     let followers = || log.window.lock().newest_ledger().followers.clone();
+    let note_enough = |are_enough| {
+        log.progress.send_if_modified(|it| {
+            std::mem::replace(&mut it.has_servers_to_roll_to, are_enough) != are_enough
+        })
+    };
     if is_ideal(client, &followers(), shunned) {
+        note_enough(true);
         return None;
     }
     let answers = client.survey_all(log.survey_request(), copies).await;
@@ -112,7 +118,9 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         followers.iter().any(|follower| follower.member == candidate.member && !follower.health.is_final())
     };
     let usable: Vec<_> = candidates.iter().filter(is_usable).cloned().collect();
-    choose(candidates, copies).filter(|chosen| is_better(chosen, &usable, followers.len(), copies))
+    let chosen = choose(candidates, copies);
+    note_enough(chosen.is_some());
+    chosen.filter(|chosen| is_better(chosen, &usable, followers.len(), copies))
 }
 
 /// How long after a failure a server is left out. Each try of one that stores nothing adds ledgers to the record, so this

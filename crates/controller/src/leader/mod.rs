@@ -118,6 +118,7 @@ struct Leader {
     /// The last turn that put the time in the log.
     clock_logged: Option<Instant>,
     has_quorum: bool,
+    has_servers_to_roll_to: bool,
     /// Of the fullest server that has the log.
     log_budget_bytes: u64,
     /// Only a secure cluster has any.
@@ -202,6 +203,7 @@ impl Leader {
             uptime: state.clock.uptime,
             clock_logged: None,
             has_quorum: true,
+            has_servers_to_roll_to: true,
             log_budget_bytes: replicated.log().progress().room.budget_bytes,
             quotas: env.is_shielded().then(|| QuotaStore::follow(env, around.registry.clone())),
             changes: VecDeque::new(),
@@ -243,6 +245,9 @@ impl Leader {
 
     fn standing(&self) -> Standing {
         match self.has_quorum {
+            false if !self.has_servers_to_roll_to || self.around.logs.lacks_registry() => {
+                Standing::CannotRoll
+            }
             false => Standing::WithoutQuorum,
             true if self.hosts.roster.is_isolated(self.now) => Standing::WithoutHosts,
             true if self.around.logs.lacks_registry() => Standing::WithoutRegistry,
@@ -253,7 +258,9 @@ impl Leader {
 
     fn begin_turn(&mut self, progress: &mut watch::Receiver<Progress>) -> Result<(), Stopped> {
         let has_moved = progress.has_changed().unwrap_or(true);
-        let Progress { stopped, has_quorum, room, .. } = progress.borrow_and_update().clone();
+        let Progress { stopped, has_quorum, has_servers_to_roll_to, room, .. } =
+            progress.borrow_and_update().clone();
+        self.has_servers_to_roll_to = has_servers_to_roll_to;
         stopped.map_or(Ok(()), Err)?;
         if has_moved {
             self.journal.compact();

@@ -42,4 +42,12 @@ pub enum Standing {
         reach: Reach,
         is_for_proof: bool,
     },
+    /// As `WithoutQuorum`, and it cannot roll its log to other servers either.
+    CannotRoll,
+}
+
+impl Standing {
+    pub fn lacks_quorum(self) -> bool {
+        matches!(self, Self::WithoutQuorum | Self::CannotRoll)
+    }
 }

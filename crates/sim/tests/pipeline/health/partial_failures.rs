@@ -133,9 +133,8 @@ fn load_finds_the_nodes_that_still_work_when_random_links_break() {
     });
 }
 
-/// The standby waits for the leader to roll to other log servers, though the leader reaches none.
+/// The standby must not wait for the leader to roll to other log servers, since the leader reaches none.
 #[test]
-#[should_panic(expected = "a Commit took")] // Known bug 67
 fn a_leader_without_log_servers_is_soon_replaced_by_a_standby_that_lacks_one() {
     at_seeds(1, async |trial| {
         let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
