@@ -6,6 +6,7 @@
 //!
 //! A server does not start, and writes nothing, if its disk shows that the registry has gone back in time.
 //! If it is not on the disk that it last ran on, it first waits until that disk is not needed (`rejoin`).
+//! If it is new, it waits until other servers have noted its coming (`join`).
 
 use std::io;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use crate::Settings;
 use crate::budget::Budget;
 use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
 use crate::index::Index;
+use crate::join::await_witnesses;
 use crate::journal::{Geometry, Journal, Manifest, Position};
 use crate::mark::{MarkFile, Noted, is_about};
 use crate::recovery::{Recovered, recover};
@@ -92,6 +94,7 @@ pub async fn boot(
     let identity = noted.mark.identity;
     let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
     logs.into_iter().for_each(|(log, snapshot_bytes)| store.expect_snapshot(log, snapshot_bytes));
+    await_witnesses(env, registry, cluster, settings, waiting).await?;
     register(registry, settings, identity).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
     Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file })

@@ -16,6 +16,7 @@ mod company;
 mod fingerprint;
 mod folder;
 mod index;
+mod join;
 mod journal;
 mod mark;
 mod marking;

@@ -55,7 +55,7 @@ pub async fn await_clearance(
     Ok(())
 }
 
-async fn is_declared_lost(registry: &Registry, name: &NodeName) -> Result<bool> {
+pub async fn is_declared_lost(registry: &Registry, name: &NodeName) -> Result<bool> {
     let Some(lost) = registry.get_patiently::<LostDisk>(name).await? else { return Ok(false) };
     let mark = registry.get_patiently::<JournalMark>(name).await?;
     Ok(mark.is_some_and(|mark| mark.value.number == lost.value.mark))

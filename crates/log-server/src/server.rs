@@ -193,6 +193,10 @@ impl Shared {
                 let boots = boots.clone();
                 self.env.spawn(async move { responder.reply(&boots.admit(request.0).await) }).detach();
             }
+            LogServerCall::MakeMark(call) => {
+                self.state.lock().store.has_news = true;
+                call.responder.reply(&self.confirmed.borrow().own);
+            }
             LogServerCall::LimitWrites(call) => {
                 tracing::info!(call.request.bytes_per_second, "the limit on writes has changed");
                 self.write_limit.send_replace(call.request.bytes_per_second);

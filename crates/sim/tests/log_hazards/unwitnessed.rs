@@ -92,6 +92,78 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_with_servers_that_were_cut_of
     restore_beside_servers_that_were_away(true, false);
 }
 
+/// The ledger's three servers are the only ones at the backup, and are down when three new ones are started.
+#[test]
+fn a_takeover_does_not_go_on_from_a_stale_registry_that_lacks_the_servers_which_the_log_went_on_with() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (cluster, log) = (&scene.cluster, scene.own(&scene.client("owner").await, 1).await);
+        append(&log, "before the backup").await;
+        world.sleep(3 * SECOND).await;
+        cluster.log_servers.iter().for_each(|server| server.crash());
+        let backup = cluster.registry_store.copy();
+        ["log-3", "log-4", "log-5"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        let has_gone_on = world.env().timeout(30 * SECOND, append(&log, "since the backup")).await.is_some();
+        drop(log);
+
+        cluster.processes().iter().for_each(|process| process.crash());
+        cluster.registry_store.restore(&backup);
+        cluster.processes()[0].start();
+        cluster.log_servers.iter().for_each(|server| server.start());
+        if let Ok(log) = scene.take_over(&scene.client("successor").await, 2, 60 * SECOND).await {
+            assert_eq!(contents(&log).await.len(), 1 + usize::from(has_gone_on), "an entry is lost");
+        }
+    });
+}
+
+#[test]
+fn new_log_servers_join_a_cluster_without_a_quorum_once_the_missing_ones_are_declared_lost() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        append(&log, "before").await;
+        world.sleep(3 * SECOND).await;
+        (0..2).for_each(|number| scene.server(number).crash());
+        ["log-3", "log-4"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        let mut appended = std::pin::pin!(append(&log, "after"));
+        assert!(world.env().timeout(30 * SECOND, &mut appended).await.is_none());
+        for number in 0..2 {
+            scene.cluster.declare_lost(scene.server(number)).await.unwrap();
+        }
+        world.env().timeout(10 * SECOND, appended).await.expect("the log goes on");
+    });
+}
+
+/// The servers that are not the ledger's stay away, after an outage of the registry. If the owner outlasts that, it
+/// tells the members that their ledger is still open.
+#[test]
+fn a_takeover_waits_for_other_servers_only_if_the_owner_was_lost_in_an_outage_of_the_registry() {
+    for outlasts in [true, false] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 6).await;
+            let mut log = Some(scene.own(&scene.client("owner").await, 1).await);
+            append(log.as_ref().unwrap(), "before").await;
+            let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
+            let record = registry.get_patiently::<LogRecord>(&LOG).await.unwrap().unwrap().value;
+            let members = Vec::from_iter(record.ledgers.last().unwrap().servers().cloned());
+            let others = scene.cluster.log_servers.iter().filter(|it| !members.contains(&it.name()));
+            others.clone().for_each(|server| server.crash());
+            scene.cluster.processes()[0].crash();
+            log.take_if(|_| !outlasts);
+            world.sleep(20 * SECOND).await;
+            scene.cluster.processes()[0].start();
+            world.sleep(3 * SECOND).await;
+            drop(log);
+            world.sleep(60 * SECOND).await;
+
+            let successor = scene.client("successor").await;
+            assert_eq!(scene.take_over(&successor, 2, 10 * SECOND).await.is_ok(), outlasts);
+            others.take(2).for_each(|server| server.start());
+            assert_eq!(contents(&scene.own(&successor, 3).await).await.len(), 1);
+        });
+    }
+}
+
 /// The registry is sound, and the three servers that are not the ledger's do not return from a power cut.
 #[test]
 fn a_takeover_on_restarted_servers_waits_until_all_others_but_one_answer_or_are_declared_lost() {

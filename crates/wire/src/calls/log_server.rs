@@ -22,8 +22,13 @@ crate::service! {
         6: LimitWrites -> (),
         7: GetAcknowledged -> Lsn,
         8: Vouch -> bool,
+        9: MakeMark -> MarkNumber,
     }
 }
+
+/// Has the server make a mark in the registry soon, even if it is idle. The reply is its last one that is confirmed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MakeMark;
 
 /// Asks whether the server has seen a process listed in the registry, for a node that cannot read that itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
