@@ -24,5 +24,12 @@ pub fn when_busy(runtime: &mut Builder) {
         }
         LAST_WAIT.set((Instant::now(), ended));
     });
-    runtime.on_thread_unpark(|| LAST_WAIT.set((LAST_WAIT.get().0, Instant::now())));
+    runtime.on_thread_unpark(|| {
+        let (began, ended) = (LAST_WAIT.get().0, Instant::now());
+        LAST_WAIT.set((began, ended));
+        // After a shorter wait, what it finds may have come while it worked.
+        if ended.saturating_duration_since(began) >= NAP / 2 {
+            anabranch_platform::note_waking(ended);
+        }
+    });
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::{Address, BootId, NodeName};
 use anabranch_platform::{Env, Task};
@@ -83,14 +84,18 @@ impl Probes {
             let (mut last, mut known_boot) = (None, None);
             loop {
                 if let Some(sample) = links.sample(&subject) {
+                    let sent = env.now();
                     match peer.call_with(&Probe, &[Bytes::from_static(&PROBE_PADDING)]).await {
                         Ok((reply, _)) => {
                             let (now, cpu_times) = (env.now(), [reply.cpu_time, env.cpu_time()]);
                             // The first answer has waited for a connection.
-                            sample.finish(last.replace((now, cpu_times)).is_none_or(|(then, before)| {
-                                let busy = (now - then).mul_f64(BUSY_SHARE);
-                                cpu_times.into_iter().zip(before).any(|(used, before)| used > before + busy)
-                            }));
+                            sample.finish_less(last.replace((now, cpu_times)).map_or(
+                                Duration::MAX,
+                                |(then, before)| {
+                                    let used = [0, 1].map(|end| cpu_times[end].saturating_sub(before[end]));
+                                    put_down_to_work(now - sent, now - then, used, reply.awake_for)
+                                },
+                            ));
                             if let Some(theirs) = reply.routes.filter(|it| {
                                 known_boot == Some(it.boot) || Some(it.leader) == forwarder.leader_boot()
                             }) {
@@ -124,6 +129,19 @@ impl Probes {
     }
 }
 
+/// How much of a probe's `wait` is excused. The subject and the observer have `used` so much CPU time in the `span`
+/// since the last answer.
+///
+/// A subject that rests between bursts is excused its work in the last one, but not its waits for a CPU.
+fn put_down_to_work(wait: Duration, span: Duration, used: [Duration; 2], awake_for: Duration) -> Duration {
+    if used.iter().any(|used| *used > span.mul_f64(BUSY_SHARE)) {
+        return wait;
+    }
+    let burst = awake_for.min(span);
+    let work = used[0].min(burst);
+    if burst <= wait { work } else { work.mul_f64(wait.div_duration_f64(burst)) }
+}
+
 impl Host {
     pub async fn report_links(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Observe>) {
         let Probes { env, links, .. } = &self.probes;
@@ -143,8 +161,6 @@ impl Host {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use anabranch_wire::calls::health::{HealthCall, ProbeReply};
     use anabranch_wire::rpc::{OwnRegistration, Registration, Server};
     use anabranch_world::World;
@@ -167,7 +183,8 @@ mod tests {
                     env.sleep(BURST).await;
                     *worked.lock() += BURST;
                     let cpu_time = if rests { *worked.lock() } else { env.now() - began };
-                    probe.responder.reply(&ProbeReply { cpu_time, routes: None });
+                    let awake_for = if rests { BURST } else { env.now() - began };
+                    probe.responder.reply(&ProbeReply { cpu_time, awake_for, routes: None });
                 };
                 busy.spawn(answer).detach();
             });
@@ -190,8 +207,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "its work was held against it")] // Known bug 100
     fn no_delay_is_held_against_a_node_that_is_busy_in_bursts() {
         assert_eq!(delay_of_a_busy_node(true), Duration::ZERO, "its work was held against it");
+    }
+
+    #[test]
+    fn work_excuses_neither_a_slow_link_nor_a_wait_for_a_cpu() {
+        let ms = Duration::from_millis;
+        let excused = |awake_for| put_down_to_work(ms(20), ms(80), [ms(20), ms(0)], awake_for);
+        assert_eq!(excused(ms(0)), ms(0), "it was idle until the probe came");
+        assert_eq!(excused(ms(1000)), ms(5), "it has had a quarter of a CPU");
     }
 }

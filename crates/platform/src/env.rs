@@ -25,6 +25,9 @@ pub trait Platform: Send + Sync + 'static {
     fn cpu_time(&self) -> Duration {
         Duration::ZERO
     }
+    fn awake_for(&self) -> Duration {
+        Duration::ZERO
+    }
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.sleep_until(deadline)
@@ -86,6 +89,11 @@ impl Env {
     /// What the calling thread has used. Work takes none in the simulator.
     pub fn cpu_time(&self) -> Duration {
         self.platform.cpu_time()
+    }
+
+    /// How long ago the calling thread was last idle, or zero if its runtime does not [say](crate::note_waking).
+    pub fn awake_for(&self) -> Duration {
+        self.platform.awake_for()
     }
 
     pub fn sleep(&self, span: Duration) -> BoxFuture<'static, ()> {

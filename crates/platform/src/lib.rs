@@ -24,6 +24,7 @@ mod shield;
 mod task;
 mod time_slices;
 mod vitals;
+mod wakefulness;
 
 pub use backoff::Backoff;
 pub use buffer::AlignedBuffer;
@@ -37,3 +38,4 @@ pub use shield::{Caller, Shield};
 pub use task::Task;
 pub use time_slices::{TimeShare, TimeSlices};
 pub use vitals::{Checkup, Metric, Reading, Timing, Vitals};
+pub use wakefulness::note_waking;

@@ -64,6 +64,10 @@ impl Platform for Real {
         rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
     }
 
+    fn awake_for(&self) -> Duration {
+        crate::wakefulness::woke().map_or(Duration::ZERO, |woke| woke.elapsed())
+    }
+
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let _entered = self.runtime.enter();
         tokio::time::sleep_until(deadline.into()).boxed()

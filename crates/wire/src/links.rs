@@ -132,9 +132,14 @@ impl Links {
 impl Sample {
     /// The call has been answered. If the wait `is_excused`, as by throttling or by work, it counts as no delay.
     pub fn finish(self, is_excused: bool) {
+        self.finish_less(if is_excused { Duration::MAX } else { Duration::ZERO });
+    }
+
+    /// The call has been answered, and so much of the wait is `excused`.
+    pub fn finish_less(self, excused: Duration) {
         self.links.with_link(&self.subject, |link, now| {
             link.samples += 1;
-            link.waited += if is_excused { Duration::ZERO } else { now - self.sent };
+            link.waited += (now - self.sent).saturating_sub(excused);
             (link.answered, link.failed, link.next_sample) = (Some(self.sent), None, now + SAMPLE_INTERVAL);
         });
         let is_overtaken = |(other, link): (&Component, &Link)| {
@@ -162,6 +167,8 @@ impl Drop for Sample {
 /// A node that is replaced for being busy only makes the others busier, so the reply goes ahead of its backlog.
 pub fn answer_probe(env: &Env, routes: Option<RoutesSummary>, Inbound { responder, .. }: Inbound<Probe>) {
     responder.hasten();
-    responder
-        .reply_with(&ProbeReply { cpu_time: env.cpu_time(), routes }, &[Bytes::from_static(&PROBE_PADDING)]);
+    responder.reply_with(
+        &ProbeReply { cpu_time: env.cpu_time(), awake_for: env.awake_for(), routes },
+        &[Bytes::from_static(&PROBE_PADDING)],
+    );
 }

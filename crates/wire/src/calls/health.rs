@@ -24,6 +24,8 @@ pub struct Probe;
 pub struct ProbeReply {
     /// What the thread that replies has used so far. It tells a node that is working from one that is starved.
     pub cpu_time: Duration,
+    /// How long ago that thread was last idle. Only its work since then can have kept the probe waiting.
+    pub awake_for: Duration,
     /// By this a host that has lost the leader finds that its own routes are old. A controller has none.
     pub routes: Option<RoutesSummary>,
 }
