@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anabranch_model::{NodeName, Result};
 use anabranch_registry::{Marks, Registry};
-use anabranch_wire::calls::log_server::{ConfirmedMarks, MarkNumber};
+use anabranch_wire::calls::log_server::ConfirmedMarks;
 use tokio::sync::Notify;
 
 use crate::mark::{MarkFile, Noted, name_taken};
@@ -45,8 +45,14 @@ pub async fn note_marks(
         }
         let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
         marks.require(name, confirmed)?;
+        {
+            let (state, now) = (&mut *shared.state.lock(), shared.env.now());
+            state.contacts.note_registry_read(now);
+            if confirmed.own != shared.confirmed.borrow().own && !state.contacts.is_just_back(now) {
+                state.lasting_mark = confirmed.own;
+            }
+        }
         shared.confirmed.send_if_modified(|known| std::mem::replace(known, confirmed) != confirmed);
-        shared.state.lock().contacts.note_registry_read(shared.env.now());
     }
 }
 
@@ -62,19 +68,15 @@ pub async fn require_current_registry(
     Ok(marks)
 }
 
-/// A boot's `first` mark counts only in the total, and the `earlier` one stands for it. So a server that could not
-/// tell that a registry was stale, and has done nothing on it but start, still accepts the right one.
-pub async fn remember_marks(
-    shared: &Shared,
-    file: &MarkFile,
-    first: MarkNumber,
-    earlier: MarkNumber,
-) -> io::Result<Infallible> {
+/// A boot's first mark counts only in the total, and so do those just after a time without the registry, when calls
+/// that were held up arrive. So a server that could not tell that a registry was stale, and has done nothing on it but
+/// come back, still accepts the right one.
+pub async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infallible> {
     let mut marks = shared.confirmed.subscribe();
     loop {
-        let confirmed = *marks.borrow_and_update();
-        let own = if confirmed.own == first { earlier } else { confirmed.own };
-        file.write(ConfirmedMarks { own, ..confirmed }).await?;
+        let total = marks.borrow_and_update().total;
+        let own = shared.state.lock().lasting_mark;
+        file.write(ConfirmedMarks { own, total }).await?;
         marks.changed().await.expect("the server outlives its tasks");
     }
 }

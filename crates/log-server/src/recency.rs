@@ -27,6 +27,12 @@ impl Contacts {
         self.registry_reads = (self.reading_since(now), now);
     }
 
+    /// Whether it has only just got the registry back.
+    pub fn is_just_back(&self, now: Instant) -> bool {
+        let since = self.reading_since(now);
+        since > self.started && now - since < Recency::LONGEST_GAP
+    }
+
     pub fn note_still_open(&mut self, log: LogId, word: &StillOpen) {
         if let Some(&(_, uptime)) = word.as_of.iter().find(|(boot, _)| *boot == self.boot) {
             let known = self.still_open.entry(log).or_default();

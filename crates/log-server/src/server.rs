@@ -55,7 +55,6 @@ pub struct LogServer {
     name: NodeName,
     manifests: Manifests,
     noted: Noted,
-    earlier_mark: MarkNumber,
     mark_file: MarkFile,
 }
 
@@ -79,6 +78,7 @@ impl LogServer {
                 store,
                 company: Company::default(),
                 contacts: Contacts::new(noted.mark.identity.boot, env.now()),
+                lasting_mark: earlier_mark,
                 queue: Queue::default(),
                 surveyed: BTreeSet::new(),
             }),
@@ -96,12 +96,12 @@ impl LogServer {
             let readings = vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes)];
             Some(Checkup { obstacles: Vec::new(), readings })
         });
-        Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted, earlier_mark, mark_file })
+        Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted, mark_file })
     }
 
     /// Serves until the disk fails, another process takes the server's name, or the registry proves stale.
     pub async fn serve(self, listener: Box<dyn Listener>) -> Error {
-        let Self { shared, registry, cluster, name, manifests, noted, earlier_mark, mark_file } = self;
+        let Self { shared, registry, cluster, name, manifests, noted, mark_file } = self;
         let env = shared.env.clone();
         let (serving, writing) = (shared.clone(), shared.clone());
         let boots = KnownBoots::follow(&env, &registry);
@@ -111,13 +111,13 @@ impl LogServer {
             .serve(move |call| serving.handle(call, &boots));
         // In a task of its own, so that each batch does not also poll all that follows.
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
-        let (stopping, first_mark) = (Notify::new(), noted.mark.number);
+        let stopping = Notify::new();
         let mut marks = pin!(note_marks(&shared, &registry, &name, noted, &stopping));
         let failure = tokio::select! {
             biased;
             Err(error) = writes => error,
             Err(error) = writer::allocate_files(&shared) => error,
-            Err(error) = remember_marks(&shared, &mark_file, first_mark, earlier_mark) => error,
+            Err(error) = remember_marks(&shared, &mark_file) => error,
             Err(error) = &mut marks => return error,
             Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
             never = server.run(listener) => match never {},
@@ -147,6 +147,8 @@ pub(crate) struct State {
     pub store: Store,
     pub company: Company,
     pub contacts: Contacts,
+    /// The last mark that the next boot will require of the registry. See [`remember_marks`].
+    pub lasting_mark: MarkNumber,
     queue: Queue,
     /// Since the registry was last consulted.
     surveyed: BTreeSet<LogId>,
@@ -194,8 +196,9 @@ impl Shared {
                 self.env.spawn(async move { responder.reply(&boots.admit(request.0).await) }).detach();
             }
             LogServerCall::MakeMark(call) => {
-                self.state.lock().store.has_news = true;
-                call.responder.reply(&self.confirmed.borrow().own);
+                let state = &mut *self.state.lock();
+                state.store.has_news = true;
+                call.responder.reply(&state.lasting_mark);
             }
             LogServerCall::LimitWrites(call) => {
                 tracing::info!(call.request.bytes_per_second, "the limit on writes has changed");
