@@ -24,9 +24,18 @@ async fn restart(rig: &Rig, processes: &[Arc<Process>]) {
     rig.world.sleep(20 * SECOND).await;
 }
 
+/// With `--believe-after`, a takeover does not ask the log servers about later ledgers, and only the orders show the loss.
 fn set_back(seed: u64, is_controllers: bool) {
+    for believe_after in [None, Some(AGES)] {
+        let mut tuning = Tuning::default();
+        (tuning.host.log.believe_after, tuning.controller.log.believe_after) = (believe_after, believe_after);
+        set_back_in(tuning, seed, is_controllers);
+    }
+}
+
+fn set_back_in(tuning: Tuning, seed: u64, is_controllers: bool) {
     World::run(seed, async |world| {
-        let rig = Rig::start(&world, Tuning::default(), 1).await;
+        let rig = Rig::start(&world, tuning, 1).await;
         let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
         let (log, owners) = match is_controllers {
             true => (LogId::Controller, rig.deployment.controllers.clone()),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anabranch_ledger::LogSettings;
 use anabranch_model::{LogId, Result, TxnId};
 use anabranch_registry::Location;
 use anabranch_registry::embedded::MemoryStore;
@@ -134,6 +135,48 @@ fn new_log_servers_join_a_cluster_without_a_quorum_once_the_missing_ones_are_dec
     });
 }
 
+/// An operator has opted out of the wait, so the log is written to on the stale registry. Its two versions then use the
+/// same numbers for different things, and nothing may go on from the first.
+#[test]
+fn a_log_that_has_gone_back_and_been_written_to_is_not_taken_over_from_its_first_version() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 6).await;
+        let (cluster, log) = (&scene.cluster, scene.own(&scene.client("owner").await, 1).await);
+        append(&log, "before the backup").await;
+        world.sleep(3 * SECOND).await;
+        let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
+        let record = registry.get_patiently::<LogRecord>(&LOG).await.unwrap().unwrap().value;
+        let members = Vec::from_iter(record.ledgers.last().unwrap().servers().cloned());
+        let members = cluster.log_servers.iter().filter(|it| members.contains(&it.name()));
+        let backup = cluster.registry_store.copy();
+        let swap_registry = |log, version: &MemoryStore| {
+            drop(log);
+            cluster.processes().iter().for_each(|process| process.crash());
+            let former = cluster.registry_store.copy();
+            world.env().count("fault_registry_restored");
+            cluster.registry_store.restore(version);
+            cluster.processes()[0].start();
+            former
+        };
+        members.clone().for_each(|server| server.crash());
+        append(&log, "in the first version").await;
+        world.sleep(10 * SECOND).await;
+
+        let first_version = swap_registry(log, &backup);
+        members.for_each(|server| server.start());
+        let believing = LogSettings { believe_after: Some(SECOND), ..LogSettings::default() };
+        let log = scene.own(&scene.client_with("believer", "believer", believing).await, 2).await;
+        append(&log, "in the second version").await;
+        world.sleep(3 * SECOND).await;
+
+        swap_registry(log, &first_version);
+        cluster.log_servers.iter().for_each(|server| server.start());
+        let why = scene.take_over(&scene.client("successor").await, 3, 60 * SECOND).await.err().unwrap();
+        assert!(why.contains("may have gone on with"), "{why}");
+        assert!(world.count("log_server_found_registry_stale") > 0);
+    });
+}
+
 /// The servers that are not the ledger's stay away, after an outage of the registry. If the owner outlasts that, it
 /// tells the members that their ledger is still open.
 #[test]
@@ -226,9 +269,17 @@ fn commit_before_the_first_answer_with(
     goes_back: bool,
     leader_changes: bool,
 ) -> Option<(Result<()>, usize)> {
+    commit_before_the_first_answer_in(Tuning::default(), loss, goes_back, leader_changes)
+}
+
+fn commit_before_the_first_answer_in(
+    mut tuning: Tuning,
+    loss: Loss,
+    goes_back: bool,
+    leader_changes: bool,
+) -> Option<(Result<()>, usize)> {
     World::run(0, async |world| {
         // A sweep goes to every container, so the others would give the loss away.
-        let mut tuning = Tuning::default();
         if loss != Loss::RollAndSweeps {
             tuning.controller.sweep_interval = AGES;
         }
@@ -299,6 +350,20 @@ fn a_leader_does_not_count_as_merged_an_order_that_its_predecessor_never_sent() 
         if let Some((Ok(()), events)) = commit_before_the_first_answer_with(loss, true, true) {
             assert_eq!(events, 2, "a commit that was never merged is called readable");
         }
+    }
+}
+
+/// With `--believe-after`, a takeover does not ask the log servers about later ledgers.
+#[test]
+fn hosts_and_containers_show_the_controllers_log_to_be_old_if_its_takeover_has_not() {
+    let mut tuning = Tuning::default();
+    tuning.controller.log.believe_after = Some(AGES);
+    for loss in [Loss::Takeover, Loss::RollAndSweeps] {
+        let outcome = commit_before_the_first_answer_in(tuning.clone(), loss, true, false);
+        assert!(outcome.is_none_or(|(_, events)| events == 2), "an acknowledged commit is lost");
+    }
+    if let Some((Ok(()), events)) = commit_before_the_first_answer_in(tuning, Loss::Roll, true, true) {
+        assert_eq!(events, 2, "a commit that was never merged is called readable");
     }
 }
 
