@@ -34,8 +34,8 @@ pub struct Health {
 struct Observer {
     reported: Instant,
     links: Vec<Link>,
-    /// How late its timers have been while it was last short of CPU, and when that was.
-    shortage: Option<(Duration, Instant)>,
+    /// How late its timers have lately been while it was short of CPU, and when. Each is less than the one before.
+    shortage: VecDeque<(Duration, Instant)>,
     /// The same for a shortage that may just have begun, since a node is found silent within one interval.
     onset: Option<(Duration, Instant)>,
 }
@@ -64,7 +64,7 @@ impl Health {
 
     /// Returns the longest that any of these links is overdue.
     pub fn record(&mut self, observer: Component, reports: &[LinkReport], now: Instant) -> Duration {
-        let (mut before, shortage, onset) =
+        let (mut before, mut shortage, onset) =
             self.observers.remove(&observer).map(|it| (it.links, it.shortage, it.onset)).unwrap_or_default();
         let lateness = before.iter().find_map(|link| link.lateness_until(reports));
         let onset = lateness.map(|it| (it, now)).or(onset.filter(|&(_, at)| now < at + self.report_interval));
@@ -91,8 +91,9 @@ impl Health {
         }));
         let overdue = links.iter().map(|link| link.overdue).max().unwrap_or_default();
         self.observers.retain(|_, observer| is_recent(observer.reported));
-        let shortage = shortage.filter(|&(_, at)| now < at + SHORTAGE_KEPT_FOR);
-        let shortage = shortage.max(links.iter().find_map(Link::lasting_lateness).map(|it| (it, now)));
+        let lateness = links.iter().find_map(Link::lasting_lateness);
+        shortage.retain(|&(earlier, at)| now < at + SHORTAGE_KEPT_FOR && Some(earlier) > lateness);
+        shortage.extend(lateness.map(|it| (it, now)));
         self.observers.insert(observer, Observer { reported: now, links, shortage, onset });
         overdue
     }
@@ -102,8 +103,9 @@ impl Health {
     /// Whichever node was last unlucky then stands out, and to move its load would only leave the others shorter.
     pub fn shortage_grace(&self) -> Duration {
         let hosts = self.observers.iter().filter(|(node, _)| matches!(node, Component::Host(_)));
-        let mut lateness =
-            Vec::from_iter(hosts.map(|(_, it)| it.shortage.max(it.onset).map_or(Duration::ZERO, |it| it.0)));
+        let mut lateness = Vec::from_iter(
+            hosts.map(|(_, it)| it.shortage.front().copied().max(it.onset).map_or(Duration::ZERO, |it| it.0)),
+        );
         lateness.sort_unstable();
         let median = lateness.get(lateness.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         (median * SHORTAGE_FACTOR).min(LONGEST_SHORTAGE_GRACE)

@@ -6,7 +6,7 @@ use anabranch_storage::file_store::Conditions;
 use anabranch_world::{Impairment, Node, World};
 use futures::future::{join, join_all};
 
-use super::trial::{MACHINES, Trial, at_seeds, at_seeds_with, ms, production};
+use super::trial::{MACHINES, Trial, at_seeds, at_seeds_with, at_these_seeds, ms, production};
 use super::waits::WRITES;
 use crate::rig::SECOND;
 
@@ -105,9 +105,21 @@ fn a_host_that_fails_is_replaced_though_the_whole_cluster_is_short_of_cpu() {
     });
 }
 
+/// A fault may show at one seed in sixty, so there are 120. They take minutes, and are shared among threads.
 #[test]
 fn nothing_moves_when_the_whole_cluster_is_short_of_cpu() {
-    nothing_moves(3, async |trial| starve(&trial.world, servers(trial), 2 * LASTS).await);
+    let run = |seeds| {
+        let trouble = async |trial: &Trial| starve(&trial.world, servers(trial), 2 * LASTS).await;
+        at_these_seeds(production(), seeds, async |trial| require_no_takeover(trial, &trouble).await);
+    };
+    if std::env::var("SEED").is_ok() {
+        return run(0..1);
+    }
+    std::thread::scope(|scope| {
+        for first in (0..120).step_by(30) {
+            scope.spawn(move || run(first..first + 30));
+        }
+    });
 }
 
 /// The leader has the longest wait that `starve` can draw, before the hosts have been late for long.

@@ -40,9 +40,13 @@ pub fn at_seeds(seeds: u64, test: impl AsyncFn(&Trial)) {
 }
 
 pub fn at_seeds_with(tuning: Tuning, seeds: u64, test: impl AsyncFn(&Trial)) {
+    at_these_seeds(tuning, 0..seeds, test);
+}
+
+pub fn at_these_seeds(tuning: Tuning, seeds: Range<u64>, test: impl AsyncFn(&Trial)) {
     let only = std::env::var("SEED").ok().map(|seed| seed.parse().unwrap());
     let mut misses = Vec::new();
-    for seed in only.map_or(0..seeds, |seed| seed..seed + 1) {
+    for seed in only.map_or(seeds, |seed| seed..seed + 1) {
         let missed = World::run(seed, async |world| {
             let trial = Trial::start(&world, tuning.clone()).await;
             test(&trial).await;
