@@ -294,17 +294,24 @@ impl Candidate {
         }
     }
 
-    /// A controller that cannot reach the log servers would only depose one that can, so it does not claim.
+    /// A controller that cannot reach the log servers would only depose one that can, so it does not claim. One that
+    /// lacks a quorum of the log's own servers claims only after a wait, since an operator may have given those up.
     async fn outlast(&mut self, owner: &Owner) {
         let (env, patience) = (self.around.env.clone(), self.around.settings.patience);
-        let began = env.now();
+        let (began, wait) = (env.now(), self.around.settings.takeover_patience);
+        let mut held_back_since = None;
         loop {
-            let is_own = owner.address == self.node.address;
+            let (is_own, followed_from) = (owner.address == self.node.address, env.now());
             self.around.verdict_on_predecessor = if is_own { None } else { self.follow(owner).await };
+            // The owner may then have recovered, and this be another failure.
+            held_back_since.take_if(|_| env.now() - followed_from > 2 * wait);
             let is_on_own_word = !is_own && self.around.verdict_on_predecessor.is_none();
             if is_on_own_word && env.now() - began < self.restraint() {
                 self.post.take_up(Duty::Seeking);
-            } else if reaches_log_servers(&self.around).await {
+            } else if reaches_log_servers(&self.around).await
+                && (env.now() - *held_back_since.get_or_insert(env.now()) >= wait
+                    || self.around.logs.reaches(LogId::Controller).await)
+            {
                 return;
             } else {
                 self.post.take_up(Duty::TakingOver(Some("the registry and a quorum of log servers".into())));

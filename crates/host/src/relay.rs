@@ -40,6 +40,8 @@ pub(crate) struct Relay {
     lanes: Mutex<FxHashMap<Way, (Arc<Lane>, Task)>>,
     backlog: Mutex<Backlog>,
     silent: Mutex<BTreeSet<Address>>,
+    /// Hosts that were still silent when they had been down for too long to be called any more.
+    given_up: Mutex<BTreeSet<Address>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,7 +61,8 @@ impl Relay {
     pub fn new(env: &Env, settings: PeerSettings, own: &OwnRegistration, limit_bytes: u64) -> Self {
         let [prompt, bulk, retries] = [(); 3].map(|()| Peers::of_node(env, settings, own));
         let backlog = Backlog::new(limit_bytes).into();
-        Self { prompt, bulk, retries, lanes: Mutex::default(), backlog, silent: Mutex::default() }
+        let (lanes, silent, given_up) = Default::default();
+        Self { prompt, bulk, retries, lanes, backlog, silent, given_up }
     }
 
     pub fn bulk_peer(&self, address: &Address) -> Peer {
@@ -208,6 +211,13 @@ impl Host {
         }
     }
 
+    /// A host that never answered while it was down is still silent when it is up again.
+    pub fn note_host_up(self: &Arc<Self>, address: &Address) {
+        if self.relay.given_up.lock().remove(address) {
+            self.take_for_silent(address);
+        }
+    }
+
     /// Calls the other hosts in turn, whether or not anything is relayed to them. A container or a client may come to
     /// need any link at any moment, and would otherwise wait a whole timeout to find that it is broken.
     pub async fn check_relay_links(self: &Arc<Self>) -> Infallible {
@@ -230,7 +240,7 @@ impl Host {
     /// Waits for it in clients' stead, by calls of no importance, until it is heard or has long been down.
     async fn await_silent_owner(self: Arc<Self>, peer: Peer) {
         let mut was_up_at = self.env.now();
-        while self.env.now() < was_up_at + DOWN_HOST_CALLED_FOR {
+        loop {
             self.env.count("relay_called_silent_owner");
             let sent = self.env.now();
             if !peer.call(&GetRoutes).await.is_err_and(|error| self.was_silence(&peer, &error, sent)) {
@@ -238,6 +248,9 @@ impl Host {
             }
             if self.other_hosts().contains(peer.address()) {
                 was_up_at = self.env.now();
+            } else if self.env.now() >= was_up_at + DOWN_HOST_CALLED_FOR {
+                self.relay.given_up.lock().insert(peer.address().clone());
+                break;
             }
         }
         peer.disconnect();

@@ -199,6 +199,7 @@ impl Host {
         {
             self.take_for_silent(&former.address);
         }
+        assign.hosts.iter().for_each(|host| self.note_host_up(&host.address));
         for former in tenancies.assigned.hosts.iter().filter(|host| host.is_listed()) {
             if assign.hosts.iter().all(|host| host.address != former.address || !host.is_listed()) {
                 self.relay.abandon(&former.address);

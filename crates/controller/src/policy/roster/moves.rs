@@ -205,10 +205,12 @@ impl Roster {
         let says_so = self.phase(container, seat).is_some_and(|phase| {
             phase == Phase::WithoutQuorum || self.contacts[&seat.host].out_of_reach.contains(&container)
         });
+        let cannot_claim = matches!(self.phase(container, seat), Some(Phase::TakingOver(_)))
+            && self.contacts[&seat.host].lacks_registry;
         says_so
             && self.settings.max_sick_hosts > 0
             && self.caution.grace(now).is_zero()
-            && self.lacked_quorum.is_none_or(|at| now > at + 2 * self.settings.patience)
+            && (cannot_claim || self.lacked_quorum.is_none_or(|at| now > at + 2 * self.settings.patience))
     }
 
     fn lacks_storage(&self, host: &NodeName) -> bool {

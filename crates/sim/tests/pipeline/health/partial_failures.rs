@@ -144,6 +144,38 @@ fn a_leader_without_log_servers_is_soon_replaced_by_a_standby_that_lacks_one() {
     });
 }
 
+/// The standby reaches a quorum of log servers, but not of the log's. The leader needs two seconds to roll.
+#[test]
+fn a_standby_that_could_not_take_the_log_over_does_not_depose_a_leader_that_is_rolling() {
+    at_seeds(3, async |trial| {
+        let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
+        [1, 2].iter().for_each(|&server| world.cut(&leader, &trial.log_server(server)));
+        for standby in trial.all("controller").iter().filter(|it| **it != leader) {
+            [leader.clone(), trial.log_server(0), trial.log_server(1)]
+                .iter()
+                .for_each(|it| world.cut(standby, it));
+        }
+        require_healing(trial, 12 * SECOND).await;
+    });
+}
+
+/// The container is given away before the leader can know which hosts have lost the registry.
+#[test]
+fn a_container_soon_leaves_a_new_owner_without_the_registry_though_the_leader_has_had_to_roll() {
+    at_seeds(3, async |trial| {
+        let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
+        let [lost, spared] = [0, 5].map(|next| trial.host(trial.victim() + next).node.clone());
+        [1, 2].iter().for_each(|&server| world.cut(&leader, &trial.log_server(server)));
+        trial.all("controller").iter().for_each(|it| world.cut(it, &lost));
+        trial.all("controller").iter().for_each(|it| world.cut(it, &trial.log_server(1)));
+        for host in trial.all("host").iter().filter(|it| **it != spared) {
+            world.cut(host, &world.node("registry"));
+        }
+        world.sleep(6 * SECOND).await;
+        trial.require_no_stall(&trial.since(HEALS_WITHIN));
+    });
+}
+
 /// Only one of the survivors can serve the container's readers. The seeds take turns at which that is.
 #[test]
 fn a_container_soon_leaves_a_new_owner_without_storage_though_most_hosts_lack_it() {
@@ -180,11 +212,20 @@ fn a_container_that_goes_home_stalls_no_client_of_a_gateway_that_cannot_reach_it
 /// It is declared down before the gateways have given up their calls to it, and is needed as soon as it is up again.
 #[test]
 fn a_host_that_was_briefly_down_stalls_no_client_of_a_gateway_that_cannot_reach_it() {
+    need_a_host_that_was_down_for(3 * SECOND);
+}
+
+#[test]
+fn a_host_that_was_long_down_stalls_no_client_of_a_gateway_that_cannot_reach_it() {
+    need_a_host_that_was_down_for(8 * SECOND);
+}
+
+fn need_a_host_that_was_down_for(span: Duration) {
     at_seeds(6, async |trial| {
         let (world, controllers) = (&trial.world, trial.all("controller"));
         let [host, first, second, last] = [0, 1, 2, 3].map(|next| trial.host(trial.victim() + next));
         controllers.iter().chain([&first.node, &second.node]).for_each(|it| world.cut(&host.node, it));
-        world.sleep(3 * SECOND).await;
+        world.sleep(span).await;
         controllers.iter().for_each(|it| world.mend(&host.node, it));
         while !trial.status().await.hosts.iter().any(|it| it.name == host.name() && it.up) {
             world.sleep(SECOND / 100).await;
