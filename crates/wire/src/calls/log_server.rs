@@ -26,7 +26,8 @@ crate::service! {
     }
 }
 
-/// Has the server make a mark in the registry soon, even if it is idle. The reply is its last one that is confirmed.
+/// Has the server make a mark in the registry soon, even if it is idle. The reply is the last one that it
+/// will require of any registry.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct MakeMark;
 
@@ -294,7 +295,7 @@ pub struct Recency {
 
 impl Recency {
     /// A server reads the registry once a second, and this allows for a slow answer.
-    pub const LONGEST_GAP: Duration = Duration::from_secs(3);
+    pub const LONGEST_GAP: Duration = Duration::from_secs(2);
 }
 
 impl Survey {
