@@ -136,3 +136,13 @@ No one else has checked these yet. No older test's limit, time, workload or seed
 - The two tests of `UsedNumbers` against the truth also require that what is kept and what is evicted come to exactly that. `forgotten_through` is now `evicted_through`.
 - The container's bench writes each page that is due, as its driver does. The writers' model of the store keeps what is evicted and answers lookups. It gives a writer no marks, since writers no longer judge by them, so with `shares_marks` an opening starts with no knowledge.
 - The fuzzer's clients and the table of rights have the new call. The planted bug that edits `has_listed` follows its line.
+
+### Bugs 63, 67, 73 and 100, the later fixes
+
+No one else has checked these.
+
+- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` has its first 120 seeds again, where it had three. They run on four threads.
+- `a_host_that_was_briefly_down_stalls_no_client_of_a_gateway_that_cannot_reach_it` shares its body with a new test, and has the same steps, times and seeds.
+- The two tests of `set_back` in `out_of_step.rs` run as before, and again with `--believe-after`. A takeover now notices their loss first, and the second run keeps the comparison of orders under test.
+  `hosts_and_containers_show_the_controllers_log_to_be_old_if_its_takeover_has_not` does the same for `unwitnessed.rs`.
+- The made-up node of `no_delay_is_held_against_a_node_that_is_busy_in_bursts` and its control fills in the reply's new field. Their checks are the same.

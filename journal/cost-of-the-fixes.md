@@ -53,7 +53,8 @@ The ranges overlap in every column, so these runs show no cost, and are too nois
 Some failures now wait for an operator, where the cluster used to go on and could lose data:
 
 - A takeover waits if one member of a log's open ledger stays away and another has restarted, as after a power cut from which one machine does not return ([1](bugs/01-believed-after-a-wait.md)).
-- It also waits if all the members have restarted, and two other log servers stay away ([73](bugs/73-no-witness.md)).
+- It also waits if two other log servers stay away, and either all the members have restarted, or the owner was lost while every server that answers lacked the registry ([73](bugs/73-no-witness.md)).
+- While fewer than a quorum of log servers run, a new one cannot join until the missing ones are declared lost ([73](bugs/73-no-witness.md)).
 - A host does not start on storage that is newer than the registry. A log server that is cut off from the registry counts as down towards nodes that start later, so they cannot take over a log while a majority of its servers is. So does a host or a controller, unless a log server vouches for the caller, by a new call ([74](bugs/74-copy-of-a-running-cluster.md)). The hello is longer, and the registry has a record of boots for each node, which every node lists every 5 s.
 - In a salvage, a log that has been truncated since the backup waits for every log server ([68](bugs/68-accepted-stale-registry.md)).
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). Every container's tiering stops once any notices that an object is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
@@ -65,6 +66,10 @@ Some things take longer:
 
 - A node that cannot read the registry cannot reach a host or log server that has restarted ([10](bugs/10-restored-copy.md)).
 - While most hosts are short of CPU, a host that freezes or is cut off is replaced up to 2 s later, so writes can stall for over 3 s ([63](bugs/63-cluster-short-of-cpu.md)).
+- That grace lasts for up to 10 s after the shortage, where it could end after 5 s ([63](bugs/63-cluster-short-of-cpu.md)).
+- A takeover makes one more round trip to the log servers before it fences, and a new log server takes about a second longer to join. Surveys and their answers have new fields, and log servers a new call ([73](bugs/73-no-witness.md)).
+- A standby that lacks a quorum of the controller's ledger claims the log 5 s later, also where those servers have been declared lost. A leader has one more standing to tell ([67](bugs/67-slow-failovers.md)).
+- The reply to a probe says how long the node has been awake, and a busy node's slow link is partly excused ([100](bugs/100-busy-node-found-sick.md)).
 - After a watch on the registry has failed, a host whose next read takes over 250 ms is given no container until that is answered ([67](bugs/67-slow-failovers.md)).
 - Each host keeps a connection to every other, and makes up to ten more calls a second. The reply to a probe has a new field ([67](bugs/67-slow-failovers.md)).
 - A planned move waits for one more read and one write in the registry, made while the successor replays the log. The registry has a new kind of record, and `Status` a new field ([77](bugs/77-read-only-link-to-the-registry.md)).

@@ -21,7 +21,7 @@ A node is slow only if its delays pass the grace. It is silent, cut off from log
 
 In `cargo test --workspace --test pipeline`:
 
-- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` is the reproduction, at its own three seeds. It shows the bug at few seeds, so it proves little alone.
+- `nothing_moves_when_the_whole_cluster_is_short_of_cpu` is the reproduction, at its first 120 seeds, which take about five minutes of one core.
 - `the_leader_stays_when_it_is_the_first_to_suffer_from_a_shortage_of_cpu` strikes as the shortage begins, and fails without the rule for that.
 - `a_host_that_fails_is_replaced_though_the_whole_cluster_is_short_of_cpu` holds the grace to its limit.
 
@@ -29,11 +29,14 @@ The case that showed the bug was run again on real processes, on a machine that 
 
 ## Cost
 
-While the cluster is short of CPU, a host that freezes, loses power or is cut off is replaced up to 2 s later. Writes may then stall for over 3 s: the test allows 4 s. A node whose delays are under the grace keeps its load.
+While the cluster is short of CPU, a host that freezes, loses power or is cut off is replaced up to 2 s later. Writes may then stall for over 3 s: the test allows 4 s. A node whose delays are under the grace keeps its load. The grace lasts for up to 10 s after the shortage.
 
 ## What failed on the way
 
 The first fix gave no grace until most hosts had reported three late intervals.
+
+With the second, the reproduction still failed at 2 of its 120 seeds. A host was found slow 5 s after the shortage had ended, by the last complaints of that time.
+Only a host's worst lateness was remembered, and when that expired nothing might be left in its place. Each lesser one is now remembered for its own 5 s too.
 
 The rule does not cover a leader that is both flooded with calls and starved, while the hosts are not starved. It is on its CPU too little to be excused as busy, and can be replaced as slow.
 An independent check saw leaders replaced in a flood of `OpenStream` on an overloaded machine, before this fix. That may be this case, and was not run again.

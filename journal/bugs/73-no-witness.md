@@ -1,6 +1,6 @@
 # Bug 73: a registry that has gone back is not noticed if no running log server is a witness
 
-All three cases are fixed as they were found. Narrower forms of 1 and 2 [remain](#what-remains).
+All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left.
 
 ## How it showed
 
@@ -35,39 +35,36 @@ An independent check also found that servers which had run on a stale registry t
 
 Long-term storage is a witness too. A host stops as it starts if the storage's badge is two generations ahead of the registry ([bug 74](74-copy-of-a-running-cluster.md)).
 
-## What remains
+## The narrower forms
 
-**Of case 1:** the ledger's servers were cut off and kept running, or the servers that took their place joined after the backup. Take six log servers, and a log whose open ledger is on A, B and C. Those three are cut off, and the registry is backed up.
+**The ledger's servers were cut off, and kept running.** They counted as witnesses, though they had seen nothing of the lost time. No fix can keep all of the first promise of progress here:
+to every node that runs after the restore, a run in which the log went on with three others looks just like one in which nothing was written. So the takeover must wait in both, and the fix makes that wait rare.
 
-| | the quiet run | the busy run |
-| --- | --- | --- |
-| next | nothing is written | the log rolls to D, E and F, and acknowledges events. Long-term storage is unreachable |
-| then | all but A, B and C lose power | the same, and the registry's disk is put back to the backup |
-| at last | the links are mended. The registry, the storage, a host and a controller start. D, E and F stay down | the same |
+- Each log server knows since when it has kept reading the registry, with no gap over two seconds.
+- An owner that has a quorum tells the members, in each survey, that their ledger is still open. It quotes each member's own uptime from an earlier answer, so a survey that was held up by a cut or a pause cannot pass for a fresh one.
+- A takeover has a witness if any server has kept reading the registry since an unrestarted member was last told that. Otherwise it waits as it does for restarted members. It fences no one before then.
 
-Every node that runs at the end sees the same in both runs: the same registry, byte for byte, the same storage, and the same disks and memory on A, B and C. So the takeover goes on in both or in neither.
-If it goes on, the busy run loses acknowledged events. If it waits, the quiet run breaks "Progress" in the [guarantees](../../docs/guarantees.md), since the registry is sound and all the ledger's servers answer and have kept running.
-A fix could only change the busy run, by refusing to acknowledge on D, E and F until A, B, C or the storage had been told. That run has the registry, a quorum and a host, so this breaks "Progress" too. So no fix keeps both promises.
+When the cut is mended, appends that were held up arrive, and the members make a mark on the stale registry. They then refused the newest. So the marks of the first two seconds after a gap count on the disk only in the sum, as a boot's first does.
 
-We also built the stricter rule, by which every takeover waits for witnesses, whether or not its members have restarted. The test of this case then passed. But an older test of random links, which has since given way to a stricter one, failed:
-writes stalled for 4 s where 1.5 s is allowed. And any two dead log servers, even of 80, would stop every takeover until an operator came. It would still miss servers that joined after the backup. We did not keep it.
+**The servers that took their place joined after the backup.** The stale registry does not name them, so no takeover misses them. A new server now registers only once a quorum of the others, or all that are not declared lost, have made a new mark (`log-server/join.rs`).
+Those refuse any registry from before it came, and a takeover without a witness waits for one of them.
 
-Servers that have been written to on a stale registry in this way refuse the newest, since they may hold acknowledged events that it lacks. What is left is [a salvage](../../docs/runbook.md#salvaging-a-cluster).
+**The controller's log lost a roll, and the only container that could show it was out of reach.** A server's answer to a survey now names the log's latest ledger there, and how far that was acknowledged.
+If that is past where a takeover ends the registry's last ledger, the cluster becomes read-only before the new owner acknowledges anything. A roll that the registry never took cannot cause that, since whatever it acknowledged is in both ledgers.
 
-**Of case 2** needs the controller's log to go back unnoticed, so either the above or a loss of under two seconds. Besides, no running host has had a leader that was lost, no container that took the commit's events had an order in the lost time,
-and those that had one are out of the leader's reach. The commit is then acknowledged, and is never merged. The leader sees just what it sees in the test's control, where the commit must not wait for that container.
+**Orders are compared by number only.** That could mislead only after a log had gone back unnoticed, been written to, and been replaced by its first version. The last step is itself a stale registry, since it lacks what was written in between.
+The servers that took those writes refuse it, and takeovers wait for them, so no leader comes to compare orders. A test forces such a fork with `--believe-after`, and shows that.
 
-No fix keeps all the promises. Let the lost time hold a stage's commit, which moved a group's position from *p* to *q* and was merged by container X. Every node that saw any of that is now out of the leader's reach. The leader has the position at *p*, so a worker does that input again, and commits.
-The leader cannot tell this from a run in which nothing was lost and X is merely away. There P5 of the [promises](../../docs/promises.md) requires an answer, so it answers here too. Both commits are now acknowledged. Merging the second stores each result twice, against promise 4, and not merging it breaks promise 1.
+## Limits
 
-We also built the stricter rule, by which a commit waits until each of its containers has answered the present leader. The test of this case then passed, and
-`control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has_gone_back` failed: on a sound cluster, a commit was not answered in 60 s because one host was out of reach. That breaks P5, so we did not keep it.
-
-Two things would lessen the harm, and have not been built. `salvage` could print such a commit, since it is in the log and its events are in shadows. And a takeover could notice a lost roll if a log server that answers it holds acknowledged entries of the later ledger, as the servers in the test do.
+- A loss of under two seconds can still go unnoticed, as the [guarantees](../../docs/guarantees.md) say. The check of later ledgers narrows that, but a server learns that an entry was acknowledged only with the next.
+  The same goes for a backup that is made in the moment between a new server's witnesses' marks and its registration, if those witnesses go away at once.
+- A server whose monotonic clock stood still, as on a suspended machine, cannot know that it was away, and may pass for a witness. A stopped process does know.
+- `--believe-after` opts out of the wait for a witness, and of the check of later ledgers. So does declaring a member lost, of the latter.
 
 ## Tests
 
-- `cargo test -p anabranch-sim --test log_hazards unwitnessed::` has the three cases, the return of the newest registry, and the wait on a sound registry. The two remainders are expected to fail.
+- `cargo test -p anabranch-sim --test log_hazards unwitnessed::` has the three cases, the narrower forms, the fork, the return of the newest registry, and the waits on a sound registry.
   A control checks that withheld orders are merged if no log has gone back, also after a change of leader.
 - `cargo test -p anabranch-sim --test log_hazards reserve::a_deletion` has a deletion withheld on a full log.
 - `anabranch-audit scenarios unwitnessed-stale-registry` is case 1 on real processes.
@@ -75,7 +72,11 @@ Two things would lessen the harm, and have not been built. `salvage` could print
 
 ## Cost
 
-Availability: if all of a ledger's servers restart and two other log servers stay away (three, with five copies), its takeover waits until one returns or is declared lost. A member that has restarted is fenced one survey later, which takes up to 50 ms if a server is frozen.
+Availability: if all of a ledger's servers restart and two other log servers stay away (three, with five copies), its takeover waits until one returns or is declared lost.
+It also waits if as many are away, and the owner was lost while every log server that the new owner reaches lacked the registry. That has been seen with half of all links broken.
+While fewer than a quorum of log servers run, a new one cannot join until the missing ones are declared lost.
+
+Every takeover fences one round trip later. A new log server takes about a second longer to join. Surveys and their answers have new fields, and log servers a new call.
 
 An answer to a transaction's append has one more number, a receipt one for each container, and a host's report one. The controller's log does not keep them, but its format changed.
 
@@ -83,6 +84,9 @@ The controller's log has two new records, and its snapshot a new field. An order
 On a full log, that takes at most one entry of the reserve for each container and leader.
 
 ## What failed on the way
+
+Two stricter rules were built and dropped. With every takeover waiting for all servers but one, `no_container_is_left_unserved_when_random_links_break` failed, and any two dead log servers of 80 would have stopped every takeover.
+With a commit waiting until each of its containers had answered the present leader, a sound cluster did not answer one in 60 s, against P5 of the [promises](../../docs/promises.md).
 
 Comparing a checksum of the container's last order was considered for 3. It is not enough, since a log that has gone back hands out the same ids again, and so can make the same order.
 
@@ -97,12 +101,8 @@ With the release kept out of the reserve, a deletion on a full log never ended. 
 An independent review ran case 1 on 60 seeds, with three or five copies, one to three spare servers, any number down since the backup and restarted up to twelve times on the stale registry, and any of the others started. No takeover lost an entry.
 It made a sound cluster read-only through the hosts' new evidence, with a copy's leader. That is fixed ([bug 74](74-copy-of-a-running-cluster.md)), since a host no longer admits such a leader.
 
-It found the two runs of "What remains" to be alike, as claimed. But they show that no fix is possible only where the later servers joined after the backup. Where the stale registry names them, they show that safety must be paid for with progress, as the fix of case 1 already does. The rule that was built and dropped paid far more than it had to, so **a narrower fix is left to try.**
-A member could cease to count as a witness when it loses the registry, and count again once its ledger's owner has written to it since. A takeover would then wait only if the owner was lost in an outage of the registry, with two log servers away.
-By reading, one member that was cut off or paused and kept running is enough for the remainder, since the takeover asks for any one.
+It proposed the narrower rule for witnesses. No one else has yet tried to break the fixes of the narrower forms.
 
 An independent review read the fix of case 3, and found neither a hang nor a false alarm. The last released order never falls, and none is sent before its release is durable, so no leader underrates what was sent.
 Every new leader asks every owner, and every answer in step releases what is withheld. It ran the test of case 3 and its control on 20 more seeds, and both passed.
 It checked the changed helper in `unwitnessed.rs`. The two older tests have the same steps, times and seed, and now also require that the cluster becomes read-only.
-
-One limit is known by reading: orders are still compared by number, so a log that goes back, is written to, and is then replaced by the first version can go unnoticed.

@@ -218,4 +218,13 @@ mod tests {
         assert_eq!(excused(ms(0)), ms(0), "it was idle until the probe came");
         assert_eq!(excused(ms(1000)), ms(5), "it has had a quarter of a CPU");
     }
+
+    /// As measured on a crowded machine. A flood makes the node want a whole CPU, and it gets a quarter of one.
+    #[test]
+    #[should_panic(expected = "the flood was held against it")] // Known bug 100
+    fn no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu() {
+        let ms = Duration::from_millis;
+        let excused = put_down_to_work(ms(12), ms(60), [ms(15), ms(0)], ms(2000));
+        assert!(ms(12) - excused <= ms(5), "the flood was held against it");
+    }
 }

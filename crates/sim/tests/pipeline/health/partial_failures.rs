@@ -176,6 +176,25 @@ fn a_container_soon_leaves_a_new_owner_without_the_registry_though_the_leader_ha
     });
 }
 
+/// The two have no host in common, so neither can tell that the other serves. Only one has hosts that reach the logs.
+#[test]
+#[should_panic(expected = "a Commit took")] // Known bug 67
+fn a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it_cannot_hear() {
+    at_seeds(1, async |trial| {
+        let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
+        let (hosts, controllers) = (trial.all("host"), trial.all("controller"));
+        let (able, unable) = hosts.split_at(hosts.len() / 2);
+        for standby in controllers.iter().filter(|it| **it != leader) {
+            able.iter().chain([&leader]).for_each(|it| world.cut(standby, it));
+        }
+        for host in unable {
+            trial.all("log").iter().chain(able).chain([&leader]).for_each(|it| world.cut(host, it));
+        }
+        world.sleep(60 * SECOND).await;
+        trial.require_no_stall(&trial.since(30 * SECOND));
+    });
+}
+
 /// Only one of the survivors can serve the container's readers. The seeds take turns at which that is.
 #[test]
 fn a_container_soon_leaves_a_new_owner_without_storage_though_most_hosts_lack_it() {
