@@ -1,6 +1,6 @@
 # Bug 100: a node that one client keeps busy is found sick
 
-It breaks P18 of [the promises](../../docs/promises.md), and lets a token that may only read have others' containers or the lead moved. It is open.
+It breaks P18 of [the promises](../../docs/promises.md), and lets a token that may only read have others' containers or the lead moved. It is fixed for a node that has its CPU, and **open** for one that is both flooded and starved.
 
 ## How it showed
 
@@ -27,13 +27,27 @@ An independent review probed nodes during floods, at a load of 80 to 120 on 32 c
 
 ## Fix
 
-None yet. The leader's time slice was cut from 10 to 2 ms, and its sending of answers was limited by time as well. In three runs its bursts were still up to 47 ms, with means of 1.4 to 9 ms, and it was replaced once. So that was undone, and where the bursts come from is not known.
+A node's reply to a probe says how long ago its thread was last idle. Only work since then can have kept the probe waiting, and that work is taken off the wait. If it is over two thirds of the wait, all is excused.
+Time spent waiting for a CPU is still held against the node, and so is a slow link to one that was idle.
 
-To try: have a node report the CPU time that it used while the probe waited, and hold only the rest against it. A host that is flooded and starved would still look like one whose machine has become too slow for its honest load, and which should be relieved.
+## What is left
+
+A node that is flooded and starved looks like one whose machine has become too slow for its honest load, and which should be relieved. To tell them apart, it would have to say how much of its work is for a client that takes more than its share. That has not been tried.
+A node with more than one thread does not say when it was idle, and is judged as before.
 
 ## Tests
 
-Expected to fail: `no_delay_is_held_against_a_node_that_is_busy_in_bursts`, in `cargo test -p anabranch-host probes`. A host that is flooded and starved has only the scenario.
+In `cargo test --workspace --lib probes`: `no_delay_is_held_against_a_node_that_is_busy_in_bursts`, and `work_excuses_neither_a_slow_link_nor_a_wait_for_a_cpu`.
+
+Expected to fail: `no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu`, which has the figures of the table above.
+
+## Cost
+
+The reply to a probe has a new field. A node that never rests for 250 µs has a slow link excused by the share of the time that it works.
+
+## What failed on the way
+
+The leader's time slice was cut from 10 to 2 ms, and its sending of answers was limited by time as well. In three runs its bursts were still up to 47 ms, with means of 1.4 to 9 ms, and it was replaced once. So that was undone, and where the bursts come from is not known.
 
 ## Attempt to break it
 

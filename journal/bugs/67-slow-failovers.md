@@ -25,23 +25,33 @@ Most of the stalls were one timeout that began only when another had ended.
 | Evidence that came and went within one quarantine doubled it each time | That counts as one relapse, and adds nothing to a real one. It had made `node wait` take 16 s |
 | Lost packets may by chance spare most of a host's observers for seconds | A host is also slow if it is the common end of three bad links, its own probes included |
 | All of a client's watches on the routes were at frozen hosts | A watch at a host that has fallen silent is replaced |
+| A standby that lacked one server of the log waited 3.4 s for the leader to roll, though the leader reached no servers | A leader says when it cannot roll |
+| A standby that reached some quorum of log servers, but not the log's own, deposed a leader that was about to roll, and then could not take over | It holds back for 5 s |
+| A container stayed for 1.6 s with a new owner that had no registry, because the leader had lately lacked a quorum | That allowance is not made for a host that cannot even claim the log |
+| A host that had been down for over 3 s came up under a new leader and got a container, and a gateway had forgotten that it could not reach it | It is silent again until it answers |
 
 ## What is left
 
-In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes, and 4 of 240 with all or all but the last of them. One of the four was the slow `node wait`, which the last fix is for. These remain:
+In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes, and 4 of 240 before the last four. RATE These have been seen since, and have no test:
 
-- The leader cannot reach a quorum of any log servers, and each standby lacks one server of its log. A standby then waits for the leader to roll to others, and commits stall for 6 s. A leader could say that it cannot roll.
-- A leader without the registry is replaced after about 10 s, by one that cannot reach some host. Writes then stalled for 0.8 s. A directed test did not reproduce that.
-- The leader and two owners lost the registry and log servers together. A write waited until 3.1 s, which is 5 ms too long. That has no test.
+- Only hosts with a verdict reach a container's log. They are tried after 5 s.
+- Three or four failovers follow each other, each promptly, and a write or a stage's output is up to 40 ms late.
+- The leader reaches one host, which lacks long-term storage, and no standby reaches a quorum of the leader's ledger. Reads of tiered events wait until a link is mended. The leader could roll to servers that a standby reaches.
 
-The ten stalls with half of all links broken were not traced one by one. `work_goes_on_whenever_a_working_set_is_left` breaks up to half of the links for good. It passed at its 40 seeds and at 60 fresh ones, which is too few to show that they are gone.
-`work_goes_on_among_distant_racks_after_long_outages_of_storage` adds racks, outages of storage, lost writes to the registry and security, and passed at 60 fresh seeds too.
+With half of all links broken, 20 of 400 runs were still stalled after 120 s. Each was checked against the ledgers that were open at the end.
+
+- In 19, there was no controller that reached the registry and a quorum of its ledger, and also, for each container, a host that reached the registry, storage and a quorum of that one's. Three other log servers that work are no help, since the missing members may hold acknowledged entries.
+  Six were traced. The test's "working set" is therefore not enough for progress once a cluster has more log servers than copies.
+- In one, two controllers reached neither each other nor any one host, and only one had hosts that could serve every container. Neither can tell whether the other serves, so they take turns to lead, for up to 102 s each. This has a test.
+
+`work_goes_on_whenever_a_working_set_is_left` has three log servers, so its working set is enough. It breaks up to half of the links for good, and passed at 400 seeds.
+`work_goes_on_among_distant_racks_after_long_outages_of_storage` adds racks, outages of storage, lost writes to the registry and security, and passed at 60 fresh seeds before the last four fixes.
 
 ## Tests
 
 In `cargo test --workspace --test pipeline`, `load_finds_the_nodes_that_still_work_when_random_links_break` passes with its first limits and seeds. Any change to the store draws other links at those seeds, and may meet an open case.
 
-Expected to fail: `a_leader_without_log_servers_is_soon_replaced_by_a_standby_that_lacks_one`.
+Expected to fail: `a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it_cannot_hear`.
 
 These were written with the fixes:
 
@@ -57,11 +67,19 @@ These were written with the fixes:
 - `a_container_that_has_failed_over_stays_when_long_term_storage_is_slow_for_all`
 - `a_host_that_was_briefly_down_stalls_no_client_of_a_gateway_that_cannot_reach_it`
 
+The last four fixes have these, in the table's order:
+
+- `a_leader_without_log_servers_is_soon_replaced_by_a_standby_that_lacks_one`
+- `a_standby_that_could_not_take_the_log_over_does_not_depose_a_leader_that_is_rolling`
+- `a_container_soon_leaves_a_new_owner_without_the_registry_though_the_leader_has_had_to_roll`
+- `a_host_that_was_long_down_stalls_no_client_of_a_gateway_that_cannot_reach_it`
+
 The fix for pulls has no test of its own.
 
 ## Cost
 
-Each host makes up to ten more calls a second, and keeps a connection to every other host. Every move makes each host read one small object. A client may have six watches where it had three. The reply to a probe has a new field.
+Each host makes up to ten more calls a second, and keeps a connection to every other host. Every move makes each host read one small object. A client may have six watches where it had three. The reply to a probe has a new field, and a leader one more standing.
+If a quorum of the controller's ledger has been declared lost, the takeover that gives it up begins up to 5 s later.
 
 ## What failed on the way
 
@@ -79,5 +97,7 @@ It found five faults, and mended them. No one else has tried to break those chan
 - A terminal on a congested network opened one connection too many, and an older test failed. Its watch at a host to which it was still connecting had been replaced.
 - Where storage was slow for all, a container that had failed over was moved again, because its host was the last to be answered.
 
-Each of the first four tests in the list above, and of the last three, fails when its fix is turned off. So does the fifth, without the quicker notice of a lost registry. That was not tried for the others.
+No one else has tried to break the last four fixes.
+
+Each of the first four tests in the first list above, and of the last three, fails when its fix is turned off. So does the fifth, without the quicker notice of a lost registry. That was not tried for the others.
 Only read: routes are taken only from a process that has shared a leader with the caller, which no process of a copy of the cluster has.

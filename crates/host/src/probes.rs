@@ -139,7 +139,8 @@ fn put_down_to_work(wait: Duration, span: Duration, used: [Duration; 2], awake_f
     }
     let burst = awake_for.min(span);
     let work = used[0].min(burst);
-    if burst <= wait { work } else { work.mul_f64(wait.div_duration_f64(burst)) }
+    let work = if burst <= wait { work } else { work.mul_f64(wait.div_duration_f64(burst)) };
+    if work > wait.mul_f64(BUSY_SHARE) { wait } else { work }
 }
 
 impl Host {

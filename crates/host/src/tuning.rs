@@ -166,7 +166,8 @@ pub const OLDEST_KEPT: usize = 4096;
 
 /// Each host is probed by this many, which is the fewest that can outvote one that is itself at fault.
 pub const OBSERVERS: usize = 3;
-/// A wait is put down to work if either end was on its CPU for more than this share of the time since the last answer.
+/// A wait is put down to work if either end was on its CPU for more than this share of the time since the last answer,
+/// or the subject for this share of the wait.
 pub const BUSY_SHARE: f64 = 2.0 / 3.0;
 /// Each look at long-term storage may be charged for.
 pub const STORAGE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
