@@ -32,7 +32,7 @@ Most of the stalls were one timeout that began only when another had ended.
 
 ## What is left
 
-In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes, and 4 of 240 before the last four. RATE These have been seen since, and have no test:
+In the test of random links, 13 of 40 fresh seeds missed a limit before these fixes, and 4 of 240 before the last four. With three of those four, 5 of 400 did, and the fourth fix is for one of them. The others have no test:
 
 - Only hosts with a verdict reach a container's log. They are tried after 5 s.
 - Three or four failovers follow each other, each promptly, and a write or a stage's output is up to 40 ms late.
@@ -41,7 +41,7 @@ In the test of random links, 13 of 40 fresh seeds missed a limit before these fi
 With half of all links broken, 20 of 400 runs were still stalled after 120 s. Each was checked against the ledgers that were open at the end.
 
 - In 19, there was no controller that reached the registry and a quorum of its ledger, and also, for each container, a host that reached the registry, storage and a quorum of that one's. Three other log servers that work are no help, since the missing members may hold acknowledged entries.
-  Six were traced. The test's "working set" is therefore not enough for progress once a cluster has more log servers than copies.
+  Six of them were traced. The test's "working set" is therefore not enough for progress once a cluster has more log servers than copies.
 - In one, two controllers reached neither each other nor any one host, and only one had hosts that could serve every container. Neither can tell whether the other serves, so they take turns to lead, for up to 102 s each. This has a test.
 
 `work_goes_on_whenever_a_working_set_is_left` has three log servers, so its working set is enough. It breaks up to half of the links for good, and passed at 400 seeds.
