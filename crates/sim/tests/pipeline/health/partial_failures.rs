@@ -165,9 +165,8 @@ fn a_container_soon_leaves_a_new_owner_without_the_registry_though_the_leader_ha
     at_seeds(3, async |trial| {
         let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
         let [lost, spared] = [0, 5].map(|next| trial.host(trial.victim() + next).node.clone());
-        [1, 2].iter().for_each(|&server| world.cut(&leader, &trial.log_server(server)));
+        [1, 2, 4, 5].iter().for_each(|&server| world.cut(&leader, &trial.log_server(server)));
         trial.all("controller").iter().for_each(|it| world.cut(it, &lost));
-        trial.all("controller").iter().for_each(|it| world.cut(it, &trial.log_server(1)));
         for host in trial.all("host").iter().filter(|it| **it != spared) {
             world.cut(host, &world.node("registry"));
         }
