@@ -97,7 +97,7 @@ It found five faults, and mended them. No one else has tried to break those chan
 - A terminal on a congested network opened one connection too many, and an older test failed. Its watch at a host to which it was still connecting had been replaced.
 - Where storage was slow for all, a container that had failed over was moved again, because its host was the last to be answered.
 
-No one else has tried to break the last four fixes.
+The tests of the last four fixes each fail without theirs. No one else has tried to break those fixes.
 
 Each of the first four tests in the first list above, and of the last three, fails when its fix is turned off. So does the fifth, without the quicker notice of a lost registry. That was not tried for the others.
 Only read: routes are taken only from a process that has shared a leader with the caller, which no process of a copy of the cluster has.
