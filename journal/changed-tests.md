@@ -146,3 +146,7 @@ No one else has checked these.
 - The two tests of `set_back` in `out_of_step.rs` run as before, and again with `--believe-after`. A takeover now notices their loss first, and the second run keeps the comparison of orders under test.
   `hosts_and_containers_show_the_controllers_log_to_be_old_if_its_takeover_has_not` does the same for `unwitnessed.rs`.
 - The made-up node of `no_delay_is_held_against_a_node_that_is_busy_in_bursts` and its control fills in the reply's new field. Their checks are the same.
+### Bugs 11, 74 and 104: manifests, headers and the claim
+- Six tests that were expected to fail have lost that mark, and are otherwise the same.
+- The unit tests and the fingerprint of an object's layout give `Draft::new` a header. `no_whole_object_is_taken_for_one_that_was_cut_short` has six more sizes, since the header moves the end of the first block.
+- The `Copy` in `running_copy.rs` can be given the original's addresses. No older test does that.

@@ -59,6 +59,7 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 - In a salvage, a log that has been truncated since the backup waits for every log server ([68](bugs/68-accepted-stale-registry.md)).
 - A segment waits if one of its pieces is really lost ([3](bugs/03-one-bad-read.md)). Every container's tiering stops once any notices that an object is lost, and writers wait when the logs have filled ([11](bugs/11-old-copy-of-storage.md)).
 - A log server that starts above a lowered budget takes no events until its journal fits ([97](bugs/97-lowered-budget.md)).
+- A cluster whose log servers all start on other machines tiers nothing until an operator claims its storage ([74](bugs/74-copy-of-a-running-cluster.md)).
 - A wiped log server cannot rejoin while any log lacks a quorum without it ([9](bugs/09-empty-folders.md)).
 - A cluster that accepts a stale registry can only be copied, and no longer used ([68](bugs/68-accepted-stale-registry.md)). A rolling restart onto a copy of long-term storage is refused once anything has been tiered ([11](bugs/11-old-copy-of-storage.md)).
 
@@ -96,6 +97,8 @@ Some things take longer:
 - Each put of an object waits for up to four small reads, and the first after a takeover for a listing. `ObjectCheck`, in the protocol, has a new case ([11](bugs/11-old-copy-of-storage.md)).
 - A container's puts wait for listings for up to a fiftieth of the time. After a takeover they wait up to 10 s for the other containers' checks, for which the registry has a new record ([11](bugs/11-old-copy-of-storage.md)).
 - A pulled event that no longer fits in the log waits for long-term storage, and the other pulls from its holder wait with it. A container's log has a new kind of record ([43](bugs/43-large-event-never-pulled.md)).
+- Each container writes a manifest of its objects to the registry, and deletes none without the registry. A container with up to a hundred objects lists them before every put. Objects, the registry's records and the file store's protocol changed ([11](bugs/11-old-copy-of-storage.md)).
+- A host deletes nothing in its first ten seconds, and reads one more small object every 2 s. The registry has a new record ([74](bugs/74-copy-of-a-running-cluster.md)).
 - A host whose put has failed makes a trial put of the same size at most every 2 s, until one succeeds ([71](bugs/71-read-only-storage.md)).
 
 ## Formats and protocols

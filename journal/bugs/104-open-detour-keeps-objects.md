@@ -1,6 +1,6 @@
 # Bug 104: an open detour keeps the objects of later detours
 
-This is **open**. It costs storage, and harms no event.
+This is fixed. It cost storage, and harmed no event.
 
 ## How it showed
 
@@ -9,22 +9,21 @@ Ten minutes later all eleven objects were still there. With the first aborted to
 
 ## Cause
 
-A container puts all its detours, of whatever stream or client, into one series of objects, and deletes only a prefix of a series (`state/shelf.rs`). So all that follow the oldest open detour stay until its transaction ends.
-Neither retention nor deleting their streams frees them.
+A container puts all its detours, of whatever stream or client, into one series of objects, and deleted only a prefix of a series. So all that followed the oldest open detour stayed until its transaction ended.
+Neither retention nor deleting their streams freed them.
 
 ## Fix
 
-None has been tried, since it is not small. The collector could delete any object of that series to which no detour refers. But the checks for [missing objects](11-old-copy-of-storage.md) take every number from the oldest
-in use to exist, and a gap would stop tiering in the whole cluster. They would all have to go by a set of numbers instead of a range.
+The collector deletes any object of that series to which no detour refers (`container/collect.rs`). It and the checks for [missing objects](11-old-copy-of-storage.md) now go by sets of numbers (`object_set.rs`), so a gap is not taken for a loss.
 
 ## Tests
 
-`the_objects_of_aborted_detours_are_deleted_though_an_older_detour_stays_open`, in `pipeline`, is expected to fail. `the_objects_of_aborted_detours_are_deleted` is its control.
+`the_objects_of_aborted_detours_are_deleted_though_an_older_detour_stays_open`, in `pipeline`, was expected to fail, and passes unchanged. `the_objects_of_aborted_detours_are_deleted` is its control.
 
 ## Cost
 
-None.
+Each round of collection goes through every tiered extent of the open detours, and not only the first of each.
 
 ## Attempt to break it
 
-There is no fix to attack.
+No one else has tried yet.

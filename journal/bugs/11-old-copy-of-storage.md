@@ -21,33 +21,26 @@ While any object is missing, the container puts nothing, `status` names the obje
 A check that the storage does not answer holds `node wait` for ten seconds, and `status` then says `OBJECTS NOT CHECKED`.
 
 A copy can also be swapped in under a running host. So before each put, and every five seconds, an owner looks for the few objects that a copy is likeliest to lack: its latest, and its last by name (`spot_check.rs`).
-A put also waits for a listing of all the container's objects, unless listings would then take more than a fiftieth of the time.
+A put also waits for a listing of all the container's objects, unless there are over a hundred and listings would then take more than a fiftieth of the time.
 Reads and the collector's listing, which comes every ten minutes, can miss an object too. Whichever finds one missing stops the puts, and starts the full check.
 
 The containers share the storage, so each owner writes the outcome of its check to the registry, and every host follows those records (`verdicts.rs`). While any container lacks an object, none puts anything.
 A new owner's first put waits until every other container's present owner has given its verdict, for ten seconds at most.
 
+**Any host can check any container.** Each owner keeps a *manifest* in the registry, which has the numbers of its objects (`container/manifest.rs`). An object is deleted only once the manifest no longer has it.
+If a container's present owner has not said for 5 s that all is well, every host looks for that container's objects itself, and goes by what it finds. So a container without an owner stops the others if it lacks an object, and only for so long.
+
+**A swap is noticed before any put.** A directory and a file store say which *volume* has the badge, by the inode and the time of birth of its folder. A put or a listing names the volume, and is refused on any other, through the same open folder.
+A host that follows the badge to another volume puts nothing, and renews no badge, until it has found every manifest's objects there (`badge/volumes.rs`). A snapshot of a whole file system may keep its identity, but it is from one moment, so it lacks the latest objects if any.
+
+**Sizes.** An object begins with its size, and that of all which its maker had put for the stream before it. So two small reads show whether a listing adds up, and a binary search finds any object that has been cut short (`container/sizes.rs`).
+
 ## What remains
 
-**A part of this bug is open.** A file that was cut short within a sector is not noticed until it is read (see the end). And in two cases, objects are still put into an incomplete copy. The missing objects are then still in the other place, and `status` names them once they are missed, so events are lost only if an operator discards either place before bringing the two together.
+**A part of this bug is open.** A manifest is written up to 2 s after a put, and not at all without the registry. If the owner is then lost and the container cannot be taken over, the others go on in a copy that lacks only those objects.
+They are still in the other place, and `node wait` does not end, so events are lost only if an operator discards either place before bringing the two together. A fix is left to try: an object could count only once the manifest has it.
 
-**1. A copy that lacks only an older object is swapped in under a running host, between a listing and a put.** That interval is up to fifty times what the last listing took.
-
-No rule can keep every put out of such a copy. The storage can be swapped after the last answer that the host gets and before its put arrives, and a put can be made conditional on one other object at most.
-A rule can keep such a put from *counting*, though: the log is truncated only once a listing that began after the put has shown all the objects together.
-We built a listing before and after every put. It passed the tests in `containers`, and those of bypassing and collection in `pipeline`, but they have few objects. Each put then costs two listings of all that the container has ever kept, so tiering slows without limit as data accumulates.
-With 100,000 objects in a bucket, that is 200 requests in sequence for each put. We judged that to be a new bug for every cluster, and did not keep it.
-Two fixes are left to try. One listing could confirm many puts at once, if objects that wait for it did not stay in memory. Or a folder and a file store could say when their folder has been replaced by another.
-
-**2. The container that lacks an object has not said so,** because it cannot be taken over, is cut off from the registry, or has yet to look. The others then go on. No fix can close this and keep the promises. Take containers A and B:
-
-| | the whole copy | the old copy |
-| --- | --- | --- |
-| first | A's host and its log servers are cut off from all but the storage, and the storage is copied | the same |
-| next | A is idle | A takes appends until its log has been filled, tiered and truncated, as P3 of the [promises](../../docs/promises.md) requires |
-| then | A's host and log servers lose power. B's owner, which has other log servers, starts on the copy | the same |
-
-B's owner sees the same copy, registry and running nodes in both runs, so it puts in both or in neither. If it does not, its log fills and its appends stop, only because another container is away. That breaks P1 and P3.
+A bucket has no volumes. If another takes its name under a running host, and lacks only an old object of a container that has over a hundred, that shows at the next listing. The same holds for an object that is deleted where it is.
 
 ## Tests
 
@@ -55,7 +48,10 @@ B's owner sees the same copy, registry and running nodes in both runs, so it put
 - `cargo test -p anabranch-host --lib badge`: an old copy, a fresh one, two copies in use at once, a host that hears of no renewal, and a registry that has gone back.
 - `cargo test -p anabranch-sim --test containers incomplete_storage`, and `a_copy_that_was_interrupted_after_its_badges_is_found_out_and_can_be_finished` in `operators`: copies that have the current badge.
 - In the same module, `nothing_is_put_into_a_copy_that_is_swapped_in_under_a_running_host_and_lacks_only_an_old_object` and `nothing_is_put_into_a_copy_that_lacks_only_another_containers_object` were expected to fail, and pass unchanged.
-- Expected to fail: `nothing_is_put_into_a_copy_that_lacks_only_an_old_object_and_is_swapped_in_soon_after_a_slow_listing` and `nothing_is_put_into_a_copy_that_lacks_only_an_object_of_a_container_that_cannot_be_taken_over`. The second has a control, in which the copy is whole and tiering must go on.
+- So do `nothing_is_put_into_a_copy_that_lacks_only_an_object_of_a_container_that_cannot_be_taken_over`, `others_go_on_once_a_missing_object_is_back_though_its_container_cannot_be_taken_over` and `an_object_that_has_been_cut_short_within_a_sector_counts_as_missing`.
+- So does `nothing_is_put_into_a_copy_that_lacks_only_an_old_object_and_is_swapped_in_soon_after_a_slow_listing`, but only because its container has few objects: it deletes one in place, so the volume stays the same.
+  `nothing_is_put_into_a_copy_that_lacks_one_of_many_objects_whenever_it_is_swapped_in` has real swaps and many objects. `a_witness_in_a_copy_of_the_folder_does_not_count_once_a_volume_is_kept_to`, in `conformance`, has real folders.
+- Expected to fail: `nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_the_registry_before_it_was_lost`.
 
 ## Cost
 
@@ -64,12 +60,19 @@ A rolling restart onto a copy is refused once anything has been tiered. The regi
 
 After a takeover, a container's tiering waits for one small read for each stream that has objects there, 32 at a time, and so for every file store that holds one of those. It also waits for a listing, for up to ten seconds. Each put waits for up to four reads of one byte, and each round of collection makes a few more. `ContainerReport` has a new field.
 A container's puts wait for listings for up to a fiftieth of the time, and a bucket charges for those. Each takeover makes one more registry write (`StorageVerdict`), which every host reads. Its first put waits ten seconds if another container has no working owner.
+A container that puts or deletes objects writes its manifest to the registry, at most every 2 s, and deletes nothing without the registry. While a container is in doubt, every host lists its objects, at most every 5 s.
+A check reads two headers for each stream and each owner that has made objects for it. Each probe of a directory or a file store has one more call. After a swap, puts wait for the registry and for a listing of every container. A file system whose inode numbers change makes that happen needlessly.
+Objects have a header of 24 bytes, the registry has a new record (`ObjectManifest`), and the file store's protocol changed.
 A host that has heard of a missing object needs the registry to hear that it is back.
 If any object is really lost, every container's tiering stops once that is noticed, until an operator acts or retention releases the object. The shared logs fill meanwhile, and then all writers wait.
 
 ## What failed on the way
 
-Nothing.
+A listing before and after every put made tiering slow without limit as objects accumulate, so it was not kept.
+
+This file once argued that the others cannot know what a container without an owner lacks, since it may have tiered and truncated its log while cut off from the registry. That was wrong, because a truncation needs the registry.
+
+With volumes, a renewal of the badge could at first follow the host into an unfinished copy, which made the whole storage an old one. The test with many swaps found that.
 
 ## Attempt to break it
 
@@ -89,9 +92,9 @@ A third review only read the checks under a running host, and broke the check af
 which is the sign to retire the only whole copy. Now no object is made with a size that is a multiple of 512 bytes, so the listing shows a file that is empty or was cut between two writes, and it counts as missing
 (`an_object_that_an_interrupted_copy_has_cut_short_counts_as_missing`). That costs one byte in one object of 512, and a listing after every takeover of a container that has objects. On real processes, `node wait` named such a file, and ended once it had been replaced. No one else has attacked this fix.
 
-A cut within a sector is still missed, and `an_object_that_has_been_cut_short_within_a_sector_counts_as_missing` is expected to fail. The log would have to keep the objects' sizes, or the check read the end of each. Neither has been tried.
+That missed a cut within a sector, which the headers now show.
 
-A fourth review found that **the verdicts made one case worse, which is open.** Only a container's owner can withdraw its verdict. So if it has reported a missing object and then cannot be taken over,
-no container tiers until it can, even once the object is back, and in the end the logs fill. Nothing is lost. `others_go_on_once_a_missing_object_is_back_though_its_container_cannot_be_taken_over` is expected to fail.
-No fix was tried. A verdict could name its objects, so that other hosts can look for them. Deleting the stream of a missing object does let the others go on.
+A fourth review found that the verdicts had made one case worse. Only a container's owner could withdraw its verdict, so if it had reported a missing object and could not be taken over, no container tiered even once the object was back. The manifests mend that.
 That review only read the rule about sizes, and a restored registry's verdicts, and found no fault.
+
+No one else has yet attacked the manifests, the volumes or the headers.

@@ -1,6 +1,6 @@
 # Bug 74: a copy that is made from snapshots of a running cluster takes over the original
 
-This is fixed, but for one remainder: a copy that is given the storage of an idle original.
+This is fixed, but for one remainder: a copy that is given both the storage and the addresses of an original that is stopped.
 
 ## How it showed
 
@@ -25,15 +25,20 @@ A host or a controller first asks the log servers, each by the boot that its reg
 
 **Storage.** A badge is made only after the registry has named one of the generation before. A host that starts on storage which is two generations ahead of its registry stops, unless the cluster is read-only (`host/badge/ahead.rs`).
 
+That misses an original that has been idle. An earlier version of this file argued that nothing more could be done, since a copy cannot be told from a restore. But a restore is an operator's act, and can be given one more step. So there are two more rules (`host/claim.rs`).
+
+- **Where it runs.** The registry names the machines of the log servers, by the hosts in their addresses. A host puts and deletes nothing until a log server on one of those has answered it as a member, and from then on keeps that record up to date.
+  A cluster that starts on other machines waits for `anabranch node claim-storage`. This needs nothing of the original, which may be switched off.
+- **Who else is there.** A starting host writes its boot to the storage ten times, a second apart, and deletes nothing until then. Every host reads that object, and objects to a boot that its registry lacks. The copy's host then stops (`badge/challenge.rs`). This needs no difference in addresses.
+
 ## What remains
 
-**A copy that is given the original's own storage, against the documents, is not stopped if the original has renewed the badge less than twice since.**
+**A copy is not stopped if it is given the original's own storage, against the documents, and all of these hold:** one of its log servers has the host name or IP address of one of the original's, or an operator has claimed the storage for it;
+the original has renewed the badge less than twice since; and no host of the original's reaches both the storage and its registry as the copy's host starts. With the first two alone, the copy can put objects for the few seconds until it is stopped.
 
-No fix keeps both this and the collection of objects. Stop a cluster, take snapshots of its disks, start nodes from those on the same storage, and delete a stream. In one run the first disks have been destroyed, so this is a restore.
-In the other they have not, and the original is started again later. Until then the runs differ only in disks that are switched off, so the stream's objects are deleted in both or in neither.
-O11 and O13 of the promises require that they are in the first, and the original then lacks them in the second. The same holds for an original that is paused, or cut off from the storage.
-
-A claim in the storage that a running original renews would narrow this to those cases. It has not been built. It would cost every idle cluster a put every few seconds, and the documents ask for a backup to be made with every node stopped, when no claim is renewed.
+No fix keeps both this and recovery from a power cut. Cut the power of a cluster, take snapshots of its disks, start nodes at the same addresses, and delete a stream. In one run they start from the disks, and in the other from the snapshots.
+The nodes see the same in both, so the stream's objects are deleted in both or in neither. P2 and O11 of the promises require that they are in the first, unaided, and the original then lacks them in the second.
+Asking for the operator's step whenever every node has restarted would close it, at the price of those promises and of the fault tests that hold them. That has not been built.
 
 A process that is cloned with its memory has the original's boot, and is not told apart. A copy's status page asks the leader that its registry names, so it shows the original until the copy has a leader. It changes nothing.
 A client that is given the address of a copy's host cannot tell it from the original's, and neither can one that calls an address which has passed from the original to the copy.
@@ -42,6 +47,8 @@ A client that is given the address of a copy's host cannot tell it from the orig
 
 - `cargo test -p anabranch-sim --test log_hazards restored_copy::` has the first case, and log servers without the registry. They refuse a copy. A new process takes over if only a minority lacks it, and otherwise once the links are mended.
 - `cargo test -p anabranch-sim --test log_hazards running_copy::` copies a whole cluster. It has the copy's controller, its host, both ways into the routes, the shared storage, and the remainder.
+  `a_copy_deletes_nothing_from_the_storage_of_an_original_that_has_been_idle` was expected to fail, and passes unchanged. Two more tests there show each of the two rules alone.
+- `cargo test -p anabranch-cli --test operators other_machines::` has the operator's step, on real processes.
 - In `unwitnessed::control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has_gone_back`, every host lacks the registry, and admits a restarted controller on the log servers' word.
 
 A copy's revocations have a test there too. Relays, pulls, probes and clients' datagrams go only by the routes, and another test there requires that a copy's never name a host of the original's.
@@ -50,6 +57,9 @@ A copy's revocations have a test there too. Relays, pulls, probes and clients' d
 
 A node's hello has 16 more bytes. The registry has a new record for each name and address that a node has had, which is never deleted. A node makes one more write as it starts, keeps one more watch, and lists
 those records every 5 s. A host also lists the badges as it starts, and reads the marks before it renews one. A newly started node's first connection waits for up to 2 s at a node that has only just lost the registry.
+
+**The claim.** A cluster whose log servers all start at new host names or IP addresses, while no host runs, tiers nothing until an operator claims the storage. Its logs fill meanwhile, and `node wait` does not show that.
+A host deletes nothing for ten seconds after it starts, and for as long as the storage then refuses its puts. It makes ten small puts as it starts, and one more small read every 2 s for ever. The registry has a new record, `StorageClaim`.
 
 **Availability.** A log server that is cut off from the registry counts as down towards every process that starts later. So if a majority of a ledger's servers is cut off, such a process cannot take the log over until a link is back,
 though it has the registry itself. It then goes on unaided. The same holds for a host or a controller that is cut off and reaches no log server that has seen the caller listed. Processes that were running before are not affected.
@@ -88,3 +98,5 @@ That review came before the present rule for nodes without the registry, and the
 
 A later review attacked the first of those on 60 seeds, half of them secure. A copy's controller and host called the original all the time, while its nodes restarted and lost the registry at random. Log servers vouched for callers in 56 of the runs.
 No event or object was lost, and no cluster became read-only. Whenever the log servers and a leader had the registry, and another kind of node restarted, a write and a commit took under 3 s. It did not attack the rule for routes.
+
+No one has tried to break the claim or the challenge yet.

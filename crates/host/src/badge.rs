@@ -9,11 +9,13 @@
 //! One that loses it later takes the storage to be unavailable, and the events stay in the log.
 //!
 //! A copy of the storage has the badge too, so the badge is replaced as objects are added (`renewal`). That also
-//! shows a copy of the registry to be one (`ahead`).
+//! shows a copy of the registry to be one (`ahead`). A copy that is swapped in under a running host is on another volume (`volumes`).
 
 mod ahead;
+mod challenge;
 mod failed_puts;
 mod renewal;
+mod volumes;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,12 +24,12 @@ use anabranch_model::{Checksum, ClusterId, Error, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::Badge;
 use anabranch_registry::{Registry, Swap};
-use anabranch_storage::{Listing, LongTerm};
+use anabranch_storage::{Listing, LongTerm, VolumeId};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::{join, try_join, try_join_all};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, SetOnce, watch};
 
 use self::failed_puts::FailedPuts;
 use crate::tuning::{KEPT_BADGES, LONGEST_STORAGE_RETRY_PAUSE, POLL_INTERVAL, STORAGE_PROBE_INTERVAL};
@@ -48,6 +50,9 @@ pub(crate) struct Badged {
     has_grown: Notify,
     /// By place.
     failed_puts: Vec<FailedPuts>,
+    /// By place.
+    volumes: Vec<Mutex<Option<VolumeId>>>,
+    swaps: watch::Sender<u64>,
 }
 
 impl Badged {
@@ -57,6 +62,8 @@ impl Badged {
             env: env.clone(),
             is_found: places.iter().map(|_| SetOnce::new()).collect(),
             failed_puts: places.iter().map(|_| FailedPuts::new(env)).collect(),
+            volumes: places.iter().map(|_| Mutex::default()).collect(),
+            swaps: watch::Sender::default(),
             storage,
             folder: format!("cluster-{cluster}/"),
             latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
@@ -69,7 +76,12 @@ impl Badged {
         let own = Badge { generation: 0, nonce: self.env.random() };
         self.learn_of(persist(&self.env, || self.agree_on_badge(registry, own)).await?);
         let find = async |place: usize| {
-            persist(&self.env, || self.badge_in(place)).await?;
+            persist(&self.env, || async {
+                let badge = self.badge_in(place).await?;
+                // It may have been replaced and deleted just now.
+                self.follow_volume(place, badge).await.map_err(|error| Error::Unavailable(error.to_string()))
+            })
+            .await?;
             self.require_not_ahead(registry, place).await?;
             self.is_found[place].set(()).expect("it is looked for once");
             Ok::<_, Error>(())
@@ -83,7 +95,7 @@ impl Badged {
     async fn read_badge(&self) -> Result<()> {
         let read = async |place: usize| {
             self.is_found[place].wait().await;
-            self.require_badge_in(place).await
+            join(self.require_badge_in(place), self.follow_volume(place, self.latest())).await.0
         };
         try_join_all(self.places().map(read)).await.map(drop)
     }
@@ -132,13 +144,24 @@ impl Badged {
         self.badge_in(place).await.map_err(|error| self.unavailable_if_missing(error))
     }
 
+    /// After a call has not found the badge `tried`. Tells whether there is another to try.
+    async fn find_another(&self, place: usize, tried: &mut Badge) -> Result<bool> {
+        let found = self.require_badge_in(place).await?;
+        if std::mem::replace(tried, found) != found {
+            return Ok(true);
+        }
+        let swaps = *self.swaps.borrow();
+        self.follow_volume(place, found).await.map_err(|error| self.unavailable_if_missing(error))?;
+        Ok(*self.swaps.borrow() != swaps)
+    }
+
     /// Only this shows that an object is missing. A mount can go and come back between any two calls.
     async fn list_beside_badge(&self, place: usize, prefix: &str) -> Result<Listing> {
         let mut badge = self.latest();
         loop {
             let listing = self.storage.list_beside(&self.object_of(badge, place), prefix).await;
             let Err(missing @ Error::NotFound(_)) = listing else { return listing };
-            if std::mem::replace(&mut badge, self.require_badge_in(place).await?) == badge {
+            if !self.find_another(place, &mut badge).await? {
                 return Err(self.unavailable_if_missing(missing));
             }
         }
@@ -250,14 +273,15 @@ impl LongTerm for Badged {
         let name = &self.full_name(name);
         let place = self.storage.place_of(name);
         self.is_found[place].wait().await;
-        let mut badge = self.latest();
+        let (mut badge, swaps) = (self.latest(), *self.swaps.borrow());
         let put = async {
             loop {
+                self.require_no_swap_since(swaps)?;
                 let witness = self.object_of(badge, place);
                 let outcome = self.storage.put_beside(&witness, name, parts.clone(), checksums).await;
                 // A badge can be replaced and deleted between any look for it and the put.
                 let Err(Error::NotFound(_)) = outcome else { break outcome };
-                if std::mem::replace(&mut badge, self.require_badge_in(place).await?) == badge {
+                if !self.find_another(place, &mut badge).await? {
                     break outcome;
                 }
             }

@@ -26,6 +26,7 @@ use crate::Settings;
 use crate::access::Access;
 use crate::badge::Badged;
 use crate::checkup::checkup;
+use crate::claim::Claim;
 use crate::container::{Surroundings, Turns};
 use crate::datagrams::Datagrams;
 use crate::forward::Forwarder;
@@ -36,7 +37,6 @@ use crate::routes::RouteTable;
 use crate::state::State;
 use crate::tenancy::Tenancies;
 use crate::tickets::Tickets;
-use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
 use crate::unsent::Unsent;
 use crate::verdicts::Verdicts;
 
@@ -98,8 +98,10 @@ pub async fn run(
         surroundings: Surroundings {
             env: env.clone(),
             settings: settings.clone(),
+            registry: registry.clone(),
             storage: storage.clone(),
-            verdicts: Arc::new(Verdicts::new(&registry)),
+            verdicts: Arc::new(Verdicts::new(&registry, &storage)),
+            claim: Arc::<Claim>::default(),
             cache_bytes: Arc::default(),
             turns: Arc::new(Turns::new(env)),
             rounds: Arc::new(Rounds::new(env, settings.gather)),
@@ -147,16 +149,22 @@ pub async fn run(
     let rounds = host.surroundings.rounds.clone();
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     let _postman = env.spawn(host.clone().serve_datagrams());
-    let renewal_interval = host.settings.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL);
-    let is_current = || host.logs.require_current_registry();
+    let renewal_interval = host.settings.renewal_interval();
+    let is_current = || async {
+        host.surroundings.verdicts.require_checked()?;
+        host.logs.require_current_registry().await
+    };
     tokio::select! {
         biased;
         Err(error) = badge_found => Err(error),
+        failed = host.surroundings.claim.keep(env, &registry, &host.logs, &storage, boot) => failed,
         never = server.run(listener) => Ok(never),
         never = host.check_relay_links() => Ok(never),
         never = host.probes.probe_storage(&storage) => Ok(never),
         never = storage.keep_current(&registry, renewal_interval, || host.hosts_up(), is_current) => Ok(never),
         never = host.surroundings.verdicts.follow(env) => Ok(never),
+        never = host.surroundings.verdicts.stand_in(env, &storage) => Ok(never),
+        never = host.surroundings.verdicts.check_after_swaps(env, &storage) => Ok(never),
         never = host.forwarder.follow_leader(env, &registry, &record.address, peers) => Ok(never),
     }
 }

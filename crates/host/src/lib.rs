@@ -8,6 +8,7 @@ mod badge;
 mod beat;
 mod burst;
 mod checkup;
+mod claim;
 mod container;
 mod datagrams;
 mod departures;

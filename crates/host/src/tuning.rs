@@ -154,6 +154,16 @@ pub const ROUNDS_PER_LISTING: u32 = 120;
 pub const LONGEST_WAIT_FOR_CHECK: Duration = Duration::from_secs(10);
 /// A container's puts wait for listings for at most one part in this many of the time.
 pub const LISTING_SHARE: u32 = 50;
+/// That does not hold for a container with so few objects, whose listing takes as long as any other request.
+pub const OBJECTS_LISTED_FREELY: usize = 100;
+/// A host looks for another container's objects once their owner has not vouched for them for this long, and this often.
+pub const STAND_IN_INTERVAL: Duration = Duration::from_secs(5);
+/// It lists the objects of so many containers at a time.
+pub const CONTAINERS_CHECKED_AT_ONCE: usize = 4;
+/// A manifest has a range of objects for each stream, of about ten bytes. This many fit any registry's records.
+pub const MOST_MANIFEST_RANGES: usize = 10_000;
+/// A longer manifest is written less often, so no container writes over about 2 KB a second to the registry.
+pub const MANIFEST_PAUSE_PER_RANGE: Duration = Duration::from_millis(5);
 /// So many of a container's latest objects are looked for before a put. The very latest may have gone into a copy already.
 pub const LATEST_OBJECTS_CHECKED: usize = 2;
 /// They are looked for again after a put that took longer than this, beside which another look costs little.
@@ -199,5 +209,9 @@ pub const TICKETS_PER_CONNECTION: u64 = 4;
 /// The storage's badge is renewed about this often while objects are put, or as often as they are if that is sooner.
 /// A copy of the storage is known to be old only from then on.
 pub const BADGE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// A host that has started announces itself in the storage so often, and deletes nothing until it has done that so many
+/// times. Other hosts look half as often, so a cluster that is running has several chances to object.
+pub const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
+pub const CHALLENGES: u32 = 10;
 /// A host that is more generations behind than this must list the badges before each put.
 pub const KEPT_BADGES: u64 = 16;

@@ -2,6 +2,7 @@
 //!
 //! It asks the log servers. Each is called by the boot that the registry last named, so none of a copy's can answer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_registry::KnownBoots;
@@ -25,6 +26,21 @@ impl LogClient {
             boots: KnownBoots::follow(&self.env, &self.registry),
             logs: self.clone(),
         })
+    }
+
+    /// The addresses of the log servers in the registry, without their ports.
+    pub fn log_server_machines(&self) -> BTreeSet<String> {
+        self.roster().values().map(|server| server.address.host().into()).collect()
+    }
+
+    /// Whether a log server that runs on one of these takes this process for a member of its own cluster.
+    pub async fn is_known_on(&self, machines: &BTreeSet<String>) -> bool {
+        let Some(&own) = self.registration().get() else { return false };
+        let roster = self.roster();
+        let servers = roster.iter().filter(|(_, server)| machines.contains(server.address.host()));
+        let servers = servers.filter_map(|(name, _)| self.bulk_peer(name).ok());
+        let answers = FuturesUnordered::from_iter(servers.map(|server| server.call(&Vouch(own))));
+        answers.any(|answer| std::future::ready(answer == Ok(true))).await
     }
 }
 

@@ -17,7 +17,9 @@ fn formats_have_not_changed_without_their_versions() {
     let (mut records, mut file) = (Layout::default(), Layout::default());
     add::<Cluster>(&mut records);
     add::<Badge>(&mut records);
+    add::<StorageClaim>(&mut records);
     add::<StorageVerdict>(&mut records);
+    add::<ObjectManifest>(&mut records);
     add::<LogServerRecord>(&mut records);
     add::<JournalMark>(&mut records);
     add::<LostDisk>(&mut records);

@@ -1,15 +1,17 @@
 //! What the registry holds.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anabranch_model::formats::STORED;
 use anabranch_model::{
     Address, BootId, ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, Machine, NodeName, OwnerEpoch,
+    StreamId,
 };
 use anabranch_wire::calls::log_server::{Identity, LogStart, MarkNumber};
 use serde::{Deserialize, Serialize};
 
-use crate::{Record, Registry};
+use crate::{Record, Registry, Swap};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cluster {
@@ -45,6 +47,34 @@ impl Record for Badge {
     type Key = str;
 }
 
+/// Where the log servers run of the cluster that may change long-term storage. A copy elsewhere has this record too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageClaim {
+    /// Their addresses, without the ports.
+    pub machines: BTreeSet<String>,
+}
+
+impl StorageClaim {
+    pub const KEY: &str = "claim";
+
+    /// Makes the storage this cluster's, wherever its log servers now are. Waits for the registry for as long as it takes.
+    pub async fn make(registry: &Registry) -> Result<Self, Error> {
+        loop {
+            let revision = registry.get_patiently::<Self>(Self::KEY).await?.map(|it| it.revision);
+            let servers = registry.list_patiently::<LogServerRecord>().await?.entries.into_iter();
+            let claim = Self { machines: servers.map(|(_, it)| it.value.address.host().into()).collect() };
+            if let Swap::Written(_) = registry.swap(Self::KEY, revision, &claim).await? {
+                return Ok(claim);
+            }
+        }
+    }
+}
+
+impl Record for StorageClaim {
+    const FOLDER: &str = "storage-claim/";
+    type Key = str;
+}
+
 /// Whether a container's owner has found, in long-term storage, the objects that its log refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageVerdict {
@@ -54,6 +84,19 @@ pub struct StorageVerdict {
 
 impl Record for StorageVerdict {
     const FOLDER: &str = "storage-verdicts/";
+    type Key = ContainerId;
+}
+
+/// Objects that a container has put in long-term storage, and will not delete while they are listed here.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectManifest {
+    pub epoch: OwnerEpoch,
+    /// Their numbers.
+    pub objects: Vec<(StreamId, Range<u64>)>,
+}
+
+impl Record for ObjectManifest {
+    const FOLDER: &str = "object-manifests/";
     type Key = ContainerId;
 }
 

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anabranch_model::{Checksum, Error, Result};
 use anabranch_platform::Env;
+use anabranch_wire::calls::file_store::Witness;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -17,17 +18,20 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload};
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use crate::long_term::{check_name, missing};
 use crate::open_folder::OpenFolder;
 use crate::put_timeouts::{self, PutTimeouts};
-use crate::{Listing, LongTerm, partial_files};
+use crate::{Listing, LongTerm, VolumeId, partial_files};
 
 pub(crate) struct Bucket {
     store: Box<dyn ObjectStore>,
     /// Where a directory is.
     root: Option<PathBuf>,
+    /// The only one on which a witness counts.
+    volume: Mutex<Option<VolumeId>>,
     /// For S3, a client without the fixed limit that reads have on their time.
     puts: Option<(Box<dyn ObjectStore>, PutTimeouts)>,
 }
@@ -41,7 +45,12 @@ impl Bucket {
         sync_folders(root.ancestors().filter(|folder| File::open(folder).is_ok()))
             .map_err(|error| unusable(&error))?;
         let store = LocalFileSystem::new_with_prefix(&root).map_err(|error| unusable(&error))?;
-        Ok(Self { store: Box::new(store.with_fsync(true)), root: Some(root), puts: None })
+        Ok(Self {
+            store: Box::new(store.with_fsync(true)),
+            root: Some(root),
+            volume: Mutex::default(),
+            puts: None,
+        })
     }
 
     pub fn s3(env: &Env, bucket: &str, prefix: &str) -> Result<Self> {
@@ -60,7 +69,12 @@ impl Bucket {
         let longest = format!("{}s", put_timeouts::LONGEST.as_secs());
         let puts =
             build(builder.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest))?;
-        Ok(Self { store: build(builder)?, root: None, puts: Some((puts, PutTimeouts::new(env))) })
+        Ok(Self {
+            store: build(builder)?,
+            root: None,
+            volume: Mutex::default(),
+            puts: Some((puts, PutTimeouts::new(env))),
+        })
     }
 
     /// `object_store` syncs only the folders that this very put created. One that another put, or a process that
@@ -69,6 +83,10 @@ impl Bucket {
         let Some(root) = &self.root else { return Ok(()) };
         let folders: Vec<_> = Path::new(name).ancestors().skip(2).map(|folder| root.join(folder)).collect();
         spawn_blocking(|| sync_folders(folders)).await?
+    }
+
+    fn witness(&self, name: &str) -> Witness {
+        Witness { name: name.into(), volume: *self.volume.lock() }
     }
 
     async fn read(&self, path: &object_store::path::Path, range: Range<u64>) -> object_store::Result<Bytes> {
@@ -101,7 +119,7 @@ impl LongTerm for Bucket {
             return self.put(name, parts).await;
         };
         check_name(witness).and(check_name(name))?;
-        let names = (witness.to_owned(), name.to_owned());
+        let names = (self.witness(witness), name.to_owned());
         let put = spawn_blocking(move || put_file_beside(&root, &names.0, &names.1, &parts));
         put.await.map_err(interrupted)?.map_err(interrupted)?.then_some(()).ok_or_else(|| missing(witness))
     }
@@ -141,9 +159,29 @@ impl LongTerm for Bucket {
             return self.list(prefix).await;
         };
         check_name(witness).and(folder_of(prefix).map_or(Ok(()), check_name))?;
-        let names = (witness.to_owned(), prefix.to_owned());
+        let names = (self.witness(witness), prefix.to_owned());
         let listing = spawn_blocking(move || list_files_beside(&root, &names.0, &names.1));
         listing.await.map_err(unavailable)?.map_err(unavailable)?.ok_or_else(|| missing(witness))
+    }
+
+    async fn volume_of(&self, name: &str) -> Result<Option<VolumeId>> {
+        let Some(root) = self.root.clone() else { return Ok(None) };
+        check_name(name)?;
+        let file = name.to_owned();
+        let look = move || {
+            partial_files::unless_gone(OpenFolder::open(&root))?
+                .map_or(Ok(None), |root| root.volume_of(&file))
+        };
+        spawn_blocking(look)
+            .await
+            .map_err(unavailable)?
+            .map_err(unavailable)?
+            .map(Some)
+            .ok_or_else(|| missing(name))
+    }
+
+    fn keep_to(&self, _: usize, volume: VolumeId) {
+        *self.volume.lock() = Some(volume);
     }
 
     async fn delete(&self, name: &str) -> Result<()> {
@@ -161,22 +199,22 @@ impl LongTerm for Bucket {
 
 /// Opens the last folder that both are in, since any above may be a mount point, and gives the length of its name.
 /// Gives `None` unless the witness is there.
-fn open_beside(root: &Path, witness: &str, name: &str) -> io::Result<Option<(OpenFolder, usize)>> {
+fn open_beside(root: &Path, witness: &Witness, name: &str) -> io::Result<Option<(OpenFolder, usize)>> {
     let folder_ends = name.match_indices('/').map(|(at, _)| at + 1);
-    let shared = folder_ends.take_while(|&end| witness.starts_with(&name[..end])).last().unwrap_or(0);
+    let shared = folder_ends.take_while(|&end| witness.name.starts_with(&name[..end])).last().unwrap_or(0);
     match partial_files::unless_gone(OpenFolder::open(&root.join(&name[..shared])))? {
-        Some(folder) if folder.has(&witness[shared..])? => Ok(Some((folder, shared))),
+        Some(folder) if witness.is(folder.volume_of(&witness.name[shared..])?) => Ok(Some((folder, shared))),
         _ => Ok(None),
     }
 }
 
 /// Tells whether the witness was there.
-fn put_file_beside(root: &Path, witness: &str, name: &str, parts: &[Bytes]) -> io::Result<bool> {
+fn put_file_beside(root: &Path, witness: &Witness, name: &str, parts: &[Bytes]) -> io::Result<bool> {
     let Some((folder, shared)) = open_beside(root, witness, name)? else { return Ok(false) };
     folder.put(&name[shared..], parts).map(|()| true)
 }
 
-fn list_files_beside(root: &Path, witness: &str, prefix: &str) -> io::Result<Option<Listing>> {
+fn list_files_beside(root: &Path, witness: &Witness, prefix: &str) -> io::Result<Option<Listing>> {
     let Some((open, shared)) = open_beside(root, witness, prefix)? else { return Ok(None) };
     let (above, within) = prefix.split_at(shared);
     // Without /proc, the folder would seem empty.

@@ -10,5 +10,6 @@ mod open_folder;
 mod partial_files;
 mod put_timeouts;
 
+pub use anabranch_wire::calls::file_store::VolumeId;
 pub use location::Location;
 pub use long_term::{Listing, LongTerm};

@@ -7,6 +7,8 @@ use anabranch_model::{Checksum, Error, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::VolumeId;
+
 /// Leaves room within a file system's limit of 255.
 const MAX_NAME_BYTES: usize = 200;
 
@@ -62,6 +64,14 @@ pub trait LongTerm: Send + Sync + 'static {
         self.get(witness, 0..1).await?;
         self.list_place(self.place_of(witness), prefix).await
     }
+
+    /// The volume that has an object, or `Error::NotFound`. Storage that cannot be replaced under its users gives `None`.
+    async fn volume_of(&self, _name: &str) -> Result<Option<VolumeId>> {
+        Ok(None)
+    }
+
+    /// From now on, a witness in this place counts only if it is on `volume`.
+    fn keep_to(&self, _place: usize, _volume: VolumeId) {}
 
     /// Succeeds also if there is no such object, and then removes anything that was left half-written under the name.
     async fn delete(&self, name: &str) -> Result<()>;

@@ -5,12 +5,16 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use rustix::fs::{AtFlags, Mode, OFlags};
 use rustix::io::Errno;
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::VolumeId;
 use crate::partial_files::unless_gone;
 
 pub(crate) struct OpenFolder(File);
@@ -25,9 +29,20 @@ impl OpenFolder {
         format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
     }
 
-    pub fn has(&self, name: &str) -> io::Result<bool> {
-        let found = rustix::fs::statat(&self.0, name, AtFlags::empty());
-        Ok(unless_gone(found.map_err(Into::into))?.is_some())
+    /// Identifies the folder that holds a file, if there is that file.
+    pub fn volume_of(&self, name: &str) -> io::Result<Option<VolumeId>> {
+        let (folder, file) = name.rsplit_once('/').unwrap_or((".", name));
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let identify = || {
+            let folder = File::from(rustix::fs::openat(&self.0, folder, flags, Mode::empty())?);
+            rustix::fs::statat(&folder, file, AtFlags::empty())?;
+            let found = folder.metadata()?;
+            // A device's number can change at a reboot, so it serves only where there is no time of birth.
+            let born = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+            let identity = [found.ino(), born.map_or(found.dev(), |it| it.as_nanos() as u64)];
+            Ok(VolumeId(xxh3_64(identity.map(u64::to_le_bytes).as_flattened())))
+        };
+        unless_gone(identify())
     }
 
     pub fn create_new(&self, name: &str) -> io::Result<File> {

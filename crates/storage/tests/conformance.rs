@@ -47,6 +47,37 @@ async fn a_file_store_on_disks_conforms() {
     conforms(&env, &format!("file-store://{a},{b}")).await;
 }
 
+#[tokio::test]
+async fn a_witness_in_a_copy_of_the_folder_does_not_count_once_a_volume_is_kept_to() {
+    for is_file_store in [false, true] {
+        let (env, folder) = (Env::real(), tempfile::tempdir().unwrap());
+        let [path, old] = ["store", "old"].map(|name| folder.path().join(name));
+        let (address, _server) = start(&env, DiskShelf::open(&path).unwrap(), "127.0.0.1:0").await;
+        let location =
+            if is_file_store { format!("file-store://{address}") } else { path.display().to_string() };
+        let store = location.parse::<Location>().unwrap().connect(&env).unwrap();
+        let witness = "c/witnesses/1";
+        let put = || store.put_beside(witness, "c/object", vec![random(9)], &[]);
+        assert!(matches!(store.volume_of(witness).await, Err(Error::NotFound(_))));
+        store.put(witness, vec![random(1)]).await.unwrap();
+        let first = store.volume_of(witness).await.unwrap().unwrap();
+        store.keep_to(0, first);
+        put().await.unwrap();
+
+        std::fs::rename(&path, &old).unwrap();
+        std::fs::create_dir(&path).unwrap();
+        store.put(witness, vec![random(1)]).await.unwrap();
+        assert!(matches!(put().await, Err(Error::NotFound(_))));
+        assert!(matches!(store.list_beside(witness, "c/").await, Err(Error::NotFound(_))));
+        assert_eq!(store.list("c/").await.unwrap().len(), 1);
+        store.keep_to(0, store.volume_of(witness).await.unwrap().unwrap());
+        put().await.unwrap();
+
+        renameat_with(CWD, &path, CWD, &old, RenameFlags::EXCHANGE).unwrap();
+        assert_eq!(store.volume_of(witness).await, Ok(Some(first)));
+    }
+}
+
 #[test]
 fn a_simulated_file_store_conforms() {
     World::run(1, |world| async move {

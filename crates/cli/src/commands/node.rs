@@ -2,6 +2,7 @@
 
 use anabranch_client::NodeRole;
 use anabranch_model::NodeName;
+use anabranch_registry::records::StorageClaim;
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
@@ -37,6 +38,13 @@ enum Command {
         /// The log server's name
         server: NodeName,
 
+        #[command(flatten)]
+        registry: RegistryArgs,
+    },
+    /// Says that no other cluster will use this one's long-term storage, after a restore or a move to other machines
+    ///
+    /// It needs the registry, and no host or controller. Read "Unclaimed storage" in the runbook first.
+    ClaimStorage {
         #[command(flatten)]
         registry: RegistryArgs,
     },
@@ -78,6 +86,9 @@ pub fn run(settings: &Settings) -> Result<()> {
     if let Command::DeclareLost { server, registry } = &settings.command {
         return declare_lost(&settings.client, server, registry);
     }
+    if let Command::ClaimStorage { registry } = &settings.command {
+        return claim_storage(&settings.client, registry);
+    }
     settings.client.run(async |_, client, output| {
         let (state, text) = match &settings.command {
             Command::Drain(target) => {
@@ -92,7 +103,7 @@ pub fn run(settings: &Settings) -> Result<()> {
                 client.remove_node(target.role(), &target.node, show_progress).await?;
                 ("removed", format!("{} is removed. Stop it for good: a start makes it join.", target.node))
             }
-            Command::DeclareLost { .. } => unreachable!("it needs no client"),
+            Command::DeclareLost { .. } | Command::ClaimStorage { .. } => unreachable!("it needs no client"),
             Command::RotateKey => {
                 require_confirmed("the keys are replaced", &client.rotate_key().await?)?;
                 ("rotated", "The key is replaced. Transactions that were open have been aborted.".into())
@@ -116,6 +127,17 @@ fn declare_lost(args: &ClientArgs, server: &NodeName, registry: &RegistryArgs) -
         let named = if logs.is_empty() { "none".into() } else { joined(&logs, ", ") };
         let text = format!("{server} is declared lost, and may start on an empty folder. Logs that go on without it: {named}.");
         output.confirm(&json!({ "state": "lost", "logs": logs }), text)
+    })
+}
+
+fn claim_storage(args: &ClientArgs, registry: &RegistryArgs) -> Result<()> {
+    args.run_as_node(async |env, output| {
+        let machines = Vec::from_iter(StorageClaim::make(&registry.connect(env)).await?.machines);
+        let text = format!(
+            "The storage is claimed for the cluster with log servers on {}.",
+            joined(&machines, ", ")
+        );
+        output.confirm(&json!({ "state": "claimed", "machines": machines }), text)
     })
 }
 

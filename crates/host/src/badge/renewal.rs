@@ -23,6 +23,7 @@ impl Badged {
     /// Among them, the hosts that put objects renew the badge about once in each `interval`, however many they are.
     ///
     /// They do so only if `is_current` finds the registry so, or the right one would then be behind the storage (`ahead`).
+    /// It must also find the storage checked, or an unfinished copy would make the whole one an old one.
     pub async fn keep_current<F: Future<Output = Result<()>>>(
         &self,
         registry: &Registry,
@@ -57,7 +58,8 @@ impl Badged {
             self.has_grown.notified().await;
             let nonce = self.env.random();
             let is_renewed = loop {
-                match is_current().and_then(|()| self.renew(registry, nonce)).await {
+                let swaps = *self.swaps.borrow();
+                match is_current().and_then(|()| self.renew(registry, nonce, swaps)).await {
                     Ok(is_renewed) => break is_renewed,
                     Err(error) => tracing::debug!(%error, "cannot renew the storage's badge yet"),
                 }
@@ -80,7 +82,7 @@ impl Badged {
     }
 
     /// Tells whether it did, or another host came first.
-    async fn renew(&self, registry: &Registry, nonce: u64) -> Result<bool> {
+    async fn renew(&self, registry: &Registry, nonce: u64, swaps: u64) -> Result<bool> {
         let revision = self.look_up(registry).await?.revision;
         let found = try_join_all(self.places().map(|place| self.badge_in(place))).await?;
         let generation = found.iter().map(|badge| badge.generation).fold(0, u64::max) + 1;
@@ -89,6 +91,7 @@ impl Badged {
             let (witness, name) = (self.object_of(found[place], place), self.object_of(own, place));
             self.storage.put_beside(&witness, &name, vec![CONTENTS], &[]).await
         };
+        self.require_no_swap_since(swaps)?;
         try_join_all(self.places().map(put)).await?;
         let is_written = matches!(registry.swap(Badge::KEY, Some(revision), &own).await?, Swap::Written(_));
         if is_written {

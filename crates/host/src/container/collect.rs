@@ -2,10 +2,11 @@
 //!
 //! An owner that has been replaced may still be doing this, so it goes only by what was durable in its own log, and
 //! never touches a later owner's objects. What was unreferenced then is unreferenced for ever.
+//! Other hosts may be looking for an object too, so it is first taken out of the container's `manifest`.
 //!
 //! An index page that cannot be read, or an object that cannot be deleted, is reported and holds back nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,11 +16,17 @@ use anabranch_model::{Offset, Result, StreamId};
 use super::Container;
 use super::object::ObjectName;
 use super::object_check::unlisted;
-use crate::state::{Archived, ObjectNumber, PageRef, State};
+use super::object_set::ObjectSet;
+use crate::state::{Archived, DETOURS, ObjectNumber, PageRef, State};
 use crate::tuning::ROUNDS_PER_LISTING;
 
 pub(super) async fn collect(container: Arc<Container>) {
-    let mut collector = Collector { container: &container, floors: BTreeMap::new(), rounds_until_listing: 0 };
+    let mut collector = Collector {
+        container: &container,
+        unused: BTreeMap::new(),
+        rounds_until_listing: 0,
+        has_put_off: false,
+    };
     loop {
         container.env.sleep(container.settings.collect_interval).await;
         if let Err(error) = collector.round().await {
@@ -33,37 +40,63 @@ pub(super) async fn collect(container: Arc<Container>) {
 
 struct Collector<'a> {
     container: &'a Container,
-    /// Each stream's objects before this one have been deleted.
-    floors: BTreeMap<StreamId, ObjectNumber>,
+    /// As of the last round, which has deleted them.
+    unused: Unused,
     rounds_until_listing: u32,
+    /// It has left garbage, since the storage might have been another cluster's (`claim`).
+    has_put_off: bool,
+}
+
+/// For every stream, the numbers of the objects that have been recorded and that nothing refers to, in order.
+type Unused = BTreeMap<StreamId, Vec<Range<u64>>>;
+
+fn set_of(unused: &Unused) -> ObjectSet {
+    unused.iter().flat_map(|(&stream, ranges)| ranges.iter().map(move |it| (stream, it.clone()))).collect()
+}
+
+/// What `ranges`, which are in order, leave of `whole`.
+fn gaps(whole: Range<u64>, ranges: &[Range<u64>]) -> impl Iterator<Item = Range<u64>> {
+    let first = ranges.partition_point(|it| it.end <= whole.start);
+    let within = ranges[first..].iter().take_while(move |it| it.start < whole.end);
+    let starts = [whole.start].into_iter().chain(within.clone().map(|it| it.end));
+    let ends = within.map(|it| it.start).chain([whole.end]);
+    starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty())
 }
 
 impl Collector<'_> {
     async fn round(&mut self) -> Result<()> {
         let container = self.container;
-        let mut floors = BTreeMap::new();
-        for (stream, references) in container.inspect(References::of_every_stream) {
-            floors.insert(stream, self.oldest_in_use(stream, references).await);
+        let (mut unused, mut in_use) = (Unused::new(), Vec::new());
+        for (stream, mut references) in container.inspect(References::of_every_stream) {
+            self.open_pages(stream, &mut references).await;
+            let used = references.in_use();
+            unused.insert(stream, gaps(0..references.next.0, &used).collect());
+            in_use.extend(used.into_iter().map(|numbers| (stream, numbers)));
         }
-        let in_use = container.inspect(|state| {
-            let numbers =
-                |(&stream, &floor)| Some((stream, floor..state.shelves().get(&stream)?.next_object()));
-            BTreeMap::from_iter(floors.iter().filter_map(numbers))
-        });
-        container.sample.lock().note_in_use(&in_use);
+        let in_use = ObjectSet::from_iter(in_use);
+        container.sample.lock().note_in_use(&in_use, &set_of(&unused));
         container.check_new_objects().await;
-        let lost_a_stream = self.floors.keys().any(|stream| !floors.contains_key(stream));
-        let garbage = if lost_a_stream || self.rounds_until_listing == 0 {
+        let lost_a_stream = self.unused.keys().any(|stream| !unused.contains_key(stream));
+        let may_delete = container.claim.allows_deletions();
+        let may_catch_up = may_delete && std::mem::take(&mut self.has_put_off);
+        let garbage: Vec<_> = if lost_a_stream || may_catch_up || self.rounds_until_listing == 0 {
             let listed = self.list().await?;
             container.note_missing(unlisted(container, &in_use, &listed));
             let names = listed.into_iter().map(|(name, _)| name);
             self.rounds_until_listing = ROUNDS_PER_LISTING;
-            container.inspect(|state| names.filter(|name| self.is_garbage(state, &floors, name)).collect())
+            let unused = set_of(&unused);
+            container.inspect(|state| names.filter(|name| self.is_garbage(state, &unused, name)).collect())
         } else {
             self.rounds_until_listing -= 1;
-            container.inspect(|state| self.released(state, &floors))
+            container.inspect(|state| self.released(state, &unused))
         };
-        self.floors = floors;
+        if std::mem::replace(&mut self.unused, unused) != self.unused {
+            container.manifest_updates.ask();
+        }
+        self.has_put_off |= !garbage.is_empty() && !may_delete;
+        if self.has_put_off {
+            return container.claim.require();
+        }
         // The next listing finds what is left.
         self.delete(garbage).await.inspect_err(|_| self.rounds_until_listing = 0)
     }
@@ -75,10 +108,7 @@ impl Collector<'_> {
             BTreeMap::from_iter(state.shelves().iter().map(|(&stream, shelf)| (stream, shelf.next_object())))
         };
         let before = container.inspect(next_objects);
-        let listed = container.storage.list(&ObjectName::folder(container.id)).await?.into_iter();
-        let listed: Vec<_> = listed
-            .filter_map(|(name, bytes)| Some((ObjectName::parse(container.id, &name)?, bytes)))
-            .collect();
+        let listed = ObjectName::list(&*container.storage, container.id).await?;
         // So that no upload for a stream that is just being created is noted between the look and the update.
         let mut inventory = container.inventory.lock();
         let after = container.inspect(next_objects);
@@ -92,6 +122,7 @@ impl Collector<'_> {
     async fn delete(&mut self, names: Vec<ObjectName>) -> Result<()> {
         if !names.is_empty() {
             self.container.durably(Urgency::Control, |_| Ok(())).await?;
+            self.container.manifest_updates.await_current().await;
         }
         let mut outcome = Ok(());
         for name in names {
@@ -108,64 +139,58 @@ impl Collector<'_> {
         outcome
     }
 
-    /// The objects between the last round's floors and these.
-    fn released(&self, state: &State, floors: &BTreeMap<StreamId, ObjectNumber>) -> Vec<ObjectName> {
-        let numbers = floors.iter().flat_map(|(&stream, floor)| {
-            let last = self.floors.get(&stream).copied().unwrap_or_default();
-            (last.0..floor.0).map(move |number| (stream, ObjectNumber(number)))
+    /// The objects that have become unused since the last round.
+    fn released(&self, state: &State, unused: &Unused) -> Vec<ObjectName> {
+        let ranges = unused.iter().flat_map(|(&stream, ranges)| {
+            let deleted = self.unused.get(&stream).map_or(&[][..], Vec::as_slice);
+            ranges.iter().flat_map(|it| gaps(it.clone(), deleted)).map(move |it| (stream, it))
         });
-        numbers
-            .filter_map(|(stream, number)| self.container.object_name(state, stream, number).ok())
-            .collect()
+        let name = |(stream, number)| self.container.object_name(state, stream, number).ok();
+        ObjectSet::from_iter(ranges).objects().filter_map(name).collect()
     }
 
-    fn is_garbage(
-        &self,
-        state: &State,
-        floors: &BTreeMap<StreamId, ObjectNumber>,
-        name: &ObjectName,
-    ) -> bool {
+    fn is_garbage(&self, state: &State, unused: &ObjectSet, name: &ObjectName) -> bool {
         let own = self.container.epoch;
         let Some(shelf) = state.shelves().get(&name.stream) else { return name.maker <= own };
         match shelf.maker(name.number) == Some(name.maker) {
-            true => floors.get(&name.stream).is_some_and(|floor| name.number < *floor),
+            true => unused.contains(&name.id()),
             // An upload of this owner's may be about to count. An earlier owner's never will.
             false => name.maker < own,
         }
     }
 
-    /// The oldest object that the stream refers to, or will. A page that cannot be read keeps all that it ever referred to.
-    async fn oldest_in_use(&self, stream: StreamId, mut references: References) -> ObjectNumber {
-        let mut unread = ObjectNumber(u64::MAX);
+    /// A page that cannot be read keeps all that it ever referred to.
+    async fn open_pages(&self, stream: StreamId, references: &mut References) {
         while let Some((page, head)) = references.cut_pages.pop() {
             match self.container.page(stream, page).await {
                 Ok(items) => references.note(&items, head),
                 Err(_) if self.container.inspect(|state| !state.shelves().contains_key(&stream)) => {
-                    return ObjectNumber(0);
+                    return references.oldest = ObjectNumber(0);
                 }
                 Err(error) => {
                     let container = self.container.id;
                     tracing::warn!(%container, %stream, %error, "keeping old objects, since an index page cannot be read");
                     self.container.env.count("index_page_unreadable");
-                    unread = unread.min(page.oldest);
+                    references.oldest = references.oldest.min(page.oldest);
                 }
             }
         }
-        references.oldest.min(unread)
     }
 }
 
-/// Each stream's objects that no owner can have deleted, as far as is known without opening pages. None is empty.
-pub(super) fn surely_in_use(state: &State) -> BTreeMap<StreamId, Range<ObjectNumber>> {
+/// The objects that no owner can have deleted, as far as is known without opening pages.
+pub(super) fn surely_in_use(state: &State) -> ObjectSet {
     let all = References::of_every_stream(state).into_iter();
-    all.map(|(stream, references)| (stream, references.oldest..state.shelves()[&stream].next_object()))
-        .filter(|(_, numbers)| !numbers.is_empty())
-        .collect()
+    all.flat_map(|(stream, it)| it.in_use().into_iter().map(move |numbers| (stream, numbers))).collect()
 }
 
 /// What one stream refers to, as far as is known without opening pages.
 struct References {
+    /// Retention frees a stream's oldest events first, so all from this one up to `next` count as in use.
     oldest: ObjectNumber,
+    next: ObjectNumber,
+    /// Detours end in any order, and are in no index. So each of their objects is kept only for its own sake.
+    of_detours: BTreeSet<ObjectNumber>,
     /// Those that are partly truncated, each with its segment's head. They must be opened, or they would keep all that
     /// they ever referred to.
     cut_pages: Vec<(PageRef, Offset)>,
@@ -175,16 +200,26 @@ impl References {
     /// In one pass, since a client can give a container both many streams and many runs.
     fn of_every_stream(state: &State) -> BTreeMap<StreamId, Self> {
         let shelves = state.shelves().iter();
-        let mut all: BTreeMap<_, _> = shelves
-            .map(|(&stream, shelf)| (stream, Self { oldest: shelf.next_object(), cut_pages: Vec::new() }))
-            .collect();
+        let none = |next| Self { oldest: next, next, of_detours: BTreeSet::new(), cut_pages: Vec::new() };
+        let mut all =
+            BTreeMap::from_iter(shelves.map(|(&stream, shelf)| (stream, none(shelf.next_object()))));
         for segment in state.segments_with_hidden() {
             all.entry(segment.stream).and_modify(|it| it.note(&segment.archive, segment.head));
         }
-        for (stream, extent) in state.runs().all().filter_map(|run| Some((run.stream, run.tiered.front()?))) {
-            all.entry(stream).and_modify(|it| it.oldest = it.oldest.min(extent.within));
+        for run in state.runs().all() {
+            let (Some(it), Some(first)) = (all.get_mut(&run.stream), run.tiered.front()) else { continue };
+            match run.stream {
+                DETOURS => it.of_detours.extend(run.tiered.iter().map(|extent| extent.within)),
+                _ => it.oldest = it.oldest.min(first.within),
+            }
         }
         all
+    }
+
+    /// In order.
+    fn in_use(&self) -> Vec<Range<u64>> {
+        let older = self.of_detours.range(..self.oldest).map(|it| it.0..it.0 + 1);
+        older.chain([self.oldest.0..self.next.0]).collect()
     }
 
     fn note(&mut self, items: &[Archived], head: Offset) {

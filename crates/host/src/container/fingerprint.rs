@@ -3,7 +3,7 @@
 use anabranch_fingerprint::{Layout, check};
 use anabranch_model::{Checksum, ContainerId, OwnerEpoch, StreamId, WriterName, codec, formats};
 
-use super::object::{Draft, ObjectName};
+use super::object::{Draft, Header, ObjectName};
 use crate::state::{NumberPage, ObjectNumber, Page, Record, State};
 
 #[test]
@@ -19,7 +19,7 @@ fn formats_have_not_changed_without_their_versions() {
         .event()
         .sample(name.to_string())
         .sample(name.checksum(5, b"block"));
-    let mut draft = Draft::new(name);
+    let mut draft = Draft::new(name, Header::new(1 << 20, 7));
     draft.add(&[6; 1 << 20]);
     for (block, index) in draft.finish().blocks.iter().zip(0..) {
         let (covered, checksum) = block.split_last_chunk().unwrap();

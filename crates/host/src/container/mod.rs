@@ -14,13 +14,16 @@ mod fetch;
 mod gathering;
 mod inventory;
 mod load;
+mod manifest;
 mod obey;
 mod object;
 mod object_check;
+mod object_set;
 mod pieces;
 mod read;
 mod reader_lines;
 mod select;
+mod sizes;
 mod spot_check;
 mod tails;
 mod throttle;
@@ -46,6 +49,7 @@ use std::time::{Duration, Instant};
 use anabranch_ledger::{Progress, Replicated, Stopped, Urgency};
 use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
 use anabranch_platform::Env;
+use anabranch_registry::Registry;
 use anabranch_registry::records::Salvage;
 use anabranch_storage::LongTerm;
 use anabranch_wire::calls::events::Source;
@@ -59,10 +63,12 @@ use self::cache::Cache;
 use self::core::{Core, News};
 use self::fetch::Fetches;
 use self::inventory::Inventory;
+pub(crate) use self::manifest::{Finding, look_for_objects};
 pub(crate) use self::read::Origin;
 pub(crate) use self::select::Selection;
 pub(crate) use self::turns::Turns;
 use crate::Settings;
+use crate::claim::Claim;
 use crate::rounds::Rounds;
 use crate::state::State;
 use crate::tuning::{BLOCK_FETCHES, THROTTLED_PULL_TIME};
@@ -74,8 +80,10 @@ use crate::write::Pending;
 pub(crate) struct Surroundings {
     pub env: Env,
     pub settings: Arc<Settings>,
+    pub registry: Registry,
     pub storage: Arc<dyn LongTerm>,
     pub verdicts: Arc<Verdicts>,
+    pub claim: Arc<Claim>,
     /// Each container's share, which changes with their number.
     pub cache_bytes: Arc<AtomicU64>,
     pub turns: Arc<Turns>,
@@ -94,8 +102,10 @@ pub(crate) struct Container {
     pub is_read_only: bool,
     env: Env,
     settings: Arc<Settings>,
+    registry: Registry,
     storage: Arc<dyn LongTerm>,
     verdicts: Arc<Verdicts>,
+    claim: Arc<Claim>,
     turns: Arc<Turns>,
     /// Its own, since it must keep up however many readers are behind.
     tiering_turns: Turns,
@@ -127,6 +137,7 @@ pub(crate) struct Container {
     has_heard_others: SetOnce<()>,
     /// When a put next has to wait for a listing.
     next_listing: tokio::sync::Mutex<Instant>,
+    manifest_updates: manifest::Updates,
     sample: Mutex<spot_check::Sample>,
     unreadable: Mutex<unreadable::Unreadable>,
     fetches: Fetches,
@@ -140,8 +151,10 @@ impl Container {
         let Surroundings {
             env,
             settings,
+            registry,
             storage,
             verdicts,
+            claim,
             cache_bytes,
             turns,
             rounds,
@@ -176,6 +189,7 @@ impl Container {
             verdict: watch::Sender::new(None),
             has_heard_others: SetOnce::new(),
             next_listing: env.now().into(),
+            manifest_updates: Default::default(),
             sample: Mutex::default(),
             unreadable: Mutex::default(),
             block_fetches: Semaphore::new(BLOCK_FETCHES),
@@ -184,8 +198,10 @@ impl Container {
             tiering_turns: Turns::new(&env),
             env,
             settings,
+            registry,
             storage,
             verdicts,
+            claim,
             turns,
             rounds,
         }
@@ -200,6 +216,7 @@ impl Container {
             [
                 self.env.spawn(object_check::check_objects(this())),
                 self.env.spawn(object_check::exchange_verdicts(this())),
+                self.env.spawn(manifest::publish_manifests(this())),
                 self.env.spawn(tiering::tier(this())),
                 self.env.spawn(collect::collect(this())),
                 self.env.spawn(expiry::expire_marks(this())),

@@ -1,11 +1,13 @@
 //! A long-term object's name and layout.
 //!
 //! ```text
-//! block: contents | version u8 | checksum u32
+//! block:  contents | version u8 | checksum u32
+//! header: magic [u8; 4] | the object's size u64 | bytes put before u64 | checksum u32
 //! ```
 //!
 //! Every block but the last is [`BLOCK_BYTES`] long, so any can be fetched and checked alone. The checksum also covers
-//! the object's name and the block's place, so right bytes in the wrong place are damage too.
+//! the object's name and the block's place, so right bytes in the wrong place are damage too. The first block's contents
+//! begin with the header, which shows whether the object has been cut short (`sizes`).
 //!
 //! No object is a whole number of sectors long, as a file is whose copying was interrupted. So a listing shows those.
 
@@ -13,11 +15,16 @@ use std::fmt;
 use std::ops::Range;
 
 use anabranch_model::{Checksum, ContainerId, Error, OwnerEpoch, Result, StreamId, formats};
-use bytes::{BufMut, Bytes, BytesMut};
+use anabranch_storage::LongTerm;
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 
+use super::object_set::ObjectId;
 use crate::state::ObjectNumber;
 
 pub(super) const BLOCK_BYTES: u64 = 256 << 10;
+pub(super) const HEADER_BYTES: u64 = 24;
+/// No text begins like this.
+const MAGIC: &[u8] = b"\xffANB";
 const TRAILER_BYTES: usize = 5;
 const CONTENT_BYTES: u64 = BLOCK_BYTES - TRAILER_BYTES as u64;
 const SECTOR_BYTES: u64 = 512;
@@ -35,6 +42,21 @@ pub(super) struct ObjectName {
 impl ObjectName {
     pub fn folder(container: ContainerId) -> String {
         format!("container-{container}/")
+    }
+
+    /// All of the name but its maker.
+    pub fn stem(container: ContainerId, (stream, number): ObjectId) -> String {
+        format!("{}stream-{stream}/{:012}-", Self::folder(container), number.0)
+    }
+
+    pub fn id(&self) -> ObjectId {
+        (self.stream, self.number)
+    }
+
+    /// A container's objects and their sizes, in the order of their names.
+    pub async fn list(storage: &dyn LongTerm, container: ContainerId) -> Result<Vec<(Self, u64)>> {
+        let listing = storage.list(&Self::folder(container)).await?.into_iter();
+        Ok(listing.filter_map(|(name, bytes)| Some((Self::parse(container, &name)?, bytes))).collect())
     }
 
     pub fn parse(container: ContainerId, name: &str) -> Option<Self> {
@@ -88,18 +110,51 @@ impl ObjectName {
 
 impl fmt::Display for ObjectName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "{}stream-{}/{:012}-{}",
-            Self::folder(self.container),
-            self.stream,
-            self.number.0,
-            self.maker
-        )
+        write!(f, "{}{}", Self::stem(self.container, self.id()), self.maker)
     }
 }
 
-/// Whether an object of this size cannot be whole. One that was cut short within a sector is not told apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Header {
+    pub object_bytes: u64,
+    /// The size of all the objects that the same owner has made for the stream before this one.
+    pub bytes_before: u64,
+}
+
+impl Header {
+    /// For an object that holds so many bytes of events and pages.
+    pub fn new(payload_bytes: u64, bytes_before: u64) -> Self {
+        let content_bytes = HEADER_BYTES + payload_bytes;
+        let with_trailers = |bytes: u64| bytes + bytes.div_ceil(CONTENT_BYTES) * TRAILER_BYTES as u64;
+        let padding_bytes = u64::from(is_cut_short(with_trailers(content_bytes)));
+        Self { object_bytes: with_trailers(content_bytes + padding_bytes), bytes_before }
+    }
+
+    /// The next object's `bytes_before`.
+    pub fn end(&self) -> u64 {
+        self.bytes_before + self.object_bytes
+    }
+
+    fn encode(&self, name: &ObjectName) -> Vec<u8> {
+        let mut encoded = MAGIC.to_vec();
+        encoded.put_u64_le(self.object_bytes);
+        encoded.put_u64_le(self.bytes_before);
+        encoded.put_u32_le(name.checksum(u64::MAX, &encoded).0);
+        encoded
+    }
+
+    pub fn decode(name: &ObjectName, encoded: &[u8]) -> Option<Self> {
+        let mut fields = encoded.strip_prefix(MAGIC)?;
+        let (object_bytes, bytes_before) = (fields.try_get_u64_le().ok()?, fields.try_get_u64_le().ok()?);
+        Some(Self { object_bytes, bytes_before }).filter(|header| header.encode(name) == encoded)
+    }
+}
+
+pub(super) fn begins_like_an_object(start: &[u8]) -> bool {
+    start.iter().zip(MAGIC).all(|(found, expected)| found == expected)
+}
+
+/// Whether an object of this size cannot be whole. Only its header shows one that was cut short within a sector.
 pub(super) fn is_cut_short(bytes: u64) -> bool {
     bytes.is_multiple_of(SECTOR_BYTES)
 }
@@ -108,8 +163,9 @@ pub(super) fn contents(block: &Bytes) -> Bytes {
     block.slice(..block.len() - TRAILER_BYTES)
 }
 
-/// Each block that `bytes` of contents from `at` lie in, and where in its contents.
+/// Each block that `bytes` of payload from `at` lie in, and where in its contents.
 pub(super) fn blocks_of(at: u64, bytes: u64) -> impl Iterator<Item = (u64, Range<usize>)> {
+    let at = HEADER_BYTES + at;
     (at / CONTENT_BYTES..(at + bytes).div_ceil(CONTENT_BYTES)).map(move |index| {
         let base = index * CONTENT_BYTES;
         (index, (at.max(base) - base) as usize..(at + bytes - base).min(CONTENT_BYTES) as usize)
@@ -126,14 +182,17 @@ pub(super) struct Object {
 /// An object that is being put together. Each block is checksummed as soon as it is full, while the CPU still has it.
 pub(super) struct Draft {
     name: ObjectName,
+    header: Header,
     sealed: Object,
     /// Never full.
     open: BytesMut,
 }
 
 impl Draft {
-    pub fn new(name: ObjectName) -> Self {
-        Self { name, sealed: Object::default(), open: BytesMut::new() }
+    pub fn new(name: ObjectName, header: Header) -> Self {
+        let mut draft = Self { name, header, sealed: Object::default(), open: BytesMut::new() };
+        draft.add(&header.encode(&name));
+        draft
     }
 
     pub fn add(&mut self, mut bytes: &[u8]) {
@@ -159,6 +218,8 @@ impl Draft {
             fitted.extend_from_slice(&self.open);
             self.seal(fitted);
         }
+        let bytes: usize = self.sealed.blocks.iter().map(Bytes::len).sum();
+        assert_eq!(bytes as u64, self.header.object_bytes, "an object is as long as its header says");
         self.sealed
     }
 

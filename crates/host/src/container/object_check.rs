@@ -1,37 +1,39 @@
 //! Makes sure that long-term storage has the objects that the log refers to, and lets nothing be put there otherwise.
 //!
 //! The badge cannot tell that a copy of the storage is unfinished, or lacks what was put since the badge was last
-//! replaced. The log can. The check is made after a takeover, and whenever an object has been missed (`spot_check`).
+//! replaced. The log can. The check is made after a takeover, whenever the storage has been replaced, and whenever an
+//! object has been missed (`spot_check`).
 //!
 //! An old copy lacks some stream's newest object, so nothing is put until each of those has been found. The older ones
-//! need a listing, which may take long or fail. Puts wait a while for that too, and for as long as any is known to be missing.
+//! need a listing and their sizes (`sizes`), which may take long or fail. Puts wait a while for that too, and for as long as any is known to be missing.
 //!
 //! The containers share the storage, so each also goes by what the others have found (`verdicts`).
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anabranch_ledger::Urgency;
-use anabranch_model::{Error, Result, StreamId};
+use anabranch_model::{Error, Result};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::StorageVerdict;
 use anabranch_wire::calls::orders::ObjectCheck;
+use futures::FutureExt;
 
 use super::Container;
 use super::collect::surely_in_use;
 use super::object::{ObjectName, is_cut_short};
-use crate::state::{ObjectNumber, State};
+use super::object_set::{ObjectId, ObjectSet};
+use super::sizes::{Listed, find_cut_short};
+use crate::state::State;
 use crate::tuning::{LONGEST_STORAGE_RETRY_PAUSE, LONGEST_WAIT_FOR_CHECK, POLL_INTERVAL};
 
-pub(super) type ObjectId = (StreamId, ObjectNumber);
-
 pub(super) async fn check_objects(container: Arc<Container>) {
-    let mut may_put = container.may_put.subscribe();
+    let (mut may_put, mut swaps) = (container.may_put.subscribe(), container.verdicts.swaps.clone());
     loop {
+        swaps.mark_unchanged();
         let in_use = container.inspect(surely_in_use);
-        container.sample.lock().note_in_use(&in_use);
+        container.sample.lock().note_in_use(&in_use, &ObjectSet::default());
         let mut check =
             Check { container: &container, began: container.env.now(), in_use, logged: BTreeSet::new() };
         check.await_newest().await;
@@ -46,7 +48,11 @@ pub(super) async fn check_objects(container: Arc<Container>) {
         }
         check.report(ObjectCheck::NoneKnownMissing);
         container.may_put.send_replace(true);
-        may_put.wait_for(|may_put| !may_put).await.map(drop).expect("the container has the sender");
+        tokio::select! {
+            biased;
+            _ = may_put.wait_for(|may_put| !may_put).map(drop) => {}
+            Ok(()) = swaps.changed() => drop(container.may_put.send_replace(false)),
+        }
         // A later owner may have collected the object. This one finds out that there is one only by writing to its log.
         let barrier = container.durably(Urgency::Control, |_| Ok(()));
         container.env.timeout(container.settings.patience, barrier).await;
@@ -79,28 +85,26 @@ async fn allow_puts_meanwhile(container: &Container) {
     std::future::pending().await
 }
 
-/// Those of `wanted` that are not among the `listed`, or have been cut short.
-pub(super) fn unlisted(
-    container: &Container,
-    wanted: &BTreeMap<StreamId, Range<ObjectNumber>>,
-    listed: &[(ObjectName, u64)],
-) -> Vec<ObjectId> {
-    let listed = container.inspect(|state| {
+/// Those of `wanted` that are not among the `listed`, or have a size that no whole object has.
+pub(super) fn unlisted(container: &Container, wanted: &ObjectSet, listed: &[Listed]) -> Vec<ObjectId> {
+    let whole = those_that_count(container, wanted, listed).into_iter().filter(|it| !is_cut_short(it.1));
+    let whole = BTreeSet::from_iter(whole.map(|(name, _)| name.id()));
+    wanted.objects().filter(|object| !whole.contains(object)).collect()
+}
+
+/// Leaves out what replaced owners have put under the same numbers.
+fn those_that_count(container: &Container, wanted: &ObjectSet, listed: &[Listed]) -> Vec<Listed> {
+    container.inspect(|state| {
         let counts = |name: &ObjectName| container.object_name(state, name.stream, name.number) == Ok(*name);
-        let whole = listed.iter().filter(|(_, bytes)| !is_cut_short(*bytes)).map(|(name, _)| *name);
-        BTreeSet::from_iter(whole.filter(counts).map(|name| (name.stream, name.number)))
-    });
-    let all = wanted.iter().flat_map(|(&stream, numbers)| {
-        (numbers.start.0..numbers.end.0).map(move |number| (stream, ObjectNumber(number)))
-    });
-    all.filter(|object| !listed.contains(object)).collect()
+        listed.iter().filter(|(name, _)| wanted.contains(&name.id()) && counts(name)).copied().collect()
+    })
 }
 
 struct Check<'a> {
     container: &'a Container,
     began: Instant,
     /// The objects that were in use when the check began.
-    in_use: BTreeMap<StreamId, Range<ObjectNumber>>,
+    in_use: ObjectSet,
     /// The missing objects that the host's log has named.
     logged: BTreeSet<ObjectId>,
 }
@@ -108,10 +112,8 @@ struct Check<'a> {
 impl Check<'_> {
     /// Also waits for any that have been missed.
     async fn await_newest(&mut self) {
-        let newest =
-            |(&stream, numbers): (_, &Range<ObjectNumber>)| (stream, ObjectNumber(numbers.end.0 - 1));
         let missed = std::mem::take(&mut self.container.sample.lock().missed);
-        let objects = BTreeSet::from_iter(self.in_use.iter().map(newest).chain(missed));
+        let objects = BTreeSet::from_iter(self.in_use.newest_of_each_stream().into_iter().chain(missed));
         self.await_objects(Vec::from_iter(objects), &[]).await;
     }
 
@@ -121,17 +123,21 @@ impl Check<'_> {
             return;
         }
         let mut backoff = Backoff::new(POLL_INTERVAL, container.settings.collect_interval);
-        let listing = loop {
-            match container.storage.list(&ObjectName::folder(container.id)).await {
-                Ok(listing) => break listing,
+        let examine = async || {
+            let listed = ObjectName::list(&*container.storage, container.id).await?;
+            let listed = those_that_count(container, &self.in_use, &listed);
+            let cut_short = find_cut_short(&*container.storage, &listed).await?;
+            Ok((unlisted(container, &self.in_use, &listed), cut_short))
+        };
+        let (unlisted, cut_short) = loop {
+            match examine().await {
+                Ok(found) => break found,
                 Err(error) => self.report_failure(&error),
             }
             backoff.wait(&container.env).await;
         };
-        let parse = |(name, bytes): (String, u64)| Some((ObjectName::parse(container.id, &name)?, bytes));
-        let listed = Vec::from_iter(listing.into_iter().filter_map(parse));
-        let cut_short = Vec::from_iter(listed.iter().filter(|it| is_cut_short(it.1)).map(|it| it.0));
-        self.await_objects(unlisted(container, &self.in_use, &listed), &cut_short).await;
+        let unfound = BTreeSet::from_iter(unlisted.into_iter().chain(cut_short.iter().map(ObjectName::id)));
+        self.await_objects(Vec::from_iter(unfound), &cut_short).await;
     }
 
     async fn await_objects(&mut self, mut unfound: Vec<ObjectId>, cut_short: &[ObjectName]) {
@@ -159,7 +165,7 @@ impl Check<'_> {
         failures.extend(container.failures_to_find(&Vec::from_iter(to_read)).await);
         // Retention may have released some meanwhile.
         let in_use = container.inspect(surely_in_use);
-        failures.retain(|((stream, number), _)| in_use.get(stream).is_some_and(|it| it.contains(number)));
+        failures.retain(|(object, _)| in_use.contains(object));
         *objects = failures.iter().map(|(object, _)| *object).collect();
 
         let missing = failures.iter().filter(|(_, error)| matches!(error, Error::NotFound(_)));
@@ -178,9 +184,11 @@ impl Check<'_> {
 
     /// A read of its first byte would not tell.
     async fn require_whole(&self, name: &ObjectName) -> Result<()> {
-        let name = name.to_string();
-        let bytes = self.container.storage.list(&name).await?.remove(&name);
-        bytes.filter(|bytes| !is_cut_short(*bytes)).map(drop).ok_or(Error::NotFound(name))
+        let (storage, path) = (&*self.container.storage, name.to_string());
+        match storage.list(&path).await?.remove(&path) {
+            Some(bytes) if find_cut_short(storage, &[(*name, bytes)]).await?.is_empty() => Ok(()),
+            _ => Err(Error::NotFound(path)),
+        }
     }
 
     fn report_missing(&mut self, missing: &[ObjectName]) -> Result<()> {

@@ -1,12 +1,12 @@
-//! Notices that a running host's storage has been replaced by a copy that has the badge, and lacks objects.
+//! Notices that a running host's storage has the badge and lacks objects, though it is on the volume where it was. That may be a
+//! snapshot, or a bucket, which has no volumes.
 //!
-//! An owner lists all its objects before a put. That takes longer the more there are, so it gets only a share of the time.
+//! An owner lists all its objects before a put. That takes longer the more there are, so a long listing gets only a share of the time.
 //! It always looks for the few objects that a copy is likeliest to lack: an old copy lacks the latest, and an unfinished
 //! one the last by name. It does so before each put and in each round of collection. Reads and the collector may miss others.
 //! Whichever finds one missing stops the puts, and has everything checked as after a takeover (`object_check`).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
+use std::collections::{BTreeSet, VecDeque};
 
 use anabranch_model::{Error, Result, StreamId};
 use futures::StreamExt;
@@ -14,14 +14,19 @@ use futures::StreamExt;
 use super::Container;
 use super::collect::surely_in_use;
 use super::object::ObjectName;
-use super::object_check::{ObjectId, unlisted};
+use super::object_check::unlisted;
+use super::object_set::{ObjectId, ObjectSet};
 use crate::state::ObjectNumber;
-use crate::tuning::{BLOCK_FETCHES, LATEST_OBJECTS_CHECKED, LISTING_SHARE, LONGEST_WAIT_FOR_CHECK};
+use crate::tuning::{
+    BLOCK_FETCHES, LATEST_OBJECTS_CHECKED, LISTING_SHARE, LONGEST_WAIT_FOR_CHECK, OBJECTS_LISTED_FREELY,
+};
 
 #[derive(Default)]
 pub(super) struct Sample {
     latest: VecDeque<ObjectId>,
     last_by_name: Option<ObjectId>,
+    /// A listing of all the objects costs no more than a look for these.
+    is_few: bool,
     /// Recorded since the last round. Each is looked for once, since it may have been put just before the copy came.
     unconfirmed: Vec<ObjectId>,
     /// What has been found missing, for the full check to begin with.
@@ -35,46 +40,49 @@ impl Sample {
         self.latest.truncate(LATEST_OBJECTS_CHECKED);
     }
 
-    pub fn note_in_use(&mut self, in_use: &BTreeMap<StreamId, Range<ObjectNumber>>) {
-        let is_in_use = |(stream, number): &ObjectId| in_use.get(stream).is_none_or(|it| *number >= it.start);
-        self.latest.retain(is_in_use);
-        self.unconfirmed.retain(is_in_use);
-        let last =
-            in_use.iter().filter(|(_, it)| !it.is_empty()).max_by_key(|(stream, _)| stream.to_string());
-        self.last_by_name = last.map(|(&stream, numbers)| (stream, ObjectNumber(numbers.end.0 - 1)));
+    pub fn note_in_use(&mut self, in_use: &ObjectSet, unused: &ObjectSet) {
+        self.latest.retain(|it| !unused.contains(it));
+        self.unconfirmed.retain(|it| !unused.contains(it));
+        self.is_few = in_use.objects().nth(OBJECTS_LISTED_FREELY).is_none();
+        let newest = in_use.newest_of_each_stream().into_iter();
+        self.last_by_name = newest.max_by_key(|(stream, _)| stream.to_string());
     }
 }
 
 impl Container {
     /// Stops the puts if the listing lacks anything. As after a takeover, one that fails or is very slow does not.
     pub(super) async fn list_before_put(&self) {
+        let list = async || {
+            let (in_use, list) = (self.inspect(surely_in_use), ObjectName::list(&*self.storage, self.id));
+            if !in_use.is_empty()
+                && let Some(Ok(listed)) = self.env.timeout(LONGEST_WAIT_FOR_CHECK, list).await
+            {
+                self.note_missing(unlisted(self, &in_use, &listed));
+            }
+        };
+        if self.sample.lock().is_few {
+            return list().await;
+        }
         // Other puts wait here for the outcome.
         let mut due = self.next_listing.lock().await;
         let began = self.env.now();
-        if began < *due {
-            return;
+        if began >= *due {
+            list().await;
+            *due = began + (self.env.now() - began) * LISTING_SHARE;
         }
-        let (in_use, folder) = (self.inspect(surely_in_use), ObjectName::folder(self.id));
-        if !in_use.is_empty()
-            && let Some(Ok(listing)) =
-                self.env.timeout(LONGEST_WAIT_FOR_CHECK, self.storage.list(&folder)).await
-        {
-            let parse = |(name, bytes): (String, u64)| Some((ObjectName::parse(self.id, &name)?, bytes));
-            let listed = Vec::from_iter(listing.into_iter().filter_map(parse));
-            self.note_missing(unlisted(self, &in_use, &listed));
-        }
-        *due = began + (self.env.now() - began) * LISTING_SHARE;
     }
 
     /// Fails unless the storage seems to be the one that has this container's objects.
-    pub(super) async fn check_before_put(&self, stream: StreamId) -> Result<()> {
+    pub(super) async fn look_before_put(&self, stream: StreamId) -> Result<()> {
         let newest = self.inspect(|state| state.shelves().get(&stream)?.next_object().0.checked_sub(1));
-        self.spot_check(newest.map(|number| (stream, ObjectNumber(number)))).await?;
-        self.verdicts.objector(self.id).map_or(Ok(()), |other| {
-            Err(Error::Unavailable(format!(
-                "long-term storage lacks objects of container {other}, so it may be an old or unfinished copy"
-            )))
-        })
+        self.spot_check(newest.map(|number| (stream, ObjectNumber(number)))).await
+    }
+
+    /// A put must follow this at once, or the storage may have been replaced in between.
+    pub(super) fn require_no_objection(&self) -> Result<()> {
+        self.claim.require()?;
+        self.require_none_missed()?;
+        self.verdicts.require_no_objection(self.id)
     }
 
     pub(super) async fn check_new_objects(&self) {
@@ -94,12 +102,13 @@ impl Container {
         let (missing, others): (Vec<_>, _) =
             failures.into_iter().partition(|it| matches!(it.1, Error::NotFound(_)));
         self.note_missing(missing.into_iter().map(|(object, _)| object).collect());
-        if !*self.may_put.borrow() {
-            return Err(Error::Unavailable(
-                "long-term storage lacks objects, so it may be an old or unfinished copy".into(),
-            ));
-        }
+        self.require_none_missed()?;
         others.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    fn require_none_missed(&self) -> Result<()> {
+        let reason = "long-term storage lacks objects, so it may be an old or unfinished copy";
+        self.may_put.borrow().then_some(()).ok_or_else(|| Error::Unavailable(reason.into()))
     }
 
     /// Reads a byte of each, unless its stream is gone.
@@ -118,7 +127,7 @@ impl Container {
             return;
         }
         let in_use = self.inspect(surely_in_use);
-        objects.retain(|(stream, number)| in_use.get(stream).is_some_and(|it| it.contains(number)));
+        objects.retain(|it| in_use.contains(it));
         if !objects.is_empty() {
             self.sample.lock().missed = objects;
             self.may_put.send_replace(false);

@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 
 use super::admission::Class;
 use super::load::Load;
-use super::object::{BLOCK_BYTES, Draft, ObjectName, blocks_of, is_cut_short};
+use super::object::{BLOCK_BYTES, Draft, Header, ObjectName, blocks_of, is_cut_short};
 use super::throttle::Throttle;
 use crate::state::ObjectNumber;
 
@@ -20,7 +20,7 @@ const NAME: ObjectName = ObjectName {
 };
 
 fn object_of(contents: &[u8]) -> Vec<Bytes> {
-    let mut draft = Draft::new(NAME);
+    let mut draft = Draft::new(NAME, Header::new(contents.len() as u64, 0));
     contents.chunks(100_000).for_each(|part| draft.add(part));
     draft.finish().blocks
 }
@@ -39,7 +39,11 @@ fn an_object_gives_back_any_range_across_its_blocks() {
 #[test]
 fn no_whole_object_is_taken_for_one_that_was_cut_short() {
     let full_block = BLOCK_BYTES as usize - 5;
-    for bytes in (0..1100).chain(full_block - 3..full_block + 3).chain([2 * full_block]) {
+    for bytes in (0..1100)
+        .chain(full_block - 3..full_block + 3)
+        .chain([2 * full_block])
+        .chain(full_block - 27..full_block - 21)
+    {
         let size = object_of(&vec![1; bytes]).iter().map(|block| block.len() as u64).sum();
         assert!(!is_cut_short(size), "{bytes} bytes of contents");
     }

@@ -15,11 +15,12 @@ use anabranch_ledger::Progress;
 use anabranch_model::{ClientId, Lsn, Resource, Result, StreamId};
 use anabranch_platform::{Backoff, Env};
 use bytes::Bytes;
+use futures::future::join;
 
 use super::Container;
 use super::cache::BlockId;
 use super::core::Core;
-use super::object::{BLOCK_BYTES, Draft, Object, ObjectName, contents};
+use super::object::{BLOCK_BYTES, Draft, Header, Object, ObjectName, contents};
 use super::uploads::Uploads;
 use crate::state::{ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
 use crate::tuning::{
@@ -31,6 +32,8 @@ use crate::tuning::{
 struct Cursor {
     /// The next entry and object to plan.
     next: (Lsn, ObjectNumber),
+    /// The size of the objects that this owner has planned.
+    planned_bytes: u64,
     /// An upload with pages of the index is not recorded yet.
     is_paging: bool,
     /// Its next object is due now, with all of the index that can be paged out.
@@ -44,7 +47,7 @@ struct Cursor {
 impl Cursor {
     fn at(next: (Lsn, ObjectNumber), env: &Env) -> Self {
         let earliness = MOST_EARLINESS * env.random_fraction();
-        Self { next, is_paging: false, must_page: false, waiting_since: None, earliness }
+        Self { next, planned_bytes: 0, is_paging: false, must_page: false, waiting_since: None, earliness }
     }
 }
 
@@ -53,6 +56,7 @@ struct Ingredients {
     plan: Plan,
     /// Events that bypass the log.
     held: Vec<Bytes>,
+    header: Header,
 }
 
 impl Ingredients {
@@ -135,8 +139,11 @@ fn plan_next(
     let held = core.bypass.place(stream, object, held_at, settings.object_bytes * 3 / 2);
     let next_object = ObjectNumber(object.0 + u64::from(plan.record.object.is_some()));
     let is_paging = cursor.is_paging || plan.record.has_pages();
-    *cursor = Cursor { is_paging, ..Cursor::at((entries.end, next_object), &container.env) };
-    Some(Ingredients { plan, held })
+    let held_bytes: usize = held.iter().map(Bytes::len).sum();
+    let header = Header::new(plan.event_bytes + (plan.pages.len() + held_bytes) as u64, cursor.planned_bytes);
+    let planned_bytes = if plan.record.object.is_some() { header.end() } else { cursor.planned_bytes };
+    *cursor = Cursor { is_paging, planned_bytes, ..Cursor::at((entries.end, next_object), &container.env) };
+    Some(Ingredients { plan, held, header })
 }
 
 /// The streams that should have an object made now, each with the entries that it would take, and whether it comes first.
@@ -182,7 +189,7 @@ fn due(
 /// Tries until the object is durable, or its stream is gone. Gives its record and its blocks.
 async fn upload(
     container: Arc<Container>,
-    Ingredients { mut plan, mut held }: Ingredients,
+    Ingredients { mut plan, mut held, header }: Ingredients,
 ) -> (Tiered, Vec<Bytes>) {
     let stream = plan.record.stream;
     let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new()) };
@@ -196,7 +203,7 @@ async fn upload(
             may_put.wait_for(|may_put| *may_put).await.map(drop).expect("the container has the sender");
             container.has_heard_others.wait().await;
             if object.blocks.is_empty() {
-                object = assemble(&container, &plan, &held, name).await?;
+                object = assemble(&container, &plan, &held, Draft::new(name, header)).await?;
                 held.clear();
             }
             put(&container, name, &object).await
@@ -221,20 +228,20 @@ async fn upload(
 
 /// The log is truncated on the strength of this, so the object must have gone where the container's others are.
 async fn put(container: &Container, name: ObjectName, object: &Object) -> Result<()> {
-    container.list_before_put().await;
-    container.check_before_put(name.stream).await?;
+    join(container.list_before_put(), container.look_before_put(name.stream)).await.1?;
+    container.require_no_objection()?;
     let checked = container.env.now();
     container.storage.put_with_checksums(&name.to_string(), object.blocks.clone(), &object.checksums).await?;
     // A put that took long may have waited while the storage was replaced.
     if container.env.now() - checked > SPOT_CHECK_LASTS || !*container.may_put.borrow() {
-        container.check_before_put(name.stream).await?;
+        container.look_before_put(name.stream).await?;
+        container.require_no_objection()?;
     }
     Ok(())
 }
 
 /// Takes a turn for each block's worth of work.
-async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], name: ObjectName) -> Result<Object> {
-    let mut draft = Draft::new(name);
+async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], mut draft: Draft) -> Result<Object> {
     let mut bytes_since_turn = 0;
     let mut worked_on = async |bytes: usize| {
         bytes_since_turn += bytes as u64;
@@ -286,5 +293,6 @@ fn record(container: &Container, tiered: Tiered, blocks: &[Bytes], took: Duratio
         core.note_tiered(tiered);
     }
     object.inspect(|&object| container.sample.lock().note_recorded(object));
+    container.manifest_updates.ask();
     container.work.notify_one();
 }

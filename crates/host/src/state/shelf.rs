@@ -1,7 +1,7 @@
 //! One stream's way into long-term storage: what it has waiting in the log, and the objects made so far.
 //!
 //! An object holds one stream's bytes, and objects are numbered without gaps. So retention frees a prefix of the
-//! numbers, and nothing need be remembered about any single object.
+//! numbers, and nothing need be remembered about any single object. Only detours free their objects in any order.
 
 use std::collections::VecDeque;
 use std::ops::Range;

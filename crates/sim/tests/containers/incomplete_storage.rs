@@ -188,7 +188,6 @@ fn nothing_is_put_into_a_copy_that_is_swapped_in_under_a_running_host_and_lacks_
 }
 
 #[test]
-#[should_panic(expected = "an object was put into storage that lacks")] // Known bug 11
 fn nothing_is_put_into_a_copy_that_lacks_only_an_old_object_and_is_swapped_in_soon_after_a_slow_listing() {
     World::run(0, async |world| {
         let rig = Rig::start(&world, tiering_soon(), 1).await;
@@ -273,7 +272,6 @@ fn is_tiered_beside_a_container_without_its_log(lacks_its_object: bool) -> bool 
 }
 
 #[test]
-#[should_panic(expected = "an object was put into storage that lacks")] // Known bug 11
 fn nothing_is_put_into_a_copy_that_lacks_only_an_object_of_a_container_that_cannot_be_taken_over() {
     assert!(
         !is_tiered_beside_a_container_without_its_log(true),
@@ -344,13 +342,11 @@ fn an_object_that_an_interrupted_copy_has_cut_short_counts_as_missing() {
 }
 
 #[test]
-#[should_panic(expected = "the cluster is called whole")] // Known bug 11
 fn an_object_that_has_been_cut_short_within_a_sector_counts_as_missing() {
     cut_an_object_short(1, 100_000);
 }
 
 #[test]
-#[should_panic(expected = "though no object is missing")] // Known bug 11
 fn others_go_on_once_a_missing_object_is_back_though_its_container_cannot_be_taken_over() {
     World::run(0, async |world| {
         let mut tuning = tiering_soon();
@@ -381,5 +377,128 @@ fn others_go_on_once_the_stream_of_a_missing_object_is_deleted() {
         rig.stream.delete().await.unwrap();
         rig.await_tiering().await;
         await_whole(&rig).await;
+    });
+}
+
+/// Two containers have more objects than they list before every put. Gives a middle one of the first, and a key of each.
+async fn start_with_many_objects(world: &World) -> (Rig, (String, Bytes), [u32; 2]) {
+    let rig = Rig::start(world, tiering_soon(), 2).await;
+    for _ in 0..110 {
+        write_and_tier(&rig).await;
+    }
+    let segments = rig.segments().await;
+    let key = |it: usize| (0..KEYS).find(|key| segments[it].range.contains(KeyHash::of(&key.to_le_bytes())));
+    let folder = format!("/container-{}/", segments[0].container);
+    let object = rig.deployment.objects().into_iter().filter(|(name, _)| name.contains(&folder)).nth(40);
+    (rig, object.unwrap(), [0, 1].map(|it| key(it).unwrap()))
+}
+
+/// The copy comes at every moment of a slow put, to this container or to another, which no listing precedes.
+#[test]
+fn nothing_is_put_into_a_copy_that_lacks_one_of_many_objects_whenever_it_is_swapped_in() {
+    World::run(0, async |world| {
+        let (rig, (name, object), keys) = start_with_many_objects(&world).await;
+        let slow = Conditions { latency: SECOND / 4, ..Conditions::default() };
+        rig.deployment.set_storage(slow).await;
+        let (shelf, mut writer) = (&rig.deployment.shelf, rig.stream.writer());
+        for round in 0..24 {
+            let key = keys[round as usize % 2];
+            rig.deployment.finish("a write", rig.send(&mut writer, key..key + 1, 10).await).await;
+            rig.await_tiering().await;
+            rig.deployment.finish("a write", rig.send(&mut writer, key..key + 1, 10).await).await;
+            world.sleep(SECOND / 2 + round / 2 * SECOND / 10).await;
+            let mut copy = shelf.objects();
+            match round % 3 {
+                0 => drop(copy.insert(name.clone(), object.slice(..object.len() - 1))),
+                _ => drop(copy.remove(&name)),
+            }
+            shelf.swap_for(copy.clone());
+            world.sleep(20 * SECOND).await;
+            let mut new = shelf.swap_back().into_keys().filter(|it| !copy.contains_key(it));
+            assert_eq!(
+                new.find(|it| !it.contains("/badges/")),
+                None,
+                "it was put into storage that lacks {name}"
+            );
+            rig.await_tiering().await;
+        }
+        rig.audit().await;
+    });
+}
+
+#[test]
+fn a_copy_that_is_swapped_in_is_used_as_soon_as_it_is_whole() {
+    World::run(0, async |world| {
+        let (rig, (name, object), _) = start_with_many_objects(&world).await;
+        let mut copy = rig.deployment.shelf.objects();
+        copy.remove(&name);
+        rig.deployment.shelf.swap_for(copy);
+        world.sleep(5 * SECOND).await;
+        require_named_as_missing(&rig, &name).await;
+        put(&rig, &name, &object).await;
+        await_whole(&rig).await;
+        write_and_tier(&rig).await;
+        assert_eq!(rig.audit().await, 111 * KEYS as usize);
+    });
+}
+
+#[test]
+fn an_object_counts_as_missing_wherever_it_has_been_cut() {
+    for (index, kept_bytes) in [(0, 1), (2, 23), (1, 24), (2, 262_145), (0, 300_001)] {
+        cut_an_object_short(index, kept_bytes);
+    }
+}
+
+/// The manifest names objects that retention has released, until the owner reaches the registry.
+#[test]
+fn others_go_on_beside_a_container_that_lost_the_registry_before_its_objects_expired_and_then_its_owner() {
+    World::run(0, async |world| {
+        let mut tuning = tiering_soon();
+        let controller = &mut tuning.controller;
+        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        let (rig, owner, _, key) = start_three(&world, tuning).await;
+        rig.deployment.hosts().iter().for_each(|host| world.cut(&host.node, &world.node("registry")));
+        let settings =
+            StreamSettings { retention: Retention { age: Some(SECOND), bytes: None }, autoscale: None };
+        rig.deployment.finish("a change of settings", rig.stream.configure(settings)).await;
+        world.sleep(120 * SECOND).await;
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        world.heal();
+        rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        rig.deployment.finish("a change of settings", rig.stream.configure(Default::default())).await;
+        world.sleep(30 * SECOND).await;
+        assert!(is_tiered(&rig, key).await, "nothing is tiered, though no object is missing");
+    });
+}
+
+/// If the container counts on an object that no one else has heard of, they cannot tell that a copy lacks it.
+#[test]
+#[should_panic(expected = "an object was put into storage that lacks")] // Known bug 11
+fn nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_the_registry_before_it_was_lost()
+ {
+    World::run(0, async |world| {
+        let mut tuning = tiering_soon();
+        let controller = &mut tuning.controller;
+        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        let (rig, owner, _, key) = start_three(&world, tuning).await;
+        let (segment, before) = (rig.segments().await[0], rig.deployment.objects());
+        let own_key = (0..KEYS).find(|key| segment.range.contains(KeyHash::of(&key.to_le_bytes()))).unwrap();
+        rig.deployment.hosts().iter().for_each(|host| world.cut(&host.node, &world.node("registry")));
+        is_tiered(&rig, own_key).await;
+        let is_only_in_storage = rig.backlog_bytes().await == 0;
+
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        let later = rig.deployment.objects().into_keys().filter(|name| !before.contains_key(name));
+        later.for_each(|name| rig.deployment.shelf.lose(&name));
+        world.heal();
+        rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        let is_split = is_tiered(&rig, key).await && is_only_in_storage;
+        assert!(!is_split, "an object was put into storage that lacks one");
+
+        world.heal();
+        await_whole(&rig).await;
+        assert_eq!(rig.audit().await, 3 * KEYS as usize + 2);
     });
 }

@@ -8,6 +8,7 @@ use anabranch_ledger::Node;
 use anabranch_model::{Address, Error};
 use anabranch_platform::Env;
 use anabranch_registry::embedded::{self, MemoryStore};
+use anabranch_registry::records::StorageClaim;
 use anabranch_registry::{Location, Registry, Tokens};
 use anabranch_sim::Credential;
 use anabranch_storage::file_store::{self, FileStore, MemoryShelf};
@@ -52,11 +53,13 @@ fn snapshots(rig: &Rig) -> Snapshots {
 struct Copy<'a> {
     rig: &'a Rig,
     snapshots: Snapshots,
+    /// Its log servers have the original's addresses instead, which must be free.
+    has_same_addresses: bool,
 }
 
 impl<'a> Copy<'a> {
     fn start_registry(rig: &'a Rig, snapshots: Snapshots) -> Self {
-        let (copy, store) = (Self { rig, snapshots }, MemoryStore::default());
+        let (copy, store) = (Self { rig, snapshots, has_same_addresses: false }, MemoryStore::default());
         store.restore(&copy.snapshots.registry);
         copy.start("registry", async move |env, node, _| {
             let listener = env.listen(&node.address).await.unwrap();
@@ -70,7 +73,8 @@ impl<'a> Copy<'a> {
         name: &str,
         program: impl FnOnce(Env, Node, Registry) -> F,
     ) -> Address {
-        let machine = self.rig.world.node(&format!("copy-{name}"));
+        let prefix = if self.has_same_addresses && name.starts_with("log-") { "" } else { "copy-" };
+        let machine = self.rig.world.node(&format!("{prefix}{name}"));
         let address = machine.address(PORT);
         let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address };
         let registry = Location::Embedded(self.rig.world.node("copy-registry").address(PORT));
@@ -107,6 +111,12 @@ impl<'a> Copy<'a> {
             let listener = env.listen(&node.address).await.unwrap();
             panic!("{}", anabranch_controller::run(&env, registry, listener, node, settings).await);
         });
+    }
+
+    async fn claim_storage(&self) {
+        let world = &self.rig.world;
+        let registry = Location::Embedded(world.node("copy-registry").address(PORT)).connect(&world.env());
+        StorageClaim::make(&registry).await.unwrap();
     }
 
     fn originals_storage(&self) -> Vec<Address> {
@@ -376,7 +386,69 @@ fn a_copy_refuses_storage_that_the_original_has_added_to() {
 }
 
 #[test]
-#[should_panic(expected = "the copy has deleted the original's objects")] // Known bug 74
 fn a_copy_deletes_nothing_from_the_storage_of_an_original_that_has_been_idle() {
     share_storage(false);
+}
+
+/// As does a copy that has the original's addresses, in a network of its own.
+#[test]
+fn a_copy_that_has_a_claim_deletes_nothing_from_the_storage_of_an_idle_original_that_is_running() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let (copy, objects) = (Copy::start_registry(&rig, snapshots(&rig)), rig.deployment.objects());
+        let controllers = &rig.deployment.controllers;
+        controllers.iter().for_each(|it| world.cut(&it.node, &world.node("copy-controller-0")));
+        copy.start_log_servers_and_controller().await;
+        copy.claim_storage().await;
+        copy.delete_stream(copy.start_host(copy.originals_storage())).await;
+        require_unharmed(&rig, objects).await;
+        assert_eq!(world.count("copy_found_storage_ahead"), 1);
+    });
+}
+
+/// All of the original but its storage is switched off. The copy adds a stream, and deletes the one that it had.
+async fn replace_with_a_copy(rig: &Rig, has_same_addresses: bool) -> Copy<'_> {
+    let copy = Copy { has_same_addresses, ..Copy::start_registry(rig, snapshots(rig)) };
+    let processes = rig.deployment.cluster.processes();
+    processes.iter().filter(|it| !it.node.name().starts_with("files")).for_each(|it| it.crash());
+    let host = copy.start_host(copy.originals_storage());
+    copy.start_log_servers_and_controller().await;
+    assert!(copy.delete_stream(host.clone()).await, "the copy does not work");
+    let client = Client::connect_with(&rig.world.env(), &[host], Default::default()).await.unwrap();
+    let stream = client.create_stream("later", 1, Default::default()).await.unwrap();
+    stream.writer().write("key", "data").await.unwrap().await.unwrap();
+    rig.world.sleep(30 * SECOND).await;
+    copy
+}
+
+#[test]
+fn a_copy_on_other_machines_changes_nothing_in_the_storage_of_a_stopped_original_until_that_is_claimed() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let objects = rig.deployment.objects();
+        let copy = replace_with_a_copy(&rig, false).await;
+        assert!(rig.deployment.objects() == objects, "the copy has changed the original's objects");
+        assert!(world.count("collection_failed") > 0, "no one is told");
+
+        copy.claim_storage().await;
+        world.sleep(30 * SECOND).await;
+        let left = rig.deployment.objects();
+        assert!(left.len() == 1 && objects.keys().all(|it| !left.contains_key(it)), "{:?}", left.keys());
+    });
+}
+
+/// To the copy, this is a power cut.
+#[test]
+#[should_panic(expected = "the copy has deleted the original's objects")] // Known bug 74
+fn a_copy_that_has_the_addresses_of_a_stopped_original_deletes_nothing_from_its_storage() {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        let objects = rig.deployment.objects();
+        replace_with_a_copy(&rig, true).await;
+        let left = rig.deployment.objects();
+        assert!(
+            objects.keys().all(|it| left.contains_key(it)),
+            "the copy has deleted the original's objects"
+        );
+    });
 }

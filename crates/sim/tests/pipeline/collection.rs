@@ -195,7 +195,6 @@ fn the_objects_of_aborted_detours_are_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "objects that nothing refers to are kept")] // Known bug 104
 fn the_objects_of_aborted_detours_are_deleted_though_an_older_detour_stays_open() {
     abort_detours_and_require_their_collection(true);
 }

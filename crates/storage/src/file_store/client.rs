@@ -7,18 +7,19 @@ use std::time::Duration;
 use anabranch_model::{Address, Checksum, Error, Result};
 use anabranch_platform::Env;
 use anabranch_wire::calls::file_store::{
-    BLOCK_BYTES, Delete, Get, List, PIECE_BYTES, Piece, Put, SetConditions, Wanted,
+    BLOCK_BYTES, Delete, Get, GetVolume, List, PIECE_BYTES, Piece, Put, SetConditions, Wanted, Witness,
 };
 use anabranch_wire::rpc::{Call, Peer, PeerSettings};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Conditions;
-use crate::{Listing, LongTerm};
+use crate::{Listing, LongTerm, VolumeId};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -34,6 +35,8 @@ struct Instance {
     puts: Peer,
     others: Peer,
     read_turns: Semaphore,
+    /// The only one on which a witness counts.
+    volume: Mutex<Option<VolumeId>>,
 }
 
 impl FileStore {
@@ -47,6 +50,7 @@ impl FileStore {
             puts: peer(address),
             others: peer(address),
             read_turns: Semaphore::new(MAX_READS),
+            volume: Mutex::default(),
         };
         Self { instances: instances.iter().map(instance).collect() }
     }
@@ -64,7 +68,7 @@ impl FileStore {
     async fn upload(
         &self,
         name: &str,
-        beside: Option<String>,
+        beside: Option<Witness>,
         parts: Vec<Bytes>,
         checksums: &[Checksum],
     ) -> Result<()> {
@@ -84,6 +88,10 @@ impl FileStore {
             }
         }
         Ok(())
+    }
+
+    fn witness(&self, name: &str) -> Witness {
+        Witness { name: name.into(), volume: *self.holder(name).volume.lock() }
     }
 
     fn holder(&self, name: &str) -> &Instance {
@@ -143,7 +151,7 @@ impl LongTerm for FileStore {
         parts: Vec<Bytes>,
         checksums: &[Checksum],
     ) -> Result<()> {
-        self.upload(name, Some(witness.into()), parts, checksums).await
+        self.upload(name, Some(self.witness(witness)), parts, checksums).await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
@@ -171,8 +179,16 @@ impl LongTerm for FileStore {
     }
 
     async fn list_beside(&self, witness: &str, prefix: &str) -> Result<Listing> {
-        let list = List { prefix: prefix.into(), beside: Some(witness.into()) };
+        let list = List { prefix: prefix.into(), beside: Some(self.witness(witness)) };
         Ok(Listing::from_iter(self.holder(witness).list(&list).await?))
+    }
+
+    async fn volume_of(&self, name: &str) -> Result<Option<VolumeId>> {
+        Ok(Some(self.holder(name).ask(&GetVolume { name: name.into() }).await?.0))
+    }
+
+    fn keep_to(&self, place: usize, volume: VolumeId) {
+        *self.instances[place].volume.lock() = Some(volume);
     }
 
     async fn delete(&self, name: &str) -> Result<()> {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anabranch_platform::RealDisk;
-use anabranch_wire::calls::file_store::BLOCK_BYTES;
+use anabranch_wire::calls::file_store::{BLOCK_BYTES, Witness};
 use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::fs::{FallocateFlags, OFlags};
@@ -22,9 +22,9 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::blocks::{Block, Blocks, PAGE_BYTES};
 use super::{Draft, Shelf};
-use crate::Listing;
 use crate::open_folder::OpenFolder;
 use crate::partial_files::unless_gone;
+use crate::{Listing, VolumeId};
 
 /// No object's name starts with this.
 const DRAFT_PREFIX: &str = ".draft-";
@@ -114,12 +114,12 @@ impl Shelf for DiskShelf {
         spawn_blocking(read).await?
     }
 
-    async fn list(&self, prefix: &str, beside: Option<&str>) -> io::Result<Option<Listing>> {
-        let (folder, prefix, beside) = (self.0.clone(), file_name(prefix), beside.map(file_name));
+    async fn list(&self, prefix: &str, beside: Option<&Witness>) -> io::Result<Option<Listing>> {
+        let (folder, prefix, beside) = (self.0.clone(), file_name(prefix), beside.cloned());
         let list = move || {
             let open = OpenFolder::open(&folder.path)?;
             if let Some(witness) = beside
-                && !open.has(&witness)?
+                && !witness.is(open.volume_of(&file_name(&witness.name))?)
             {
                 return Ok(None);
             }
@@ -131,6 +131,11 @@ impl Shelf for DiskShelf {
             Ok(Some(listing))
         };
         spawn_blocking(list).await?
+    }
+
+    async fn volume_of(&self, name: &str) -> io::Result<Option<VolumeId>> {
+        let (folder, name) = (self.0.clone(), file_name(name));
+        spawn_blocking(move || OpenFolder::open(&folder.path)?.volume_of(&name)).await?
     }
 
     /// Not synced: an object that comes back after a power cut is an orphan, and is collected as one.
@@ -160,9 +165,9 @@ impl DiskDraft {
 
 #[async_trait]
 impl Draft for DiskDraft {
-    async fn is_beside(&mut self, name: &str) -> io::Result<bool> {
-        let (unpublished, name) = (self.unpublished.clone(), file_name(name));
-        spawn_blocking(move || unpublished.within.has(&name)).await?
+    async fn is_beside(&mut self, witness: &Witness) -> io::Result<bool> {
+        let (unpublished, name) = (self.unpublished.clone(), file_name(&witness.name));
+        Ok(witness.is(spawn_blocking(move || unpublished.within.volume_of(&name)).await??))
     }
 
     fn push(&mut self, piece: &[u8]) {

@@ -4,17 +4,34 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use anabranch_wire::calls::file_store::Witness;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{Draft, Shelf};
-use crate::Listing;
+use crate::{Listing, VolumeId};
 
-type Volume = Arc<Mutex<BTreeMap<String, Bytes>>>;
 type Harm = Box<dyn FnMut(Bytes) -> BoxFuture<'static, Bytes> + Send>;
+
+#[derive(Clone, Default)]
+struct Volume {
+    number: u64,
+    objects: Arc<Mutex<BTreeMap<String, Bytes>>>,
+}
+
+impl Volume {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Bytes>> {
+        self.objects.lock()
+    }
+
+    fn id_if_it_has(&self, name: &str) -> Option<VolumeId> {
+        self.lock().contains_key(name).then_some(VolumeId(self.number))
+    }
+}
 
 /// Clones share their contents.
 #[derive(Clone, Default)]
@@ -22,6 +39,7 @@ pub struct MemoryShelf {
     own: Volume,
     /// What is served instead, while its own volume is away.
     stand_in: Arc<Mutex<Option<Volume>>>,
+    swaps: Arc<AtomicU64>,
     harm_to_reads: Arc<Mutex<Option<Harm>>>,
 }
 
@@ -32,7 +50,8 @@ impl MemoryShelf {
 
     /// Serves another volume with these objects. With none, that is the empty folder which a lost mount leaves.
     pub fn swap_for(&self, objects: BTreeMap<String, Bytes>) {
-        *self.stand_in.lock() = Some(Arc::new(objects.into()));
+        let number = self.swaps.fetch_add(1, Relaxed) + 1;
+        *self.stand_in.lock() = Some(Volume { number, objects: Arc::new(objects.into()) });
     }
 
     pub fn is_swapped(&self) -> bool {
@@ -87,12 +106,17 @@ impl Shelf for MemoryShelf {
         Ok(OptionFuture::from(harmed).await.unwrap_or(read))
     }
 
-    async fn list(&self, prefix: &str, beside: Option<&str>) -> io::Result<Option<Listing>> {
+    async fn list(&self, prefix: &str, beside: Option<&Witness>) -> io::Result<Option<Listing>> {
         let volume = self.served();
+        let has_witness = beside.is_none_or(|it| it.is(volume.id_if_it_has(&it.name)));
         let objects = volume.lock();
         let wanted = objects.iter().filter(|(name, _)| name.starts_with(prefix));
         let listing = wanted.map(|(name, object)| (name.clone(), object.len() as u64));
-        Ok(beside.is_none_or(|witness| objects.contains_key(witness)).then(|| listing.collect()))
+        Ok(has_witness.then(|| listing.collect()))
+    }
+
+    async fn volume_of(&self, name: &str) -> io::Result<Option<VolumeId>> {
+        Ok(self.served().id_if_it_has(name))
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
@@ -109,8 +133,8 @@ pub struct MemoryDraft {
 
 #[async_trait]
 impl Draft for MemoryDraft {
-    async fn is_beside(&mut self, name: &str) -> io::Result<bool> {
-        Ok(self.volume.lock().contains_key(name))
+    async fn is_beside(&mut self, witness: &Witness) -> io::Result<bool> {
+        Ok(witness.is(self.volume.id_if_it_has(&witness.name)))
     }
 
     fn push(&mut self, piece: &[u8]) {

@@ -10,7 +10,8 @@ use std::time::Duration;
 use anabranch_model::{Checksum, Error, Result};
 use anabranch_platform::{Env, Listener};
 use anabranch_wire::calls::file_store::{
-    BLOCK_BYTES, Delete, FileStoreCall, Get, List, PIECE_BYTES, Piece, Put, UploadId, Wanted,
+    BLOCK_BYTES, Delete, FileStoreCall, Get, GetVolume, List, PIECE_BYTES, Piece, Put, UploadId, VolumeId,
+    Wanted,
 };
 use anabranch_wire::rpc::{Inbound, Responder, Server};
 use bytes::Bytes;
@@ -93,6 +94,9 @@ impl<S: Shelf> Instance<S> {
                     Err(error) => responder.fail(&error),
                 }
             }),
+            FileStoreCall::GetVolume(Inbound { request, responder, .. }) => {
+                env.spawn(async move { responder.finish(self.volume_of(request).await) })
+            }
             FileStoreCall::Delete(Inbound { request, responder, .. }) => {
                 env.spawn(async move { responder.finish(self.delete(request).await) })
             }
@@ -119,13 +123,13 @@ impl<S: Shelf> Instance<S> {
         let _turn = self.upload_turns.acquire().await;
         let mut draft = self.shelf.begin(&put.name, put.bytes).await.map_err(unavailable)?;
         if let Some(witness) = &put.beside {
-            check_name(witness)?;
+            check_name(&witness.name)?;
             draft
                 .is_beside(witness)
                 .await
                 .map_err(unavailable)?
                 .then_some(())
-                .ok_or_else(|| missing(witness))?;
+                .ok_or_else(|| missing(&witness.name))?;
         }
         for start in (0..put.bytes.max(1)).step_by(BLOCK_BYTES) {
             let bytes = (put.bytes - start).min(BLOCK_BYTES as u64);
@@ -149,13 +153,13 @@ impl<S: Shelf> Instance<S> {
     }
 
     async fn list(&self, List { prefix, beside }: List, caller: &Responder<List>) -> Result<()> {
-        let beside = beside.as_deref();
-        beside.map_or(Ok(()), check_name)?;
+        let witness = beside.as_ref().map(|it| it.name.as_str());
+        witness.map_or(Ok(()), check_name)?;
         self.gate.pass().await?;
         let objects = {
             let _turn = self.read_turns.acquire().await;
-            let listing = self.shelf.list(&prefix, beside).await.map_err(unavailable)?;
-            Vec::from_iter(listing.ok_or_else(|| missing(beside.unwrap_or_default()))?)
+            let listing = self.shelf.list(&prefix, beside.as_ref()).await.map_err(unavailable)?;
+            Vec::from_iter(listing.ok_or_else(|| missing(witness.unwrap_or_default()))?)
         };
         for objects in objects.chunks(NAMES_PER_REPLY) {
             if !caller.ready().await {
@@ -164,6 +168,13 @@ impl<S: Shelf> Instance<S> {
             caller.push(&objects.to_vec(), &[])?;
         }
         Ok(())
+    }
+
+    async fn volume_of(&self, GetVolume { name }: GetVolume) -> Result<VolumeId> {
+        check_name(&name)?;
+        self.gate.pass().await?;
+        let _turn = self.read_turns.acquire().await;
+        self.shelf.volume_of(&name).await.map_err(unavailable)?.ok_or_else(|| missing(&name))
     }
 
     async fn delete(&self, Delete { name }: Delete) -> Result<()> {

@@ -3,10 +3,11 @@
 use std::io;
 use std::ops::Range;
 
+use anabranch_wire::calls::file_store::Witness;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::Listing;
+use crate::{Listing, VolumeId};
 
 #[async_trait]
 pub trait Shelf: Send + Sync + 'static {
@@ -18,7 +19,10 @@ pub trait Shelf: Send + Sync + 'static {
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
 
     /// Gives `None` unless the object `beside` is on the very disk that is listed.
-    async fn list(&self, prefix: &str, beside: Option<&str>) -> io::Result<Option<Listing>>;
+    async fn list(&self, prefix: &str, beside: Option<&Witness>) -> io::Result<Option<Listing>>;
+
+    /// `None` if there is no such object.
+    async fn volume_of(&self, name: &str) -> io::Result<Option<VolumeId>>;
 
     async fn remove(&self, name: &str) -> io::Result<()>;
 }
@@ -26,8 +30,8 @@ pub trait Shelf: Send + Sync + 'static {
 /// An object that is arriving. Nothing remains of one that is dropped.
 #[async_trait]
 pub trait Draft: Send + 'static {
-    /// Whether there is an object of this name on the very disk where this one will be published.
-    async fn is_beside(&mut self, name: &str) -> io::Result<bool>;
+    /// Whether the witness is on the very disk where this one will be published.
+    async fn is_beside(&mut self, witness: &Witness) -> io::Result<bool>;
 
     fn push(&mut self, piece: &[u8]);
 

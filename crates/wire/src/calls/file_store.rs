@@ -17,6 +17,7 @@ crate::service! {
         4: List -> Vec<(String, u64)>,
         5: Delete -> (),
         6: SetConditions -> (),
+        7: GetVolume -> VolumeId,
     }
 }
 
@@ -28,8 +29,33 @@ pub const BLOCK_BYTES: usize = 2 << 20;
 pub struct Put {
     pub name: String,
     pub bytes: u64,
-    /// It is refused with `Error::NotFound` unless the instance has this object.
-    pub beside: Option<String>,
+    /// It is refused with `Error::NotFound` unless the instance has this witness.
+    pub beside: Option<Witness>,
+}
+
+/// An object by which the right storage is known.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Witness {
+    pub name: String,
+    /// If this is given, a copy of the object on any other volume will not do.
+    pub volume: Option<VolumeId>,
+}
+
+impl Witness {
+    /// `found` is the volume that has an object of its name.
+    pub fn is(&self, found: Option<VolumeId>) -> bool {
+        found.is_some_and(|found| self.volume.is_none_or(|wanted| wanted == found))
+    }
+}
+
+/// Tells a folder from any other into which its files have been copied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeId(pub u64);
+
+/// Asks which volume has an object. It is `Error::NotFound` if the instance lacks that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetVolume {
+    pub name: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,7 +91,7 @@ pub struct Get {
 pub struct List {
     pub prefix: String,
     /// As [`Put::beside`].
-    pub beside: Option<String>,
+    pub beside: Option<Witness>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,103 @@
+//! Finds another cluster that is running on the same storage, by way of the storage, which may be all that both reach.
+//!
+//! A host that has registered writes its boot to the *challenge*, again and again for a while. Every host reads that, and if
+//! its own registry has no such host, writes the boot to the *objection*. A host that finds one of its own cluster's boots there stops.
+//! Unlike all other objects these two are overwritten, so that an idle cluster only reads one name, and lists nothing.
+
+use std::convert::Infallible;
+
+use anabranch_model::{BootId, Error, Result};
+use anabranch_registry::Registry;
+use anabranch_registry::records::HostRecord;
+
+use super::{BADGES, Badged};
+use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGES};
+
+const CHALLENGE: &str = "challenge";
+const OBJECTION: &str = "objection";
+const PLACE: usize = 0;
+
+impl Badged {
+    /// Returns once others have had their time to object. Time in which the storage fails does not count.
+    pub async fn challenge(&self, registry: &Registry, boot: BootId) -> Result<()> {
+        self.is_found[PLACE].wait().await;
+        let mut unopposed = 0;
+        while unopposed < CHALLENGES {
+            let round = async {
+                // One that is left may be from a cluster that has since been stopped for good.
+                if unopposed == 0 {
+                    self.storage.delete(&self.slot(OBJECTION)).await?;
+                }
+                self.write_boot(CHALLENGE, boot).await?;
+                self.env.sleep(CHALLENGE_INTERVAL).await;
+                match self.read_boot(OBJECTION).await? {
+                    Some(refused) => is_a_host(registry, refused).await,
+                    None => Ok::<_, Error>(false),
+                }
+            };
+            match round.await {
+                Ok(false) => unopposed += 1,
+                Ok(true) => {
+                    return Err(Error::Damaged(
+                        "long-term storage is in use by a cluster that is newer than the registry, and does not know this \
+                         host. This is a copy of that cluster, and has been given the original's storage; see \
+                         \"Storage that is newer than the registry\" in the runbook"
+                            .into(),
+                    ));
+                }
+                Err(error) => {
+                    tracing::debug!(%error, "cannot tell yet whether another cluster uses the storage");
+                    self.env.sleep(CHALLENGE_INTERVAL).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn answer_challenges(&self, registry: &Registry) -> Infallible {
+        self.is_found[PLACE].wait().await;
+        let mut known = None;
+        loop {
+            self.env.sleep(2 * CHALLENGE_INTERVAL).await;
+            let answer = async {
+                let Some(boot) = self.read_boot(CHALLENGE).await?.filter(|it| Some(*it) != known) else {
+                    return Ok(());
+                };
+                if is_a_host(registry, boot).await? {
+                    known = Some(boot);
+                    return Ok(());
+                }
+                // It may also be a host of this cluster's that has restarted since. No one heeds an objection to that.
+                self.write_boot(OBJECTION, boot).await?;
+                self.storage.delete(&self.slot(CHALLENGE)).await
+            };
+            if let Err(error) = answer.await {
+                tracing::debug!(%error, "cannot look for a copy of the cluster on its storage just now");
+            }
+        }
+    }
+
+    async fn write_boot(&self, slot: &str, boot: BootId) -> Result<()> {
+        let witness = self.object_of(self.badge_in(PLACE).await?, PLACE);
+        // Twice, so that a bad read shows.
+        let contents = [boot.0.to_le_bytes(); 2].concat();
+        self.storage.put_beside(&witness, &self.slot(slot), vec![contents.into()], &[]).await
+    }
+
+    async fn read_boot(&self, slot: &str) -> Result<Option<BootId>> {
+        let contents = match self.storage.get(&self.slot(slot), 0..16).await {
+            Err(Error::NotFound(_)) => return Ok(None),
+            contents => contents?,
+        };
+        let boot = contents.split_first_chunk().filter(|(first, second)| first == second);
+        Ok(boot.map(|(boot, _)| BootId(u64::from_le_bytes(*boot))))
+    }
+
+    fn slot(&self, slot: &str) -> String {
+        self.storage.name_in_each_place(&self.full_name(&format!("{BADGES}{slot}"))).swap_remove(PLACE)
+    }
+}
+
+async fn is_a_host(registry: &Registry, boot: BootId) -> Result<bool> {
+    Ok(registry.list::<HostRecord>().await?.entries.iter().any(|(_, host)| host.value.boot == boot))
+}

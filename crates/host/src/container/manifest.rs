@@ -1,0 +1,111 @@
+//! Keeps a list of the container's objects in the registry, so that any host can look for them without its log.
+//!
+//! An object is listed only once it has been put, and is deleted only once it is no longer listed. So storage that lacks a
+//! listed object is incomplete, whatever has become of the owner. No put waits for this, but every deletion does.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anabranch_model::{ContainerId, Result};
+use anabranch_registry::records::ObjectManifest;
+use anabranch_registry::{Registry, Swap};
+use anabranch_storage::LongTerm;
+use tokio::sync::watch;
+
+use super::Container;
+use super::collect::surely_in_use;
+use super::object::ObjectName;
+use super::object_set::ObjectSet;
+use super::sizes::find_cut_short;
+use crate::tuning::{MANIFEST_PAUSE_PER_RANGE, MOST_MANIFEST_RANGES};
+
+/// Counts the requests to bring the manifest up to date.
+#[derive(Default)]
+pub(super) struct Updates {
+    asked: watch::Sender<u64>,
+    done: watch::Sender<u64>,
+}
+
+impl Updates {
+    pub fn ask(&self) {
+        self.asked.send_modify(|asked| *asked += 1);
+    }
+
+    /// Returns once the manifest is no older than this call. It never does if a later owner has written one.
+    pub async fn await_current(&self) {
+        self.ask();
+        let asked = *self.asked.borrow();
+        self.done.subscribe().wait_for(|done| *done >= asked).await.expect("this has the sender");
+    }
+}
+
+pub(super) async fn publish_manifests(container: Arc<Container>) {
+    let Container { id, epoch, env, settings, registry, manifest_updates: updates, .. } = &*container;
+    let (mut requests, mut published, mut revision) = (updates.asked.subscribe(), None, None);
+    loop {
+        let asked = *requests.borrow_and_update();
+        let in_use = container.inspect(surely_in_use);
+        let objects = Vec::from_iter(in_use.ranges().take(MOST_MANIFEST_RANGES));
+        let pause = settings.renewal_interval().max(MANIFEST_PAUSE_PER_RANGE * objects.len() as u32);
+        let manifest = ObjectManifest { epoch: *epoch, objects };
+        let is_new = published.as_ref() != Some(&manifest);
+        while published.as_ref() != Some(&manifest) {
+            match registry.swap(id, revision, &manifest).await {
+                Ok(Swap::Written(written)) => (published, revision) = (Some(manifest.clone()), Some(written)),
+                Ok(Swap::Conflict(Some(found))) if found.value.epoch > *epoch => return,
+                Ok(Swap::Conflict(found)) => revision = found.map(|it| it.revision),
+                Err(error) => {
+                    tracing::error!(container = %id, %error, "cannot list the objects in the registry, so none is deleted");
+                    env.count("collection_failed");
+                    env.sleep(settings.collect_interval).await;
+                }
+            }
+        }
+        updates.done.send_replace(asked);
+        if is_new {
+            env.sleep(pause).await;
+        }
+        requests.changed().await.expect("the container has the sender");
+    }
+}
+
+/// What a host has seen of the objects in a container's manifest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Finding {
+    Whole,
+    /// None is missing, but the manifest has no room for all, or was never written.
+    Inconclusive,
+    Lacks(String),
+}
+
+pub(crate) async fn look_for_objects(
+    registry: &Registry,
+    storage: &dyn LongTerm,
+    id: ContainerId,
+) -> Result<Finding> {
+    let read = async || {
+        Ok::<_, anabranch_model::Error>(registry.get::<ObjectManifest>(&id).await?.map(|it| it.value.objects))
+    };
+    let Some(ranges) = read().await? else { return Ok(Finding::Inconclusive) };
+    let all_found = if ranges.len() < MOST_MANIFEST_RANGES { Finding::Whole } else { Finding::Inconclusive };
+    let wanted = ObjectSet::from_iter(ranges);
+    if wanted.is_empty() {
+        return Ok(all_found);
+    }
+    let mut listed = ObjectName::list(storage, id).await?;
+    listed.retain(|(name, _)| wanted.contains(&name.id()));
+    // Once a number has been recorded, no later owner uses it. So of several objects, the latest maker's counts.
+    listed.sort_by_key(|(name, _)| name.maker);
+    let mut present = BTreeMap::from_iter(listed.into_iter().map(|it| (it.0.id(), it)));
+    for name in find_cut_short(storage, &Vec::from_iter(present.values().copied())).await? {
+        present.remove(&name.id());
+    }
+    let mut missing = wanted.objects().filter(|object| !present.contains_key(object)).peekable();
+    if missing.peek().is_none() {
+        return Ok(all_found);
+    }
+    // The owner may have deleted them meanwhile.
+    let still_wanted = ObjectSet::from_iter(read().await?.unwrap_or_default());
+    let first = missing.find(|object| still_wanted.contains(object));
+    Ok(first.map_or(all_found, |object| Finding::Lacks(format!("{}*", ObjectName::stem(id, object)))))
+}
