@@ -27,7 +27,7 @@ Reads and the collector's listing, which comes every ten minutes, can miss an ob
 The containers share the storage, so each owner writes the outcome of its check to the registry, and every host follows those records (`verdicts.rs`). While any container lacks an object, none puts anything.
 A new owner's first put waits until every other container's present owner has given its verdict, for ten seconds at most.
 
-**Any host can check any container.** Each owner keeps a *manifest* in the registry, which has the numbers of its objects (`container/manifest.rs`). An object is deleted only once the manifest no longer has it.
+**Any host can check any container.** Each owner keeps a *manifest* in the registry, which has the numbers of its objects (`container/manifest.rs`). The log counts on an object only once the manifest has it, and it is deleted only once the manifest no longer does.
 If a container's present owner has not said for 5 s that all is well, every host looks for that container's objects itself, and goes by what it finds. So a container without an owner stops the others if it lacks an object, and only for so long.
 
 **A swap is noticed before any put.** A directory and a file store say which *volume* has the badge, by the inode and the time of birth of its folder. A put or a listing names the volume, and is refused on any other, through the same open folder.
@@ -37,8 +37,9 @@ A host that follows the badge to another volume puts nothing, and renews no badg
 
 ## What remains
 
-**A part of this bug is open.** A manifest is written up to 2 s after a put, and not at all without the registry. If the owner is then lost and the container cannot be taken over, the others go on in a copy that lacks only those objects.
-They are still in the other place, and `node wait` does not end, so events are lost only if an operator discards either place before bringing the two together. A fix is left to try: an object could count only once the manifest has it.
+No test of this bug is expected to fail any more. Two limits are known from reading. In both, `status` names what is missing, and events are lost only if an operator discards either place before bringing the two together.
+
+A put that is on its way to the original as a copy is swapped in lands in the original. Another host that has just found the copy whole may put there, until the first has missed its object.
 
 A bucket has no volumes. If another takes its name under a running host, and lacks only an old object of a container that has over a hundred, that shows at the next listing. The same holds for an object that is deleted where it is.
 
@@ -51,7 +52,7 @@ A bucket has no volumes. If another takes its name under a running host, and lac
 - So do `nothing_is_put_into_a_copy_that_lacks_only_an_object_of_a_container_that_cannot_be_taken_over`, `others_go_on_once_a_missing_object_is_back_though_its_container_cannot_be_taken_over` and `an_object_that_has_been_cut_short_within_a_sector_counts_as_missing`.
 - So does `nothing_is_put_into_a_copy_that_lacks_only_an_old_object_and_is_swapped_in_soon_after_a_slow_listing`, but only because its container has few objects: it deletes one in place, so the volume stays the same.
   `nothing_is_put_into_a_copy_that_lacks_one_of_many_objects_whenever_it_is_swapped_in` has real swaps and many objects. `a_witness_in_a_copy_of_the_folder_does_not_count_once_a_volume_is_kept_to`, in `conformance`, has real folders.
-- Expected to fail: `nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_the_registry_before_it_was_lost`.
+- `nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_the_registry_before_it_was_lost` fails unless an object waits for the manifest.
 
 ## Cost
 
@@ -60,7 +61,9 @@ A rolling restart onto a copy is refused once anything has been tiered. The regi
 
 After a takeover, a container's tiering waits for one small read for each stream that has objects there, 32 at a time, and so for every file store that holds one of those. It also waits for a listing, for up to ten seconds. Each put waits for up to four reads of one byte, and each round of collection makes a few more. `ContainerReport` has a new field.
 A container's puts wait for listings for up to a fiftieth of the time, and a bucket charges for those. Each takeover makes one more registry write (`StorageVerdict`), which every host reads. Its first put waits ten seconds if another container has no working owner.
-A container that puts or deletes objects writes its manifest to the registry, at most every 2 s, and deletes nothing without the registry. While a container is in doubt, every host lists its objects, at most every 5 s.
+**Each object waits for a write to the registry** before it counts, and so does a transaction's append that bypasses the log. A container makes at most ten such writes a second, and fewer if it has over 200 streams. Their effect on speed has not been measured.
+Without the registry a container goes on putting objects, but its backlog does not shrink, a pulled event that is too large for the log waits, and nothing is deleted. Its log could not be truncated then before, either.
+While a container is in doubt, every host lists its objects, at most every 5 s.
 A check reads two headers for each stream and each owner that has made objects for it. Each probe of a directory or a file store has one more call. After a swap, puts wait for the registry and for a listing of every container. A file system whose inode numbers change makes that happen needlessly.
 Objects have a header of 24 bytes, the registry has a new record (`ObjectManifest`), and the file store's protocol changed.
 A host that has heard of a missing object needs the registry to hear that it is back.
@@ -71,6 +74,7 @@ If any object is really lost, every container's tiering stops once that is notic
 A listing before and after every put made tiering slow without limit as objects accumulate, so it was not kept.
 
 This file once argued that the others cannot know what a container without an owner lacks, since it may have tiered and truncated its log while cut off from the registry. That was wrong, because a truncation needs the registry.
+At first the manifest was written up to 2 s after an object counted, which left that case open.
 
 With volumes, a renewal of the badge could at first follow the host into an unfinished copy, which made the whole storage an old one. The test with many swaps found that.
 

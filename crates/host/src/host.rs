@@ -37,6 +37,7 @@ use crate::routes::RouteTable;
 use crate::state::State;
 use crate::tenancy::Tenancies;
 use crate::tickets::Tickets;
+use crate::tuning::{BADGE_RENEWAL_INTERVAL, POLL_INTERVAL};
 use crate::unsent::Unsent;
 use crate::verdicts::Verdicts;
 
@@ -149,7 +150,7 @@ pub async fn run(
     let rounds = host.surroundings.rounds.clone();
     let _timekeeper = env.spawn(async move { rounds.keep_time().await });
     let _postman = env.spawn(host.clone().serve_datagrams());
-    let renewal_interval = host.settings.renewal_interval();
+    let renewal_interval = host.settings.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL);
     let is_current = || async {
         host.surroundings.verdicts.require_checked()?;
         host.logs.require_current_registry().await

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use anabranch_ledger::LogSettings;
 
-use crate::tuning::{
-    BADGE_RENEWAL_INTERVAL, MEMORY_BYTES_PER_SHADOW, MEMORY_BYTES_PER_WRITER, POLL_INTERVAL,
-};
+use crate::tuning::{MEMORY_BYTES_PER_SHADOW, MEMORY_BYTES_PER_WRITER};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -70,11 +68,6 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// While objects are put, the badge and each container's manifest are renewed about this often.
-    pub(crate) fn renewal_interval(&self) -> Duration {
-        self.tier_after.clamp(POLL_INTERVAL, BADGE_RENEWAL_INTERVAL)
-    }
-
     /// Cuts down what each container holds, so that a host with this much memory can take over two others'.
     #[must_use]
     pub fn within(mut self, memory_bytes: u64) -> Self {

@@ -162,8 +162,10 @@ pub const STAND_IN_INTERVAL: Duration = Duration::from_secs(5);
 pub const CONTAINERS_CHECKED_AT_ONCE: usize = 4;
 /// A manifest has a range of objects for each stream, of about ten bytes. This many fit any registry's records.
 pub const MOST_MANIFEST_RANGES: usize = 10_000;
-/// A longer manifest is written less often, so no container writes over about 2 KB a second to the registry.
-pub const MANIFEST_PAUSE_PER_RANGE: Duration = Duration::from_millis(5);
+/// The objects that are put meanwhile share the next write of the manifest.
+pub const LEAST_MANIFEST_PAUSE: Duration = Duration::from_millis(100);
+/// A longer manifest is written less often, so no container writes over about 20 KB a second to the registry.
+pub const MANIFEST_PAUSE_PER_RANGE: Duration = Duration::from_micros(500);
 /// So many of a container's latest objects are looked for before a put. The very latest may have gone into a copy already.
 pub const LATEST_OBJECTS_CHECKED: usize = 2;
 /// They are looked for again after a put that took longer than this, beside which another look costs little.

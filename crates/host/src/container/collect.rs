@@ -122,7 +122,8 @@ impl Collector<'_> {
     async fn delete(&mut self, names: Vec<ObjectName>) -> Result<()> {
         if !names.is_empty() {
             self.container.durably(Urgency::Control, |_| Ok(())).await?;
-            self.container.manifest_updates.await_current().await;
+            let updates = &self.container.manifest_updates;
+            updates.await_done(updates.ask()).await;
         }
         let mut outcome = Ok(());
         for name in names {
@@ -219,7 +220,7 @@ impl References {
     /// In order.
     fn in_use(&self) -> Vec<Range<u64>> {
         let older = self.of_detours.range(..self.oldest).map(|it| it.0..it.0 + 1);
-        older.chain([self.oldest.0..self.next.0]).collect()
+        older.chain(std::iter::once(self.oldest.0..self.next.0)).collect()
     }
 
     fn note(&mut self, items: &[Archived], head: Offset) {

@@ -1,41 +1,45 @@
 //! Keeps a list of the container's objects in the registry, so that any host can look for them without its log.
 //!
-//! An object is listed only once it has been put, and is deleted only once it is no longer listed. So storage that lacks a
-//! listed object is incomplete, whatever has become of the owner. No put waits for this, but every deletion does.
+//! An object is listed after it has been put and before the log counts on it, and is deleted only once it is no longer
+//! listed. So storage is complete just if it has every listed object, whatever has become of the owner. Without the
+//! registry, tiering therefore frees nothing, but the log could not be truncated then either.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_model::{ContainerId, Result};
 use anabranch_registry::records::ObjectManifest;
 use anabranch_registry::{Registry, Swap};
 use anabranch_storage::LongTerm;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::Container;
 use super::collect::surely_in_use;
 use super::object::ObjectName;
-use super::object_set::ObjectSet;
+use super::object_set::{ObjectId, ObjectSet};
 use super::sizes::find_cut_short;
-use crate::tuning::{MANIFEST_PAUSE_PER_RANGE, MOST_MANIFEST_RANGES};
+use crate::tuning::{LEAST_MANIFEST_PAUSE, MANIFEST_PAUSE_PER_RANGE, MOST_MANIFEST_RANGES};
 
 /// Counts the requests to bring the manifest up to date.
 #[derive(Default)]
 pub(super) struct Updates {
     asked: watch::Sender<u64>,
     done: watch::Sender<u64>,
+    /// Objects that have been put, and wait to be recorded.
+    pub unrecorded: Mutex<BTreeSet<ObjectId>>,
 }
 
 impl Updates {
-    pub fn ask(&self) {
+    /// Gives the request's number.
+    pub fn ask(&self) -> u64 {
         self.asked.send_modify(|asked| *asked += 1);
+        *self.asked.borrow()
     }
 
-    /// Returns once the manifest is no older than this call. It never does if a later owner has written one.
-    pub async fn await_current(&self) {
-        self.ask();
-        let asked = *self.asked.borrow();
-        self.done.subscribe().wait_for(|done| *done >= asked).await.expect("this has the sender");
+    /// Returns once the manifest is no older than that request. It never does if a later owner has written one.
+    pub async fn await_done(&self, request: u64) {
+        self.done.subscribe().wait_for(|done| *done >= request).await.expect("this has the sender");
     }
 }
 
@@ -44,9 +48,15 @@ pub(super) async fn publish_manifests(container: Arc<Container>) {
     let (mut requests, mut published, mut revision) = (updates.asked.subscribe(), None, None);
     loop {
         let asked = *requests.borrow_and_update();
-        let in_use = container.inspect(surely_in_use);
+        let unrecorded = updates.unrecorded.lock().clone();
+        let in_use = container.inspect(|state| {
+            let unrecorded =
+                unrecorded.into_iter().filter(|(stream, _)| state.shelves().contains_key(stream));
+            let unrecorded = unrecorded.map(|(stream, number)| (stream, number.0..number.0 + 1));
+            ObjectSet::from_iter(surely_in_use(state).ranges().chain(unrecorded))
+        });
         let objects = Vec::from_iter(in_use.ranges().take(MOST_MANIFEST_RANGES));
-        let pause = settings.renewal_interval().max(MANIFEST_PAUSE_PER_RANGE * objects.len() as u32);
+        let pause = LEAST_MANIFEST_PAUSE.max(MANIFEST_PAUSE_PER_RANGE * objects.len() as u32);
         let manifest = ObjectManifest { epoch: *epoch, objects };
         let is_new = published.as_ref() != Some(&manifest);
         while published.as_ref() != Some(&manifest) {
@@ -55,7 +65,7 @@ pub(super) async fn publish_manifests(container: Arc<Container>) {
                 Ok(Swap::Conflict(Some(found))) if found.value.epoch > *epoch => return,
                 Ok(Swap::Conflict(found)) => revision = found.map(|it| it.revision),
                 Err(error) => {
-                    tracing::error!(container = %id, %error, "cannot list the objects in the registry, so none is deleted");
+                    tracing::error!(container = %id, %error, "cannot list the objects in the registry, so none is tiered or deleted");
                     env.count("collection_failed");
                     env.sleep(settings.collect_interval).await;
                 }

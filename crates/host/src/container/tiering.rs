@@ -1,12 +1,12 @@
 //! Moves events from the log to long-term storage, shadows included, so that nothing pins the log.
 //!
-//! An object counts only when it is durable *and* a record names it. The log is truncated only when that record is
-//! durable too. Uploads overlap, and each stream's are recorded in the order in which they were planned.
+//! An object counts only when it is durable, the `manifest` lists it, *and* a record names it. The log is truncated only
+//! when that record is durable too. Uploads overlap, and each stream's are recorded in the order in which they were planned.
 //!
 //! Pages of the index go out with a stream's events. An idle stream has none, and a wide one may never fill a page. So
 //! the index of all streams has a limit, beyond which the largest get objects for their pages alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use anabranch_ledger::Progress;
 use anabranch_model::{ClientId, Lsn, Resource, Result, StreamId};
 use anabranch_platform::{Backoff, Env};
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{OptionFuture, join};
 
 use super::Container;
 use super::cache::BlockId;
@@ -65,11 +65,23 @@ impl Ingredients {
     }
 }
 
+/// An object that has been put, and waits for the manifest.
+struct Uploaded {
+    tiered: Tiered,
+    /// For the cache, unless too many are waiting.
+    blocks: Vec<Bytes>,
+    /// To bring the manifest up to date.
+    request: u64,
+    took: Duration,
+    ended: Instant,
+}
+
 pub(super) async fn tier(container: Arc<Container>) {
     let Container { env, settings, .. } = &*container;
     let mut progress = container.progress.clone();
     let mut cursors = BTreeMap::new();
     let mut uploads = Uploads::new(env, settings);
+    let mut uploaded = VecDeque::<Uploaded>::new();
     let mut look_at_index = env.now();
     loop {
         let (log, now) = (progress.borrow_and_update().clone(), env.now());
@@ -85,11 +97,24 @@ pub(super) async fn tier(container: Arc<Container>) {
         }
         let is_holding = divert_overdue(&container, now);
         let is_idle = !is_holding && container.inspect(State::oldest_body).is_none();
+        let listed = uploaded.front().map(|it| container.manifest_updates.await_done(it.request));
         tokio::select! {
             biased;
-            ((tiered, blocks), took) = uploads.next() => {
+            Some(()) = OptionFuture::from(listed) => {
+                let Uploaded { tiered, blocks, took, ended, .. } = uploaded.pop_front().expect("it was waited for");
                 cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.is_paging &= !tiered.has_pages());
-                record(&container, tiered, &blocks, took);
+                record(&container, tiered, &blocks, took + (env.now() - ended));
+            }
+            ((tiered, mut blocks), took) = uploads.next() => {
+                let kept_bytes: usize = uploaded.iter().flat_map(|it| &it.blocks).map(Bytes::len).sum();
+                if kept_bytes as u64 >= settings.object_bytes {
+                    blocks = Vec::new();
+                }
+                let request = tiered.object.map_or(0, |(number, _)| {
+                    container.manifest_updates.unrecorded.lock().insert((tiered.stream, number));
+                    container.manifest_updates.ask()
+                });
+                uploaded.push_back(Uploaded { tiered, blocks, request, took, ended: env.now() });
             }
             () = container.held.notified() => {}
             _ = progress.changed(), if is_idle => {}
@@ -292,7 +317,9 @@ fn record(container: &Container, tiered: Tiered, blocks: &[Bytes], took: Duratio
         core.bypass.note_upload_time(took);
         core.note_tiered(tiered);
     }
-    object.inspect(|&object| container.sample.lock().note_recorded(object));
-    container.manifest_updates.ask();
+    if let Some(object) = object {
+        container.sample.lock().note_recorded(object);
+        container.manifest_updates.unrecorded.lock().remove(&object);
+    }
     container.work.notify_one();
 }

@@ -474,7 +474,6 @@ fn others_go_on_beside_a_container_that_lost_the_registry_before_its_objects_exp
 
 /// If the container counts on an object that no one else has heard of, they cannot tell that a copy lacks it.
 #[test]
-#[should_panic(expected = "an object was put into storage that lacks")] // Known bug 11
 fn nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_the_registry_before_it_was_lost()
  {
     World::run(0, async |world| {
