@@ -11,7 +11,8 @@ A relay put all that it had gathered for a container into one call, and a call i
 ## Fix
 
 Appends are still gathered by container, and leave at the same moment, but as one call for each client and segment. Those wait for the same things, so none holds up another, whether it waits for an opening or for the throttle.
-A full lane turns away only a client and segment that has more than its even share (`host/src/relay/backlog.rs`). A lane's limit is at most 8 MB, so that one which is stuck does not make the owner stop reading the connection.
+A full lane turns away only a client and segment that has more than its even share (`host/src/relay/backlog.rs`). A lane's limit is at most 8 MB.
+The owner goes on reading a relay's connection however many of its appends wait, since the container and the lobby limit those themselves.
 
 ## Tests
 
@@ -27,4 +28,7 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review broke it, with security and without. Each segment's first append is within its share, so a waiting stream with 100 segments in one container put over 64 MB into the lane.
+The owner then stopped reading the relay's connection, and another client's append had no answer in 20 s. A relay's appends no longer count towards that limit.
+`relayed_appends_go_on_while_a_hundred_segments_of_another_stream_each_have_a_large_append_waiting` fails without that. No one else has attacked this repair.
+Up to 40,000 empty appends to as many as 341 waiting segments held up no one.

@@ -26,4 +26,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review stalled another client's relayed appends with one large append to each of many segments. See [bug 41](41-relay-couples-streams.md#attempt-to-break-it) for that and its repair.

@@ -54,7 +54,7 @@ pub const BUSY_FOR: Duration = Duration::from_millis(500);
 pub const SOCKET_LEADS_PER_BEAT: u32 = 32;
 /// A relayed call leaves this share of a beat before the owner will write, which is enough to cross a data centre.
 pub const RELAY_LEADS_PER_BEAT: u32 = 4;
-/// An owner stops reading from a node that it owes answers for 64 MB, so a lane that is stuck must hold far less.
+/// Beyond this a relay's lane takes only appends that are within their share, so that a stuck stream leaves little at its owner.
 pub const MAX_RELAY_LANE_BYTES: u64 = 8 << 20;
 /// While its lanes are full, a relay still takes appends that are within their share, up to this many times its limit.
 pub const RELAY_OVERDRAFT: u64 = 4;

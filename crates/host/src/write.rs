@@ -102,7 +102,11 @@ impl Drop for Answer {
 }
 
 impl Host {
-    pub fn take_write(self: &Arc<Self>, Inbound { request, body, responder }: Inbound<Write>) {
+    pub fn take_write(self: &Arc<Self>, Inbound { request, body, mut responder }: Inbound<Write>) {
+        // The lobby and the container limit what waits, and turn away only those that have their share.
+        if request.from_relay && request.relayed {
+            responder.hold_up_no_others();
+        }
         if is_a_trickle(&request, &body) {
             responder.lull(&self.surroundings.rounds.lull);
         }

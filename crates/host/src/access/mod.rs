@@ -187,7 +187,7 @@ impl Gate for Access {
             Write::METHOD => {
                 let mut write: Write = call.peek()?;
                 self.screen_appends(caller, principal, &mut write.appends).await?;
-                call.amend(&write);
+                call.amend(&Write { from_relay: false, ..write });
             }
             Subscribe::METHOD => {
                 let Subscribe { container, segment, .. } = call.peek()?;

@@ -99,6 +99,12 @@ impl<C: Call> Responder<C> {
         self.debt.charge.iter_mut().for_each(|charge| charge.add(bytes));
     }
 
+    /// For a call that the server bounds in another way, on a connection that many clients share. However many such
+    /// calls wait, the connection is still read.
+    pub fn hold_up_no_others(&mut self) {
+        self.debt.session.stop_counting(&mut self.debt.cost);
+    }
+
     /// From now on, this call's connection is served ahead of the server's other work. So its caller hears
     /// heartbeats for as long as the server's thread runs at all, however busy that is.
     pub fn hasten(&self) {

@@ -115,6 +115,11 @@ impl Session {
         Some(credit)
     }
 
+    /// Lets the connection's further requests be read, however long this call waits.
+    pub fn stop_counting(&self, cost: &mut Cost) {
+        self.debts.lock().unanswered_bytes -= std::mem::take(&mut cost.bytes);
+    }
+
     pub fn end_call(&self, id: CallId, cost: Cost) {
         self.seat.iter().for_each(|seat| seat.end_call(cost.at_worst_bytes));
         let mut debts = self.debts.lock();
