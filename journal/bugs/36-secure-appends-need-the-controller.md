@@ -39,3 +39,6 @@ An independent review only read the checks, and found no way round them: by a fa
 Transactions' ids are not used twice, so a permit fits no later one. A copy of a cluster has the original's key and goes on from the same id, so a permit from one fits the other until `node rotate-key`. It still needs a token with the right to the stream there.
 
 It found that a lookup could be held up by another client, which is in [bug 84](84-flood-of-cheap-calls.md). It did not undo the fix to see the tests fail.
+
+A second review ran 40 seeds with scales to as many as 400 segments, every host restarted, and then the controllers, and often the registry, frozen or down.
+Small, large and named writes all went through within a second, and a token that may only read was refused. It did not run transactions.

@@ -32,4 +32,4 @@ A reader still plans once for each segment whose successors it meets, so passing
 
 ## Attempt to break it
 
-Not yet made.
+An independent review ran HTTP readers across scales to 300 segments, as told under [bug 54](54-readers-hold-memory.md#attempt-to-break-it), and found nothing. It made up no position.

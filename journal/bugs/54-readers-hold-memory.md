@@ -38,4 +38,5 @@ Nothing.
 An independent review only read the fix for lingering readers, and found nothing. All that outlives a delivery holds offsets, and no bytes.
 A subscription does still hold its next delivery while it pauses to spread a burst of commits. That is [bug 86](86-deliveries-uncounted.md).
 
-No attempt has yet been made on the fix for followers.
+A later review ran six HTTP readers on each of 30 seeds, beside events of up to 1 MB, scales to as many as 300 segments, and restarts of a host. They followed or paged, some slowly, and resumed from their positions at random.
+Each got every event once, and in its key's order. It did not measure memory, or revoke a token.

@@ -45,3 +45,6 @@ An independent review found that the fix had caused a new fault. If the registry
 They used to be closed, and now are again. `a_token_that_a_restored_registry_lacks_loses_its_connections`, in `cargo test -p anabranch-registry --test tokens`, failed before that.
 
 It only read the exchanges between nodes, the answer of `token revoke` and the recovery from a stolen folder, and found nothing there.
+
+A second review revoked 300 tokens on 60 seeds, with five hosts, up to 60% of the links cut one way, and a host restarting at about the same moment.
+Each host that was not named refused the token at once, on old and new connections (899 cases), and the 601 that were named did so once the links were mended. It did not attack the rotation of keys.

@@ -36,3 +36,6 @@ At first a try was compared only with the last failure. On a link that drops lar
 An independent review read the fix and ran its test again, and no new attack. The probe's put is beside the badge itself, so it cannot give a badge to storage that lacks one.
 
 The fix for large puts was only read, and nothing was found.
+
+A second review ran 24 seeds in which one or two of five hosts lost their larger packets to storage, under a load of several times the budget. Every run went on, after a stall of about 37 s.
+A restart makes such a host forget its failed put, so it gets a container again, and that stall can recur once for each restart.

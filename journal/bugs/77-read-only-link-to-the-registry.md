@@ -42,3 +42,5 @@ Nothing. A gap remains: the container of a host that is down goes to another wit
 ## Attempt to break it
 
 An independent review only read it, and found nothing.
+
+A second review ran 36 seeds in which a host, the leader, or the leader and two hosts lost their writes or their larger packets to the registry, while they or a log server restarted. Three times the budget was written within 15 s in each.

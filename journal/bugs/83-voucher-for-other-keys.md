@@ -28,3 +28,5 @@ Nothing.
 ## Attempt to break it
 
 An independent review only read it, and found nothing.
+
+A second review also only read it. It looked for a detour that is begun without its keys being logged, but detours never bypass the log.
