@@ -1,6 +1,6 @@
 # Bug 100: a node that one client keeps busy is found sick
 
-It breaks P18 of [the promises](../../docs/promises.md), and lets a token that may only read have others' containers or the lead moved. It is fixed for a node that has its CPU, and **open** for one that is both flooded and starved.
+It breaks P18 of [the promises](../../docs/promises.md), and lets a token that may only read have others' containers or the lead moved. It is **open**. A node's bursts of work are now excused, but one that is both flooded and starved is still replaced.
 
 ## How it showed
 
@@ -33,6 +33,7 @@ Time spent waiting for a CPU is still held against the node, and so is a slow li
 ## What is left
 
 A node that is flooded and starved looks like one whose machine has become too slow for its honest load, and which should be relieved. To tell them apart, it would have to say how much of its work is for a client that takes more than its share. That has not been tried.
+The scenario that showed the bug was run once with the fix, in a debug build at a load of about 75 on 32 cores, and **still failed**: a host's container moved, and the leader was replaced. It has not been run on an idle machine, so only a unit test shows that the fix helps.
 A node with more than one thread does not say when it was idle, and is judged as before.
 
 ## Tests

@@ -67,7 +67,7 @@ The servers that took those writes refuse it, and takeovers wait for them, so no
 - `cargo test -p anabranch-sim --test log_hazards unwitnessed::` has the three cases, the narrower forms, the fork, the return of the newest registry, and the waits on a sound registry.
   A control checks that withheld orders are merged if no log has gone back, also after a change of leader.
 - `cargo test -p anabranch-sim --test log_hazards reserve::a_deletion` has a deletion withheld on a full log.
-- `anabranch-audit scenarios unwitnessed-stale-registry` is case 1 on real processes.
+- `anabranch-audit scenarios unwitnessed-stale-registry` is case 1 on real processes. It passed again after the fixes of the narrower forms, which have no scenario.
 - `cargo test -p anabranch-controller --lib receipt_that_names_an_order` has the check of receipts. No test of a whole cluster depends on that check, since in each of them a host or a container shows the loss first.
 
 ## Cost
