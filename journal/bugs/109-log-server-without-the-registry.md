@@ -1,6 +1,6 @@
 # Bug 109: log servers that lack the registry stop a takeover, though others could vouch for the new owner
 
-**Open.** It breaks P1 of [the promises](../../docs/promises.md), and loses nothing. The fix of [bug 74](74-copy-of-a-running-cluster.md) brought it, and lists it as a cost.
+It broke P1 of [the promises](../../docs/promises.md), and lost nothing. The fix of [bug 74](74-copy-of-a-running-cluster.md) brought it.
 
 ## How it showed
 
@@ -19,9 +19,23 @@ So the only three servers with entry 0 refused each new controller.
 
 ## Fix
 
-None was tried. A log server could follow the list of log servers, and call `Vouch` on them as `ledger/membership.rs` does.
-That leaves the case in which it reaches no node that has seen the caller listed, which [cannot be fixed](74-copy-of-a-running-cluster.md#cost).
+A log server follows the list of log servers, and asks the others to vouch for a caller, as hosts and controllers do (`log-server/membership.rs`).
+That leaves the case in which it reaches no log server that has seen the caller listed, which is [a cost of bug 74](74-copy-of-a-running-cluster.md#cost).
 
 ## Tests
 
-Expected to fail: `a_new_process_takes_over_while_one_log_server_that_can_vouch_for_it_has_the_registry`, in `cargo test -p anabranch-sim --test log_hazards restored_copy::`.
+`a_new_process_takes_over_while_one_log_server_that_can_vouch_for_it_has_the_registry`, in `cargo test -p anabranch-sim --test log_hazards restored_copy::`.
+It failed before the fix. So does `log_servers_that_lack_the_registry_admit_a_new_process_and_no_copy_on_the_word_of_one_that_has_it`, in which a copy calls them too.
+
+## Cost
+
+Each log server keeps one more watch on the registry. One that lacks the registry calls every other log server whenever an unknown node connects.
+
+## What failed on the way
+
+The new watch shifts the simulator's draws. Before the later fixes of [bug 67](67-slow-failovers.md), `load_soon_leaves_a_host_that_has_lost_the_registry_and_a_quorum_while_a_log_server_is_down` then missed its 3 s by a quarter of a second at seed 2, and passed at 42 others.
+No log server lacked the registry in that run. The host noticed its own loss after 2.4 s, and its container moved after 2.9 s. That miss was not mended.
+
+## Attempt to break it
+
+No one else has attacked this fix.

@@ -19,7 +19,7 @@ Log servers, hosts and controllers follow the list (`registry/boots.rs`), and re
 assignments, orders, forwarded calls, relays, pulls, standbys and the exchange of revoked tokens alike. The copy then finds the original's nodes down, and runs on its own.
 
 A caller that a node has once seen on the list never needs the registry again. A node that cannot read the registry cannot tell any other caller from a copy's, and refuses it.
-A host or a controller first asks the log servers, each by the boot that its registry last named, and admits the caller if one has seen it listed (`ledger/membership.rs`). A log server asks no one.
+It first asks the log servers, each by the boot that its registry last named, and admits the caller if one has seen it listed (`ledger/membership.rs`). At first a log server asked no one, which was [bug 109](109-log-server-without-the-registry.md).
 
 **Routes.** A host has its routes from a leader that it has admitted, or from a host that it probes. It takes them from that host only if its own leader has called that very process, which no leader does to a copy's.
 
@@ -61,12 +61,12 @@ those records every 5 s. A host also lists the badges as it starts, and reads th
 **The claim.** A cluster whose log servers all start at new host names or IP addresses, while no host runs, tiers nothing until an operator claims the storage. Its logs fill meanwhile, and `node wait` does not show that.
 A host deletes nothing for ten seconds after it starts, and for as long as the storage then refuses its puts. It makes ten small puts as it starts, and one more small read every 2 s for ever. The registry has a new record, `StorageClaim`.
 
-**Availability.** A log server that is cut off from the registry counts as down towards every process that starts later. So if a majority of a ledger's servers is cut off, such a process cannot take the log over until a link is back,
-though it has the registry itself. It then goes on unaided. The same holds for a host or a controller that is cut off and reaches no log server that has seen the caller listed. Processes that were running before are not affected.
-At 52adcb5 they all went on, so P1 of the [promises](../../docs/promises.md) now holds only if the nodes that it counts reach the registry. Log servers have one new call, `Vouch`.
+**Availability.** A node that is cut off from the registry counts as down towards every process that starts later, unless it reaches a log server that has seen that process listed. So if all log servers are cut off, such a process cannot take the log over until a link is back,
+though it has the registry itself. It then goes on unaided. A log server that has restarted since the cut is of no help, since its boot is not known. Processes that were running before are not affected.
+At 52adcb5 they all went on, so P1 of the [promises](../../docs/promises.md) now holds only if the nodes that it counts reach the registry, or a log server that does. Log servers have one new call, `Vouch`.
 
 Some such cost cannot be avoided. Cut a ledger's servers off from every node but one new process, which asks to take over. In one run that process is the cluster's own. In the other it is a copy's, and has registered in a snapshot
-of the registry that was taken as the links were cut. It can send the same bytes in both, so the servers admit it in both or in neither. Log servers could narrow the cost to that case by asking other nodes, which has not been built.
+of the registry that was taken as the links were cut. It can send the same bytes in both, so the servers admit it in both or in neither. Asking hosts and controllers too would narrow the cost a little further, and has not been built.
 
 ## What failed on the way
 

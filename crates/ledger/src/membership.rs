@@ -47,19 +47,7 @@ impl LogClient {
 #[async_trait]
 impl Membership for AskingLogServers {
     async fn admit(&self, caller: Registration) -> bool {
-        if let Some(is_listed) = self.boots.look_up(caller).await {
-            return is_listed;
-        }
-        let roster = self.logs.roster();
-        let servers = roster.keys().filter_map(|server| self.logs.bulk_peer(server).ok());
-        let mut answers = FuturesUnordered::from_iter(servers.map(|server| server.call(&Vouch(caller))));
-        while let Some(answer) = answers.next().await {
-            if answer == Ok(true) {
-                self.logs.env.count("caller_vouched_for");
-                self.boots.note_vouched_for(caller.boot);
-                return true;
-            }
-        }
-        false
+        let servers = || self.logs.roster().keys().filter_map(|it| self.logs.bulk_peer(it).ok()).collect();
+        self.boots.admit_or_ask(caller, servers).await
     }
 }

@@ -20,6 +20,7 @@ mod join;
 mod journal;
 mod mark;
 mod marking;
+mod membership;
 mod queue;
 mod rate_limit;
 mod reader;

@@ -21,6 +21,7 @@ use crate::company::Company;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::mark::{MarkFile, Noted};
 use crate::marking::{note_marks, remember_marks, require_current_registry};
+use crate::membership::AskingOtherServers;
 use crate::queue::{Queue, Writer};
 use crate::recency::Contacts;
 use crate::store::{Store, Write};
@@ -107,7 +108,13 @@ impl LogServer {
         let boots = KnownBoots::follow(&env, &registry);
         let server = Server::new(&env, Some(cluster))
             .with_boot(noted.mark.identity.boot)
-            .with_membership(boots.clone())
+            .with_membership(Arc::new(AskingOtherServers::new(
+                &env,
+                &registry,
+                cluster,
+                &name,
+                boots.clone(),
+            )))
             .serve(move |call| serving.handle(call, &boots));
         // In a task of its own, so that each batch does not also poll all that follows.
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });

@@ -17,8 +17,11 @@ use std::time::Duration;
 
 use anabranch_model::{Address, BootId, NodeName, Result};
 use anabranch_platform::{Backoff, Env, Task};
-use anabranch_wire::rpc::{Membership, Registration};
+use anabranch_wire::calls::log_server::Vouch;
+use anabranch_wire::rpc::{Membership, Peer, Registration};
 use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::sync::{Notify, watch};
 
 use crate::records::Boots;
@@ -100,7 +103,7 @@ impl KnownBoots {
     }
 
     /// Whether the caller is listed. Gives `None` if this node has not seen it, and cannot read the list.
-    pub async fn look_up(&self, caller: Registration) -> Option<bool> {
+    async fn look_up(&self, caller: Registration) -> Option<bool> {
         let Shared { view, reads_begun, read_wanted, .. } = &*self.shared;
         let reads_begun = reads_begun.load(SeqCst);
         // A copy's nodes call again and again, and must not load the registry. The watch brings any new boot.
@@ -120,9 +123,20 @@ impl KnownBoots {
         is_listed
     }
 
-    /// Another node of this cluster has seen `boot` on the list.
-    pub fn note_vouched_for(&self, boot: BootId) {
-        self.shared.view.send_if_modified(|view| view.boots.insert(boot));
+    /// Without the registry, asks whether any of the `log_servers` has seen the caller listed. Each must be called by its boot.
+    pub async fn admit_or_ask(&self, caller: Registration, log_servers: impl FnOnce() -> Vec<Peer>) -> bool {
+        if let Some(is_listed) = self.look_up(caller).await {
+            return is_listed;
+        }
+        let mut answers = FuturesUnordered::from_iter(log_servers().iter().map(|it| it.call(&Vouch(caller))));
+        while let Some(answer) = answers.next().await {
+            if answer == Ok(true) {
+                self.shared.env.count("caller_vouched_for");
+                self.shared.view.send_if_modified(|view| view.boots.insert(caller.boot));
+                return true;
+            }
+        }
+        false
     }
 
     async fn await_view<T>(&self, judge: impl Fn(&View) -> Option<T>) -> T {

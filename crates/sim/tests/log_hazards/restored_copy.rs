@@ -134,7 +134,6 @@ fn a_new_process_takes_over_while_a_minority_of_the_log_servers_lacks_the_regist
 
 /// The third server sees the successor listed, and every other link works.
 #[test]
-#[should_panic(expected = "no takeover in two minutes")] // Known bug 109
 fn a_new_process_takes_over_while_one_log_server_that_can_vouch_for_it_has_the_registry() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 3).await;
@@ -167,4 +166,22 @@ fn a_copy_gets_no_log_from_servers_that_lack_the_registry_nor_when_it_is_back() 
         assert_eq!(store(2).await, None);
         assert!(world.count("caller_of_a_copy_refused") > 0);
     });
+}
+
+#[test]
+fn log_servers_that_lack_the_registry_admit_a_new_process_and_no_copy_on_the_word_of_one_that_has_it() {
+    for informed in 0..3 {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 3).await;
+            append(&scene.own(&scene.client("owner").await, 1).await, "before").await;
+            let others = (0..3).filter(|&number| number != informed);
+            others.for_each(|number| world.cut(&scene.server(number).node, &world.node("registry")));
+            world.sleep(10 * SECOND).await;
+            let copy = start_copy(&scene, "copy", scene.cluster.registry_store.copy()).await;
+            let log = scene.take_over(&scene.client("successor").await, 2, SECOND).await.unwrap();
+            assert_eq!(contents(&log).await.len(), 1);
+            assert!(scene.take_over(&copy, 9, 10 * SECOND).await.is_err());
+            require_unfenced(&log).await;
+        });
+    }
 }
