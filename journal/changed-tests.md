@@ -124,7 +124,9 @@ so it failed when the simulator's draws shifted. Commit 2a56b8e has it judge all
 An independent review found that stricter than before, with the same seed and load, but wrong in one number. It required more than 32 to be turned away. There is room for 64 readers, and each follower counts as two after the scale,
 so exactly 32 may stay, and in one run they did. The review made it at least 32, which is what the limit on readers implies. The first test required one. No one else has checked that last change.
 ### Bugs 16 and 95, old numbers
-No one else has checked these yet. No older test's limit, time, workload or seed changed.
+No older test's limit, time, workload or seed changed.
+An independent review read each change, and found all but one at least as strict as before. The storms' last step asks less after retention, as it must, but it spares only pages, and then requires that those go too.
+The review made the fuzzer's clients send the new call as a stream, as the library now does. No one else has checked that.
 
 - Four tests lost their marks as expected to fail. `thirty_processes_…` also requires that all 6,000 events are acknowledged and stored.
 - `old_irregular_numbers_are_skipped_in_a_true_replay_and_never_stored_again_under_another_key` required that an old number with another key is refused, which was the bug. It now requires that it is skipped.

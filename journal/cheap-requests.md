@@ -11,6 +11,7 @@ The controller's calls are in [bug 56](bugs/56-flood-of-openings.md), and the HT
 | `Write` | its events, in a container's queue, a lobby or a relay | each has a limit in bytes ([59](bugs/59-one-client-fills-a-relay.md)) |
 | `Subscribe` | a delivery, turns at the thread, and fetches from storage | [54](bugs/54-readers-hold-memory.md), [86](bugs/86-deliveries-uncounted.md), [87](bugs/87-one-streams-readers-hold-up-others.md), [88](bugs/88-abandoned-reads.md) and [98](bugs/98-followers-woken-together.md) |
 | `GetMarks`, `ChangeWriter` | up to 4,096 marks, and room in the log | a head counts 32 times its size, names have a quota, and neither may use the log's reserve |
+| `FindOldNumbers` | turns at the thread, and fetches from storage | it uses its client's share, as a subscription does, and ends when its caller leaves ([16](bugs/16-used-numbers.md)) |
 | `GetRoutes`, `GetTicket`, `ListSegments` | a reply, made at once | it counts among the connection's unsent bytes |
 | `WatchRoutes` | a task, for 2 s at most | it counts as an unanswered call |
 | a call for the controller | its head, of 4 MiB at most | the same, and then the controller's quota |

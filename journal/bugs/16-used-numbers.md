@@ -109,9 +109,26 @@ Claims on ranges of numbers were considered in place of terms. They would let tw
 
 ## Attempt to break it
 
-Paging and streaks have had no such attempt yet.
+An independent review attacked paging and streaks, and found no event lost or stored twice, and no wrong count. It ran these, in the simulator unless it says otherwise:
 
-Before them, an independent review ran terms in the simulator, with and without datagrams. It did not run them with security, over HTTP or on real processes.
+- 620 storms of five processes on two names, with overlapping irregular numbers and any keys, while a third name was forgotten again and again. Hosts crashed just after a put of pages, and log servers lost power.
+  Storage was out, slow, or flipped bits and cut reads short. Some streams were scaled, and some retained nothing. The last 260 had lookups that search only newer pages, and the last 60 the manifests of bug 11. One bad read stops a writer that needs that page, with a refusal.
+- 300 runs of 25 names each in a stream of one segment, with three processes on lossy links, numbers up to the highest there is, and a split.
+- A log that filled with irregular numbers while storage was out and hosts restarted 40 times, with budgets of 1 to 8 MiB. Writes resumed unaided.
+- A lost object of pages. The lookup was refused, the check of [bug 11](11-old-copy-of-storage.md) named the object, and forgetting the name ended the alarm.
+- Two million timestamps. Their pages took 12 MB, and a lookup read at most 16.
+- On real processes with security: each HTTP batch at once through three hosts, across a restart and a scale, and then replays through the library by the same client and by another with the same name.
+
+It found three faults:
+
+- An old number starved behind a process that kept writing. That is fixed, as told above, and the review's twelve cases now end.
+- A lookup went on after its caller had left, however many pages it had to read, and all clients' lookups took turns as one client. It now ends with its caller or its container, and uses its own client's share
+  (`a_lookup_reads_no_more_once_its_caller_has_left`, `a_lookup_of_old_numbers_does_not_wait_for_those_of_each_of_another_clients_streams`). The call is now a stream of one reply. Nobody else has attacked this repair.
+- A lookup can read every page: [bug 111](111-lookups-read-every-page.md), which is open.
+
+It only read the salvage, which looks nothing up, and did not run Python. From reading: pages do not wait for the throttle, though the appends that cause them do, and a lookup that takes longer than a writer's deadline keeps nothing for the next try but what is in the cache.
+
+Before paging, an independent review ran terms in the simulator, with and without datagrams. It did not run them with security, over HTTP or on real processes.
 
 - Three processes replayed the same 3,000 numbers in bursts, reopening as they went, with consecutive, evenly spaced and irregular numbers, and with true or random keys. Hosts were killed and paused, clients were paused and cut off one way or both,
   and the stream was scaled. Over 30 seeds each number was stored once, keys stayed in order, and the counts added up. So they did with 40,000 irregular numbers and two crashes.

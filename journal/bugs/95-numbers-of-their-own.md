@@ -1,7 +1,5 @@
 # Bug 95: processes that shared a name, each with numbers of its own, lost events
 
-A part of this bug is **open**: see "Attempt to break it".
-
 ## How it showed
 
 Two processes wrote under one name to a stream of six segments, with no fault. One had the odd numbers up to 4,000, and the other the even ones. One flush succeeded with 619 events counted as skipped that were never stored,
@@ -44,11 +42,11 @@ A first form set aside only three series or more. An opening that was stuck on o
 
 ## Attempt to break it
 
-An independent review ran these on a few seeds each, in the simulator unless it says otherwise.
+[Bug 16](16-used-numbers.md) has the attempt on paging. Before that, an independent review ran these on a few seeds each, in the simulator unless it says otherwise.
 
-- **Open: thirty processes with numbers of their own still lose events,** with no fault: about 2,600 of 18,000. A container keeps 24 series, and takes what lies below those for replays.
+- **Thirty processes with numbers of their own still lost events,** with no fault: about 2,600 of 18,000. A container kept 24 series, and took what lies below those for replays.
   Every flush succeeded, and most of the lost events were uncounted, not skipped. Twenty processes lost none. Before terms, two processes lost half, and thirty nearly all.
-  This is the limit of [bug 16](16-used-numbers.md), though each process's numbers are at equal intervals, and no fix was tried. `thirty_processes_that_each_have_every_thirtieth_number_store_all_their_events` is expected to fail.
+  This was the limit of [bug 16](16-used-numbers.md), though each process's numbers are at equal intervals, and paging has since cured it.
 - The same limit refused one of two processes that had every second number and were opened anew for every two events. Before terms, half of the events were dropped there.
 - **Terms had made one case worse, which is fixed.** Three openings wrote consecutive numbers in random turns, as HTTP gateways do. Each one's own numbers were irregular, so the containers forgot some, and a replay with other keys was refused.
   An opening now joins its numbers to a range that covers them all (`consecutive_numbers_that_openings_have_written_in_turns_are_skipped_whatever_their_keys`, which fails without that).

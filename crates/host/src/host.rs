@@ -205,18 +205,7 @@ impl Host {
                     }
                 })
             }
-            EventsCall::FindOldNumbers(Inbound { request, responder, .. }) => {
-                self.answer(responder, |host| async move {
-                    match host.container(request.container) {
-                        Ok(container) => container.find_old_numbers(&request).await,
-                        Err(_) => {
-                            host.owner(request.container, request.relayed)?
-                                .call(&FindOldNumbers { relayed: true, ..request })
-                                .await
-                        }
-                    }
-                })
-            }
+            EventsCall::FindOldNumbers(call) => self.env.spawn(self.clone().find_old_numbers(call)).detach(),
             EventsCall::ChangeWriter(Inbound { mut request, responder, .. }) => {
                 request.client = self.believe(request.client);
                 self.answer(responder, |host| async move {
@@ -291,6 +280,28 @@ impl Host {
         let obeying =
             owned.ok_or(Error::NotOwner(request.container)).map(|container| container.obey(request));
         self.answer(responder, |_| async move { obeying?.await });
+    }
+
+    /// It may have any number of pages to read, so it lasts only while its caller waits.
+    async fn find_old_numbers(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<FindOldNumbers>) {
+        let find = async {
+            match self.container(request.container) {
+                Ok(container) => tokio::select! {
+                    biased;
+                    found = container.find_old_numbers(&request) => found,
+                    () = container.closed() => Err(Error::NotOwner(container.id)),
+                },
+                Err(_) => {
+                    let owner = self.owner(request.container, request.relayed)?;
+                    owner.call_while_wanted(&FindOldNumbers { relayed: true, ..request }).await
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = responder.left() => responder.end(),
+            found = find => responder.finish(found),
+        }
     }
 
     fn answer<C: Call, Work>(self: &Arc<Self>, responder: Responder<C>, work: impl FnOnce(Arc<Self>) -> Work)

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use anabranch_client::{ReadOptions, Stream};
+use anabranch_client::{Client, ReadOptions, Stream};
 use anabranch_fuzz::gateway::Gateway;
-use anabranch_model::{Grant, KeyHash, KeyRange, Offset, Principal, Right, Segment};
+use anabranch_model::{Grant, KeyHash, KeyRange, Offset, Principal, Right, Segment, Sequence, WriterName};
 use anabranch_sim::Credential;
 use anabranch_sim::pipeline::Tuning;
-use anabranch_wire::calls::events::{GetRoutes, Subscribe, Ticks, WatchRoutes};
+use anabranch_wire::calls::events::{FindOldNumbers, GetRoutes, Subscribe, Ticks, WatchRoutes};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::World;
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 
 use crate::allocator::growth_mib;
@@ -135,6 +136,65 @@ fn a_reader_does_not_wait_for_each_of_another_clients_subscriptions_to_the_same_
             assert!(crowd.pop().unwrap().next().await.is_some_and(|it| it.is_ok()), "the crowd was refused");
         });
     }
+}
+
+#[test]
+fn a_lookup_of_old_numbers_does_not_wait_for_those_of_each_of_another_clients_streams() {
+    World::run(0, async |world| {
+        world.set_shield(Credential::node());
+        let gateway = Gateway::start_with(&world, Tuning { hosts: 1, ..Tuning::default() }).await;
+        let hosts = gateway.deployment.host_addresses();
+        // Stores 2,000 irregular numbers in each stream, and gives lookups that read all their pages.
+        let prepare = async |client: &str, streams: u32| {
+            let grants = vec![Grant { right: Right::Admin, prefix: client.into() }];
+            let token = gateway.client.create_token(Principal { client: client.parse().unwrap(), grants });
+            let env = world.node(client).env().with_shield(Some(Credential::bearer(&token.await.unwrap())));
+            let own = Client::connect_with(&env, &hosts, Default::default()).await.unwrap();
+            let mut lookups = Vec::new();
+            for name in (0..streams).map(|number| format!("{client}-{number}")) {
+                let stream = own.create_stream(&name, 1, Default::default()).await.unwrap();
+                let mut writer = stream.named_writer("till").await.unwrap();
+                for step in 1..=2000 {
+                    writer.write(Sequence(2 * step * step), "", "").await.unwrap();
+                }
+                writer.flush().await.unwrap();
+                let Segment { id: anchor, container, .. } = stream.known_map().segments[0];
+                lookups.push(FindOldNumbers {
+                    relayed: false,
+                    container,
+                    anchor,
+                    name: WriterName::of("till"),
+                    generation: writer.generation(),
+                    numbers: Vec::from_iter((1..=2000).map(|step| Sequence(2 * step * step + 1))),
+                    since: Offset(0),
+                });
+            }
+            (
+                Peer::new(&env, hosts[0].clone(), PeerSettings { cluster: None, patience: 60 * SECOND }),
+                lookups,
+            )
+        };
+        let ((mallory, many), (ann, one)) = (prepare("mallory", 30).await, prepare("ann", 1).await);
+        let pages_read_during_anns = async || {
+            let before = world.count("number_page_read");
+            ann.call_while_wanted(&one[0]).await.unwrap();
+            world.count("number_page_read") - before
+        };
+        let alone = pages_read_during_anns().await;
+        let in_crowd = async |lookup| {
+            loop {
+                mallory.call_while_wanted(lookup).await.unwrap();
+            }
+        };
+        world.set_longest_poll(SECOND / 10_000);
+        let crowded = tokio::select! {
+            biased;
+            _ = join_all(many.iter().cycle().take(16 * 30).map(in_crowd)) => unreachable!(),
+            pages = world.sleep(SECOND).then(|()| pages_read_during_anns()) => pages,
+        };
+        println!("{alone} pages alone, and {crowded} in the crowd");
+        assert!(crowded < 100 * alone);
+    });
 }
 
 /// 5,000 subscriptions wait at a segment's tail for keys that have no events, and one event comes. Gives how many have

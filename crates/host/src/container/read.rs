@@ -25,8 +25,8 @@ pub(crate) enum Origin {
     /// With the client whose turns it takes.
     Segment(SegmentId, ClientId),
     Shadow(ShadowId),
-    /// The pages of the old numbers of a stream's named writers.
-    NumberPages(StreamId),
+    /// The pages of the old numbers of a stream's named writers, with the client whose name is looked up.
+    NumberPages(StreamId, ClientId),
 }
 
 /// Bytes that need not begin or end with an event.
@@ -122,7 +122,7 @@ impl Container {
                 let segment = state.segment(id)?;
                 Ok((segment.stream, segment.locate(range, state.runs())?))
             }
-            Origin::NumberPages(stream) => {
+            Origin::NumberPages(stream, _) => {
                 let segment = state.number_pages(stream)?;
                 Ok((segment.stream, segment.locate(range, state.runs())?))
             }
@@ -184,8 +184,9 @@ impl Container {
     async fn cold_turn(&self, origin: Origin, stream: StreamId) -> ColdTurn {
         let turn = self.cold_reads.clone().acquire_owned();
         let turn = match origin {
-            Origin::Segment(_, client) => self.cold_readers.wait(client, stream, turn).await,
-            Origin::NumberPages(_) => self.cold_readers.wait(ClientId::default(), stream, turn).await,
+            Origin::Segment(_, client) | Origin::NumberPages(_, client) => {
+                self.cold_readers.wait(client, stream, turn).await
+            }
             Origin::Shadow(_) => turn.await,
         };
         Arc::new(turn.expect("it is never closed"))

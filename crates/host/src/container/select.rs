@@ -44,7 +44,7 @@ impl Container {
                     let stream = self.serving()?.state().segment(id)?.stream;
                     self.turns.wait_to_read(client, stream, bytes).await;
                 }
-                Origin::Shadow(_) | Origin::NumberPages(_) => self.turns.wait(bytes).await,
+                Origin::Shadow(_) | Origin::NumberPages(..) => self.turns.wait(bytes).await,
             }
         }
         self.read_events_out_of_turn(origin, range, limit_bytes, by_key).await

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_ledger::Urgency;
-use anabranch_model::{Error, Offset, Resource, Result, StreamId, codec};
+use anabranch_model::{Error, Offset, Resource, Result, codec};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::events::{
     ChangeWriter, FindOldNumbers, FoundNumbers, GetFinalMarks, GetMarks, Mark, Outcome, Registration,
@@ -60,25 +60,24 @@ impl Container {
         let &FindOldNumbers { anchor, name, generation, ref numbers, since, .. } = request;
         let begin = self.for_client(|core| {
             let (state, stream) = (core.state(), core.state().segment(anchor)?.stream);
-            let search = state.marks().named.search((stream, name), generation, numbers, since)?;
-            Ok((stream, search, state.number_pages(stream).map_or(Offset(0), |pages| pages.length)))
+            let (client, search) = state.marks().named.search((stream, name), generation, numbers, since)?;
+            Ok((stream, client, search, state.number_pages(stream).map_or(Offset(0), |pages| pages.length)))
         });
-        let (stream, mut search, searched) = begin.await?;
+        let (stream, client, mut search, searched) = begin.await?;
         while let Some(range) = search.next_page() {
             let bytes = range.end - range.start + numbers.len() as u64;
-            // All look-ups together get one client's share.
-            self.turns.wait_to_read(Default::default(), stream, bytes).await;
-            search.take(self.number_page(stream, range).await?);
+            self.turns.wait_to_read(client, stream, bytes).await;
+            search.take(self.number_page(Origin::NumberPages(stream, client), range).await?);
         }
         Ok(FoundNumbers { used: search.used, searched })
     }
 
-    async fn number_page(self: &Arc<Self>, stream: StreamId, mut range: Range<Offset>) -> Result<NumberPage> {
+    async fn number_page(self: &Arc<Self>, origin: Origin, mut range: Range<Offset>) -> Result<NumberPage> {
         self.env.count("number_page_read");
         let mut encoded = Vec::new();
         // A read stops short at damage, which the next one then reports.
         while !range.is_empty() {
-            let chunks = match self.read(Origin::NumberPages(stream), range.clone(), range.end).await {
+            let chunks = match self.read(origin, range.clone(), range.end).await {
                 Err(Error::Truncated { .. }) => return Err(Error::WriterForgotten),
                 chunks => chunks?,
             };

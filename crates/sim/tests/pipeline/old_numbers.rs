@@ -1,10 +1,12 @@
 //! A named writer's old numbers, once they are only in long-term storage.
 
 use anabranch_client::{Retention, StreamSettings, WriteCounts};
-use anabranch_model::{Result, Sequence};
+use anabranch_model::{Offset, Result, Segment, Sequence, WriterName};
 use anabranch_storage::file_store::Conditions;
+use anabranch_wire::calls::events::FindOldNumbers;
 use anabranch_world::World;
 
+use crate::raw::peer_at;
 use crate::rig::{Rig, SECOND, tiering_soon};
 
 const EVENTS: u64 = 10_000;
@@ -93,6 +95,32 @@ fn an_old_number_whose_page_is_damaged_is_refused_and_new_ones_are_stored() {
         let refused = write(&rig, "first", irregular(0..1)).await.unwrap_err();
         assert!(refused.is_refusal() && refused.to_string().contains("restore the object"), "{refused}");
         assert_eq!(write(&rig, "first", irregular(EVENTS..EVENTS + 100)).await, Ok((100, 0)));
+    });
+}
+
+/// Through the container's owner, and through the hosts that relay to it.
+#[test]
+fn a_lookup_reads_no_more_once_its_caller_has_left() {
+    World::run(0, async |world| {
+        let rig = start(&world, 1).await;
+        let generation = rig.stream.named_writer("till").await.unwrap().generation();
+        let Segment { id: anchor, container, .. } = rig.segments().await[0];
+        let numbers = Vec::from_iter(irregular(0..EVENTS).step_by(10).map(|it| Sequence(it + 1)));
+        let (name, since) = (WriterName::of("till"), Offset(0));
+        let request = FindOldNumbers { relayed: false, container, anchor, name, generation, numbers, since };
+        rig.deployment.set_storage(Conditions { latency: SECOND, ..Conditions::default() }).await;
+        let pages_read = || world.count("number_page_read");
+        for host in rig.deployment.hosts() {
+            let (peer, before) = (peer_at(&rig, &host), pages_read());
+            let lookup = peer.call_while_wanted(&request);
+            let has_begun = async || (pages_read() > before).then_some(()).ok_or(String::new());
+            rig.deployment.require("a lookup", has_begun).await;
+            drop(lookup);
+            world.sleep(SECOND / 10).await;
+            let on_leaving = pages_read();
+            world.sleep(60 * SECOND).await;
+            assert_eq!(pages_read(), on_leaving);
+        }
     });
 }
 

@@ -281,6 +281,7 @@ pub struct GetFinalMarks {
 }
 
 /// Asks, for each of some numbers, whether the container has evicted it from a name's [`UsedNumbers`].
+/// It must be sent as a stream, which has one reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindOldNumbers {
     pub relayed: bool,

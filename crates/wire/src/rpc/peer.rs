@@ -10,7 +10,7 @@ use std::time::Duration;
 use anabranch_model::{Address, BootId, ClusterId, Error, NodeName, Result};
 use anabranch_platform::{Env, Task};
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
@@ -136,6 +136,13 @@ impl Peer {
     /// late, unless another call is waiting too.
     pub fn call_at_leisure<C: Call>(&self, request: &C, body: &[Bytes]) -> Reply<C> {
         Reply::new(self.call_once(Header { is_at_leisure: true, ..request_for(C::METHOD) }, request, body))
+    }
+
+    /// For a call that may take much work. It is a stream of one reply, so the server hears if this is dropped.
+    pub fn call_while_wanted<C: Call>(&self, request: &C) -> impl Future<Output = Result<C::Reply>> + use<C> {
+        let unanswered = || Err(Error::Interrupted("a call ended without a reply".into()));
+        let first = self.subscribe(request, u32::MAX).into_future();
+        first.map(move |(reply, _)| reply.unwrap_or_else(unanswered).map(|(reply, _)| reply))
     }
 
     /// Asks for a stream of replies. The server sends another only while fewer than `window_bytes` are unread.

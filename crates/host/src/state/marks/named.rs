@@ -124,17 +124,19 @@ impl NamedWriters {
         writer.streak.mark_for(append, writer.marks.mark(segment), sealed, &writer.used)
     }
 
+    /// Also gives the client whose name it is.
     pub fn search(
         &self,
         key: Key,
         generation: WriterGeneration,
         numbers: &[Sequence],
         since: Offset,
-    ) -> Result<NumberSearch> {
+    ) -> Result<(ClientId, NumberSearch)> {
         if numbers.len() > MAX_CALL_ITEMS || !numbers.is_sorted() {
             return Err(Error::Invalid(format!("look up at most {MAX_CALL_ITEMS} numbers, in rising order")));
         }
-        Ok(self.current(key, generation)?.old.search(numbers.to_vec(), since))
+        self.current(key, generation)
+            .map(|writer| (writer.client, writer.old.search(numbers.to_vec(), since)))
     }
 
     pub(in crate::state) fn due_page(&self) -> Option<(Key, NumberPage)> {

@@ -24,7 +24,7 @@ impl Bench {
     fn find(&self, (name, generation): (WriterName, WriterGeneration), numbers: &[u64]) -> (Vec<u64>, usize) {
         let (named, key) = (&self.state.marks().named, (STREAM, name));
         let asked = Vec::from_iter(numbers.iter().copied().map(Sequence));
-        let (mut search, mut pages) = (named.search(key, generation, &asked, Offset(0)).unwrap(), 0);
+        let (mut search, mut pages) = (named.search(key, generation, &asked, Offset(0)).unwrap().1, 0);
         while let Some(range) = search.next_page() {
             let located = self.state.number_pages(STREAM).unwrap().locate(&range, self.state.runs()).unwrap();
             search
@@ -94,4 +94,20 @@ fn pages_are_dropped_only_when_no_name_needs_them() {
     assert!(kept(&bench).is_empty());
     bench.order(Order::Delete { stream: STREAM });
     assert!(bench.state.shelves().is_empty() && bench.state.runs().all().next().is_none());
+}
+
+/// Each page gets numbers of both, and so spans all that the lower one has yet to write.
+#[test]
+#[should_panic(expected = "a lookup read too many pages")] // Known bug 111
+fn a_lookup_reads_few_pages_though_two_processes_have_ranges_that_are_far_apart() {
+    let mut bench = Bench::with_segments(1);
+    let (name, number) = ((TILL, bench.open(TILL).unwrap()), |step: u64| step * step);
+    for turn in 1..=2000 {
+        for (term, range) in [(2 * turn, 0), (2 * turn + 1, 1 << 50)] {
+            (5 * turn..5 * turn + 5).for_each(|step| bench.store(name, term, range + number(step)));
+        }
+    }
+    let (found, pages) = bench.find(name, &[number(20_000)]);
+    assert!(found.is_empty());
+    assert!(pages <= 30, "a lookup read too many pages: {pages}");
 }
