@@ -1,0 +1,181 @@
+# The audit's earlier runs
+
+These came before [the latest check of the promises](../docs/promises-checked.md).
+All ran on one machine of 32 cores, which other work kept at a load of 20 to 310, with the `dev` profile. Every run is here, failed ones included, but for some that were made while 18 of the scenarios were being written, whose record was lost.
+A storm's events are those in its final read. A scenario's are those that its load wrote, and its faults are its harmful steps, such as each kill.
+
+## From d0c8b12 to 274dc29
+
+Each had the servers and clients of the commit that is named. Storms and `applications` had Python's clients, but for the storm of two faults.
+
+| commit | run | security | faults | events | outcome |
+| --- | --- | --- | --- | --- | --- |
+| d0c8b12 | `power-cuts`, `late-appends`, `contracts`, `moved-disks`, `accepted-stale-registry`, `lost-relay`, `drains` | off | 58 | 1,196,764 | Passed |
+| d0c8b12 | `failing-disks`, `lost-piece`, `lost-machines`, `stale-takeover`, `tampering`, `shared-storage`, `doors`, `revocation`, `changing-leaders` | on | 69 | 1,530,562 | Passed |
+| d0c8b12 | `commands`, seed 21102 | on | 7 | 0 | **Failed:** the new scenario gave its command no input |
+| d0c8b12 | A storm, seed 8215 | on | 8 | 1,490,964 | **Failed:** short of CPU |
+| d0c8b12 | A storm of `--faults 104 --failover-faults 0`, seed 7051 | on | 3 | 659,987 | **Failed:** short of CPU |
+| d0c8b12 | A storm of `--faults 20`, seed 6625129 | on | 0 | 558,033 | **Failed:** short of CPU |
+| d0c8b12 | `commands`, seed 21201 | on | 8 | 0 | **Failed:** the new scenario looked for the end of a wait at the wrong log level. The command had reported it |
+| d0c8b12 | A storm of `--faults 20`, seed 8290922 | on | 0 | 517,862 | **Failed:** short of CPU |
+| d0c8b12 | `restored-registry`, seed 21205 | on | 0 | 0 | **Failed:** `etcdctl` was not installed |
+| d0c8b12 | A storm of `--faults 20`, seed 3475236 | off | 27 | 2,395,702 | Passed |
+| d0c8b12 | A storm of `--faults 20`, seed 4960292 | on | 0 | 482,918 | **Failed:** short of CPU |
+| d0c8b12 | `hostile-client`, seed 21115 | on | 7 | 120,930 | **Failed:** the leader was replaced twice. Bug 100 |
+| d0c8b12 | `used-numbers`, seed 21116 | off | 13 | 94,858 | **Failed:** bug 16, before its fix |
+| d0c8b12 | `unwitnessed-stale-registry`, seed 21117 | off | 7 | 0 | **Failed:** bug 73, before its fix. Acknowledged events were missing |
+| d0c8b12 | A storm of `--faults 20`, seed 3618382 | on | 0 | 527,340 | **Failed:** short of CPU |
+| d0c8b12 | `running-copy`, seed 21118 | off | 5 | 9,570 | **Failed:** bug 74, before its fix. The original became read-only |
+| d0c8b12 | `no-controller`, seed 21119 | on | 2 | 50,931 | **Failed:** bug 36, before its fix |
+| 1c1c699 | `host-cannot-write-registry`, seed 21120 | off | 1 | 60,507 | **Failed:** bug 77, before its fix |
+| 1c1c699 | A storm of `--faults 104 --failover-faults 0`, seed 7051 | on | 19 | 2,517,680 | **Failed:** short of CPU |
+| 1c1c699 | `leader-cannot-write-registry`, seed 21121 | off | 1 | 53,734 | **Failed:** bug 77, before its fix |
+| 5216a09 | `commands` | off | 8 | 0 | Passed |
+| 5216a09 | `restored-registry` | on | 7 | 289,252 | Passed |
+| 5216a09 | A storm, seed 8215 | on | 8 | 972,867 | **Failed:** short of CPU |
+| 5216a09 | `hostile-client`, seed 21115 | on | 7 | 123,591 | Passed, with more CPU |
+| 5216a09 | A storm of `--faults 14`, seed 910021 | on | 1 | 847,047 | **Failed:** short of CPU |
+| 5216a09 | A storm of `--faults 12`, seed 920011 | on | 2 | 813,381 | **Failed:** short of CPU |
+| 5216a09 | A storm of `--faults 20`, seed 2329845 | off | 26 | 2,663,159 | **Failed:** short of CPU. A reader from the head was late too |
+| 5216a09 | A storm of `--faults 20`, seed 4422361 | on | 0 | 508,493 | **Failed:** short of CPU |
+| 506eb7e | `slow-registry`, seed 9306 | on | 2 | 554,326 | Passed |
+| 506eb7e | A storm of `--faults 20`, seed 8686905 | off | 20 | 1,960,300 | **Failed:** short of CPU |
+| 506eb7e | A storm of `--faults 20`, seed 6617356 | on | 0 | 483,756 | **Failed:** short of CPU |
+| 506eb7e | A storm of `--faults 2 --failover-faults 0`, seed 4422361 | on | 2 | 650,761 | **Failed:** short of CPU |
+| 506eb7e | A storm of `--faults 20`, seed 6206956 | on | 0 | 474,341 | **Failed:** short of CPU |
+| 506eb7e | A storm of `--faults 20`, seed 4411381 | on | 8 | 1,109,284 | **Failed:** short of CPU |
+| e3ab0d9 | `running-copy`, `lost-piece`, `used-numbers`, `leader-cannot-write-registry`, `host-cannot-write-registry`, `lost-machines`, `damaged-disk-and-pause` | off | 59 | 1,455,491 | Passed |
+| e3ab0d9 | `no-controller`, `contracts`, `applications`, `used-numbers`, `old-disk-and-pause` | on | 57 | 945,953 | Passed |
+| e3ab0d9 | A storm of `--faults 104 --failover-faults 0`, seed 7051 | on | 47 | 4,804,825 | **Failed:** bug 94, with more CPU. The run ended before its stages had caught up, so `StagesExactlyOnce` reported 192 lanes. Judged again without the test for unfinished lanes, no lane had an event repeated, skipped or out of order |
+| e3ab0d9 | A storm of `--faults 14`, seed 910021 | on | 19 | 2,239,192 | Passed, with more CPU. One commit took 63 s |
+| c4b2dce | `restored-copy`, `old-storage`, `unmounted-storage`, `lost-host`, `last-hosts-apart`, `empty-disk-and-pause`, `long-outage`, `leader-without-registry` | off | 36 | 1,183,237 | Passed |
+| c4b2dce | `stranger`, `moved-disks`, `stale-registry`, `power-cuts`, `short-reads`, `empty-folders`, `lost-log-server`, `empty-file-store`, `frozen-standbys`, `host-without-registry` | on | 60 | 2,087,081 | Passed |
+| c4b2dce | A storm of `--faults 12`, seed 920011 | on | 16 | 1,835,513 | Passed, with more CPU |
+| 32c48fe | `unwitnessed-stale-registry`, `stale-takeover`, `lost-log-server`, `power-cuts`, `failing-disks`, `restored-registry`, `moved-disks` | off | 68 | 1,753,369 | Passed |
+| 32c48fe | `accepted-stale-registry`, `unmounted-storage`, `lost-machines`, `running-copy` | on | 43 | 791,024 | Passed |
+| 32c48fe | A storm, seed 8215 | on | 14 | 2,427,289 | Cut short for lack of time, with more CPU: the checker disabled Python's clients, so they failed `Progress`. Every other rule held |
+| eafbcd9 | `changing-leaders` | off | 3 | 29,568 | Passed |
+| eafbcd9 | `doors`, `tampering` | on | 10 | 675,830 | Passed |
+| eafbcd9 | A storm of `--faults 6 --failover-faults 2`, seed 7100003 | on | 0 | 334,457 | **Failed:** short of CPU |
+| eafbcd9 | A storm of `--faults 6 --failover-faults 2`, seed 7100001 | off | 8 | 708,535 | Passed |
+| eafbcd9 | `hostile-client`, seed 21712 | on | 7 | 142,766 | **Failed:** the leader was replaced once. Bug 100 |
+| 274dc29 | `hostile-client`, seed 21712 | on | 7 | 124,324 | **Failed:** one container moved to another host and back, though bug 63 had its fix. Bug 100 |
+
+That is 100 runs, 780 faults (440 with security) and 45,257,354 events. 32 failed. Only bug 73 lost an event, and only bug 16 repeated one. None was reordered.
+`make audit` itself, which makes a release build, was not run.
+
+### Short of CPU
+
+In each of the 18 storms that are so marked, a client with deadlines of at most 1.5 s finished no cycle of its calls in two minutes, and every other rule held. Most were secure, and seven stalled before any fault.
+A cluster had too little CPU for that: opening a writer over HTTP took 0.3 to 2.2 s, and so it did at 41a8a51, which stalled in the same way. In the four storms that were given a much larger share of the CPU, such calls took under 0.1 s at the median, and that stall did not show again.
+It is probably also what stopped seed 7051 in [the older notes](bugs.md). No etcd member panicked in any run, so the cause of that in seed 8215 is still not known.
+
+The audit itself loses a quarter of an administrator's HTTP requests, which was suspected first. The storms from 1c1c699 to 506eb7e had an audit that stopped doing so after 10 s of waiting for progress.
+They stalled all the same, and the change was taken out.
+
+## Runs that show that the rules can fail
+
+These had old servers, or a planted fault. The audit was changed only so far as to build with the old client.
+
+| commit | run | security | faults | events | outcome |
+| --- | --- | --- | --- | --- | --- |
+| d0c8b12 | `power-cuts`, seed 21301 | off | 1 | 39,736 | With log servers that never sync: `Progress`, since the cluster does not come back |
+| d0c8b12 | `power-cuts`, seed 21302 | off | 1 | 52,401 | With storage that is never synced: `Progress`, since hosts refuse it |
+| d0c8b12 | `lost-machines`, seed 21303 | off | 25 | 460,339 | With machines ignored: passed, so the scenario was made stricter |
+| 41a8a51 | `revocation`, seed 21112 | on | 2 | 104,220 | Found bugs 54 and 58: `Revocation` |
+| 41a8a51 | `hostile-client`, seed 21115 | on | 7 | 127,867 | Hosts and the leader were overwhelmed, as in bugs 52 to 56: `WithinMemory`, `OthersAreUnharmed` |
+| 41a8a51 | A storm of `--faults 2 --failover-faults 0`, seed 4422361 | on | 2 | 895,125 | Short of CPU, like the later commits |
+| e3ab0d9 | `lost-machines`, seed 21303 | off | 4 | 40,975 | With machines ignored: `Placement`, `Progress` |
+| 52adcb5 | `lost-piece`, seed 21105 | off | 4 | 0 | A commit's events were missing: `SaysWhatHappened` |
+| 52adcb5 | `stale-takeover`, seed 21107 | off | 10 | 14,997 | Acknowledged events were missing: `SaysWhatHappened`, `Intact` |
+| 52adcb5 | `accepted-stale-registry`, seed 21108 | off | 10 | 0 | `SaysWhatHappened`, `WholeMeansWhole`, `SalvageKeepsTheBackup` |
+| 52adcb5 | `lost-relay`, seed 21110 | off | 3 | 0 | A cut never ended: `Progress` |
+| 52adcb5 | `late-appends`, seed 21104 | off | 1 | 0 | A committed transaction was called aborted: `OutcomeStands` |
+
+`used-numbers`, `unwitnessed-stale-registry`, `running-copy`, `no-controller` and both `cannot-write-registry` scenarios found their bugs above.
+**Not yet shown to fail:** `failing-disks`, `moved-disks`, `restored-registry`, `tampering`, `shared-storage`, `changing-leaders`, `commands`, `contracts`, `drains` and `doors`.
+
+## Earlier runs
+
+### Before the fixes
+
+These show that the scenarios can fail. They ran at 52adcb5, without security.
+
+| run | faults | events | outcome |
+| --- | --- | --- | --- |
+| The storm as it was, seed 730114, with security | 35 | 2,468,729 | Passed, with all 70 known bugs present |
+| `old-disk-and-pause` | 7 | 134,131 | Found bug 1: `Saved`, `Whole` and others |
+| `damaged-disk-and-pause`, twice | 16 | 45,240 | Passed at first. Found bug 1 once the last write was sure to have been acknowledged: `Saved`, `ReadsStay` |
+| `empty-disk-and-pause` | 8 | 18,143 | Passed. No known bug has this sequence |
+| `empty-folders` | 3 | 6,794 | Found bug 9: the streams were gone |
+| `unmounted-storage`, `empty-file-store` | 3 | 261,819 | Each found bug 2: `Intact` |
+| `old-storage` | 4 | 194,701 | Found bug 11: `Intact` |
+| `short-reads` | 12 | 348,979 | Found bug 3: `Intact` |
+| `stale-registry` | 4 | 134,005 | Found the half of bug 8 in which idle servers refuse the right registry. It showed no lost event |
+| `stranger` | 3 | 20,193 | Found bug 6: `Saved`, `ReadsStay`, `OneReadShowsAll` and others |
+| `restored-copy`, twice under load, and then idle at 598bf31 | 11 | 83,087 | Passed once, and found bug 10 twice: `Intact` |
+| `applications` | 13 | 558,651 | Found bug 4 (`StagesExactlyOnce`), and 12, 14, 15, 16 and 17 (`SaysWhatHappened`). The job that aims at bug 5 failed once, which bug 14 could also explain |
+| `frozen-standbys` | 2 | 21,424 | Found bug 19: `WholeMeansWhole` |
+| `long-outage`, three times | 15 | 959,047 | Passed without the crowd of transactions. Stalled before its faults, with a client of another build. Then found bug 23: `Progress` |
+| `last-hosts-apart`, `slow-registry`, `host-without-registry`, `leader-without-registry` | 6 | 1,006,888 | Found bugs 26, 29, 32 and 32: `Progress` |
+| `lost-host`, twice, and `lost-log-server` | 9 | 548,349 | Passed, so they do not find bugs 24 and 30 |
+
+Nothing here shows bugs 7, 13 or 68. The rules for T2 and T15 have no known bug to find, and the checker's own tests break them.
+
+### With the fixes
+
+Each ran on a commit that has the fix which it aims at. Later commits have changed the servers again.
+
+| commit | run | security | faults | events | outcome |
+| --- | --- | --- | --- | --- | --- |
+| 0062982 | The storm of `make test`, seed 2 | on | 8 | 723,350 | Passed |
+| a432c36 | `unmounted-storage`, `old-storage`, `stale-registry`, `lost-log-server` | off | 13 | 501,702 | Passed |
+| a432c36 | `empty-file-store`, `short-reads`, `empty-folders`, `old-disk-and-pause` | on | 29 | 596,415 | Passed |
+| e157246 | `damaged-disk-and-pause` | off | 9 | 26,874 | Passed |
+| e157246 | `empty-disk-and-pause` | on | 9 | 35,515 | Passed |
+| e157246 | `applications` | on | 13 | 549,860 | **Failed:** bug 72 |
+| e157246 | A storm, seed 730115 | on | 16 | 1,083,994 | **Failed:** bug 72. Its four Python clients also died once, when the checker overwrote their library by mistake |
+| 1f157b7 | `long-outage` | on | 8 | 193,841 | **Failed:** bug 72. Everything resumed |
+| 1f157b7 | `slow-registry` | off | 2 | 832,932 | **Failed:** bug 72, and a stall of one client that was the audit's fault (see below) |
+| 1f157b7 | `stranger`, `restored-copy` | off | 8 | 49,454 | Passed |
+| 1f157b7 | `host-without-registry` | on | 1 | 149,697 | Passed |
+| 1f157b7 | `leader-without-registry` | off | 1 | 41,274 | **Failed:** bug 32. No standby took over |
+| 1f157b7 | A storm, seed 730116, with five copies | off | 11 | 550,793 | Passed |
+| 1f157b7 | `applications` | off | 13 | 635,677 | **Failed:** bug 72 |
+| 43fe1ef | `last-hosts-apart`, `frozen-standbys` | on | 4 | 129,572 | Passed |
+| 43fe1ef | `lost-host`, `slow-registry` | off | 6 | 1,816,197 | **Failed**, both: bug 72. Every client went on |
+| 43fe1ef | `leader-without-registry` | on | 1 | 156,582 | **Failed:** bug 72. A standby took over after 20 s |
+| c2c6dad | The storm of `make test`, seed 2, without Python | on | 8 | 631,889 | Passed |
+| c2c6dad | `applications`, without Python, on the seed that first showed bug 72 | on | 13 | 517,088 | Passed |
+
+That is 28 runs, 173 faults and 9,222,706 events. Nine failed: eight for bug 72, and one for bug 32. None lost, repeated or reordered an event.
+Most scenarios ran either with security or without it, and not both ways. `make audit` itself, which makes a release build, was not run.
+
+In the first `slow-registry` every other client went on, though one took 92 s. The one that stalled had drawn a deadline too short to meet. A missed deadline used to make it draw another now and then,
+but is reported as an abort since the fix of bug 20, so it kept that deadline for ever. It now draws another after such an abort too. No limit was changed.
+
+### After the reviews
+
+The check was repeated with fresh seeds, once the reviews of the fixes had changed the code again. Storms and `applications` had Python's clients. Storms had `--faults 14`, but for seed 920011, which had 12.
+The servers of fb5aceb differ from those of 6d307db only in a second fix of bug 79.
+
+| commit | run | security | faults | events | outcome |
+| --- | --- | --- | --- | --- | --- |
+| c253e35 | 11 scenarios, on seeds from 8101 to 8150 | off | 65 | 2,017,624 | Passed |
+| c253e35 | 8 other scenarios, on seeds from 8102 to 8118 | on | 33 | 1,491,453 | Passed |
+| c253e35 | The twentieth, `stranger`, seed 8108 | on | 3 | 18,840 | **Failed:** bug 79 |
+| c253e35 | A storm, seed 910004 | on | 19 | 1,336,926 | Passed |
+| c253e35 | A storm, seed 910011 | off | 19 | 1,326,361 | Passed |
+| c253e35 | A storm, seed 910021, with five copies | on | 15 | 2,738,682 | **Failed:** bug 80. Every other rule held |
+| 6d307db | 14 runs of scenarios: `leader-without-registry` on seed 4, and others on seeds from 9203 to 9305 | off | 76 | 2,590,963 | Passed |
+| 6d307db | 16 runs of scenarios: `stranger` on seed 8108, and others on seeds from 9201 to 9308 | on | 87 | 2,446,547 | Passed |
+| 6d307db | `slow-registry`, seed 9306 | on | 2 | 1,296,539 | **Failed:** `Progress`, with the signs of bug 80. The run then ended before its stages had caught up, so `StagesExactlyOnce` reported 192 lanes. The record was judged again without the test for unfinished lanes, and no lane had an event repeated, skipped or out of order |
+| 6d307db | A storm, seed 920002 | on | 19 | 1,495,821 | Passed |
+| 6d307db | A storm, seed 920007 | off | 19 | 1,648,538 | Passed |
+| 6d307db | The storm of seed 910021 again, to look for bug 80 | on | 19 | 2,153,204 | Passed, though one healing took 66 s. Nothing had been fixed |
+| 6d307db | A storm, seed 920011 | on | 16 | 2,849,252 | **Failed:** `Progress`, with the signs of bug 80. Every other rule held |
+| fb5aceb | 7 scenarios, on seeds from 9309 to 9402 | off | 28 | 953,044 | Passed |
+| fb5aceb | 5 scenarios, on seeds from 9310 to 9401 | on | 18 | 404,699 | Passed |
+
+That is 70 runs, 438 faults and 24,768,493 events. Four failed: one for bug 79, and three with the signs of bug 80. None lost, repeated or reordered an event.
+Every scenario ran at 6d307db, and across the last two commits each ran both with security and without it. The storms had fewer faults than those of `make audit`, which was not run itself.
