@@ -15,6 +15,8 @@ One writer offers about 430 KB a second in events of up to 100 KB, and keeps up 
 
 That broke `Progress` after 36 faults, with every fault healed. The stages fell behind too, and two minutes after the writers had stopped they had done under half of their input.
 
+The storms of seeds 8215 and 3310001 had eight containers, and marks that last an hour too. In both the same writer's wait grew, to 43 and 149 s in 15 and 18 minutes, and the stages did not catch up. Their room was not measured.
+
 ## Cause
 
 Storage kept up: containers had about 300 KB each to tier. But a log server offered only 13.3 MB for data, where a new one offers 18.6 MB, so the logs' snapshots took over 5 MB.
