@@ -45,4 +45,4 @@ That of compaction.
 
 ## Attempt to break it
 
-None yet.
+See the attack on [compaction](23-reserve.md#attempt-to-break-it). It did not measure again how many deletions are answered.

@@ -32,4 +32,5 @@ On a disk that is behind, events wait for the whole of a snapshot of the control
 
 ## Attempt to break it
 
-None yet.
+An independent review found no fault. In `the_controllers_entries_overtake_events_and_each_log_keeps_its_order`, two logs send in turns to a slow disk, and neither has a gap.
+By reading, nothing relies on the order between logs, and events wait only while the controller has writes waiting. It did not reach the queue's limit either.

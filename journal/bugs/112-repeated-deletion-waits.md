@@ -24,4 +24,4 @@ Each such answer that is lost takes one more entry of the reserve.
 
 ## Attempt to break it
 
-None yet.
+An independent review ran that test on 60 more seeds, and every deletion was answered. By reading, the controller stops repeating a deletion at its first answer, so only lost answers spend the reserve.

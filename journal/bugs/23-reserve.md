@@ -72,7 +72,7 @@ A server that started with damage compacts nothing, and a file stays while one o
 - `the_reserve_is_reused_though_events_lie_all_through_a_snapshot_of_nearly_a_quarter_of_the_budget` failed before, and passes at its six seeds.
 - `no_event_is_lost_though_log_servers_lose_power_while_they_compact_their_files`. It failed when a planted bug left some entries uncopied and gave the file up at once.
 
-**Cost.** A server whose reserve is low reads and writes up to half a file, and at most 32 MiB, for each file that it frees. It looks through its files after each write meanwhile. No one else has yet tried to break this part.
+**Cost.** A server whose reserve is low reads and writes up to half a file, and at most 32 MiB, for each file that it frees. It looks through its files after each write meanwhile.
 
 ## What failed on the way
 
@@ -106,3 +106,11 @@ A second review checked that the simulator's operator asks the registry again. I
 
 A third review attacked points 4 to 7. It restarted hosts, controllers and log servers 400 times on a full log, with 9, 32 and 64 files, and snapshots of up to 28% of the budget that were made of transactions or of segments.
 All four runs recovered, within their budgets. It also found [bug 101](101-deletion-after-a-change-of-leader.md). The simulator [no longer raises budgets](../changed-tests.md#no-second-try-with-a-larger-budget).
+
+A fourth review attacked compaction, and found no way to lose an entry.
+
+- `nothing_promised_is_lost_while_files_are_compacted`, in the log server's own tests, keeps the reserve low under reads, fences, rolls, truncations and changes of budget. It cuts the power or fails a sync during a copy, crashes again during recovery, and flips bits.
+  On 2,100 seeds it compacted about 580,000 files. It fails if a file is given up before its copies are durable. The test of a whole cluster passed on 60 more seeds.
+- Real log servers with budgets of 64 and 256 MB were killed 571 times while 8 GB went through them, with a container's small entries all through it. Each start gave back every entry.
+- **The fix had caused a small bug.** A read stopped short of an entry that was intact, if that was copied and its old file used again meanwhile. Callers then tried another server. The read now begins again, and the test requires whole replies. No one else has attacked this repair.
+- From reading: a file is not compacted while the server lacks an entry within the range that a ledger has there, such as one that a crash cut in two. That keeps room until the log is truncated, and loses nothing.

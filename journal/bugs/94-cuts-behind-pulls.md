@@ -51,4 +51,5 @@ No fix could avoid that: the second test needs a third of storage's bandwidth, a
 
 ## Attempt to break it
 
-None yet.
+An independent review ran the last test with other seeds and 1, 5, 60 and 200 streams of transactions. The pull took 60 to 72 s, and the writer kept over a third of storage's rate.
+With three hosts and 20 such streams it took 152 s, since three containers share the storage. So on slow storage a cut can still wait for nearly four times as long as storage alone would need.

@@ -1,6 +1,6 @@
 //! Reads entries from the disk, and sends only those that match their checksums.
 //!
-//! A file may be truncated and used again under a read. The checksums catch that too.
+//! A file may be truncated or compacted, and used again, under a read. The checksums catch that too.
 
 use anabranch_wire::calls::log_server::{Entry, EntryInfo, Parts, Read};
 use bytes::Bytes;
@@ -20,6 +20,16 @@ const SPANS_AT_ONCE: usize = 16;
 
 /// Gives the reply and its body.
 pub async fn read(shared: &Shared, read: &Read) -> (Vec<EntryInfo>, Vec<Bytes>) {
+    loop {
+        if let Some(reply) = read_in_place(shared, read).await {
+            return reply;
+        }
+        shared.env.count("log_server_read_moved_entry");
+    }
+}
+
+/// `None` if an entry is no longer where it was when the read began, and is held elsewhere.
+async fn read_in_place(shared: &Shared, read: &Read) -> Option<(Vec<EntryInfo>, Vec<Bytes>)> {
     let Plan { entries, spans } = Plan::new(&shared.state.lock().store, read);
     let cuts = stream::iter(spans).map(|span| span.read(&shared.folder)).buffered(SPANS_AT_ONCE);
     let mut cuts = cuts.flat_map(stream::iter);
@@ -29,9 +39,15 @@ pub async fn read(shared: &Shared, read: &Read) -> (Vec<EntryInfo>, Vec<Bytes>) 
         let mut pieces: Vec<_> = cuts.by_ref().take(cut_count).collect().await;
         let mut bytes = if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
         let Ok(entry) = Entry::split_from(info, read.parts, &mut bytes) else {
-            if shared.state.lock().store.index.log(read.log).discard(read.ledger, info.lsn, place) {
+            let index = &mut shared.state.lock().store.index;
+            if index.log(read.log).discard(read.ledger, info.lsn, place) {
                 shared.env.count("log_server_read_damaged_entry");
                 tracing::error!(log = %read.log, lsn = %info.lsn, "an entry is damaged on the disk");
+            } else if index
+                .ledger(read.log, read.ledger)
+                .is_some_and(|it| it.run_from(info.lsn).next().is_some())
+            {
+                return None;
             }
             // The rest is checked too, or a repair would learn of only one damaged entry in each round.
             is_unbroken = false;
@@ -42,7 +58,7 @@ pub async fn read(shared: &Shared, read: &Read) -> (Vec<EntryInfo>, Vec<Bytes>) 
             body.extend([entry.head, entry.body]);
         }
     }
-    (infos, body)
+    Some((infos, body))
 }
 
 #[derive(Default)]

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 
-use crate::rig::{PEN, Pen, runs, with_server};
+use crate::rig::{PEN, Pen, QUIET, runs, with_server};
 
 #[test]
 fn an_append_is_taken_only_after_every_earlier_entry() {
@@ -164,5 +164,22 @@ fn a_different_entry_under_the_same_number_is_never_called_durable() {
         rig.power_cycle().await;
         assert!(!is_durable(rig.write_back(PEN, &other(1)).await));
         assert_eq!(rig.read(PEN, 0..9).await, PEN.entries(0..2));
+    });
+}
+
+#[test]
+fn the_controllers_entries_overtake_events_and_each_log_keeps_its_order() {
+    with_server(1, async |rig| {
+        rig.disk.slow_writes(Duration::from_millis(20));
+        let pens = [PEN, QUIET];
+        let mut sent = Vec::from_iter((0..150).flat_map(|lsn| pens.map(|pen| rig.append(pen, lsn))));
+        assert!(matches!(sent.pop().unwrap().await, Stored::Durable(_)));
+        assert!(rig.read(PEN, 149..150).await.is_empty(), "the controller waited for all the events");
+        for stored in join_all(sent).await {
+            assert!(matches!(stored, Stored::Durable(_)), "{stored:?}");
+        }
+        for pen in pens {
+            assert_eq!(rig.read(pen, 0..150).await, pen.entries(0..150));
+        }
     });
 }

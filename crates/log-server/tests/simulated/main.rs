@@ -2,6 +2,7 @@
 
 mod appends;
 mod budget;
+mod compaction;
 mod crashes;
 mod damage;
 mod fences;

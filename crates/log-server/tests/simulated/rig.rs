@@ -230,6 +230,14 @@ impl Rig {
         entries
     }
 
+    /// `None` if the server does not answer.
+    pub async fn try_read(&self, Pen { log, ledger, .. }: Pen, lsns: Range<u64>) -> Option<Vec<Entry>> {
+        let (entries, parts) = (Lsn(lsns.start)..Lsn(lsns.end), Parts::Whole);
+        let read = Read { log, ledger, entries, parts, max_bytes: u32::MAX };
+        let (infos, mut body) = self.peer.call_with(&read, &[]).await.ok()?;
+        Some(infos.into_iter().map(|info| Entry::split_from(info, parts, &mut body).unwrap()).collect())
+    }
+
     pub async fn read(&self, pen: Pen, lsns: Range<u64>) -> Vec<Entry> {
         self.read_parts(pen, lsns, Parts::Whole, u32::MAX).await
     }
