@@ -16,7 +16,7 @@ TLS keeps the parts of a record or a handshake message until that is whole.
 A client's connection that has been behind for 250 ms is charged another 128 KiB, until it has caught up ([outbox](../../crates/wire/src/rpc/outbox.rs)). So the longest stalled are closed when buffers run short.
 
 A server gives TLS one of a client's records at a time ([records](../../crates/tls/src/records.rs)), so it knows how many bytes have brought no data yet ([accepted](../../crates/tls/src/accepted.rs)).
-Twice that is charged to the same buffers. Beyond 17 KiB, which is more than a record, the connection is closed.
+Twice that is charged to the same buffers. Beyond 33 KiB, which is more than two records, the connection is closed.
 The HTTP port closes such connections too. It makes neither charge, and is bounded by its 2,048 connections.
 
 ## Tests
@@ -41,4 +41,7 @@ Only closing the connection left the 41 KiB above. And while TLS could read past
 
 ## Attempt to break it
 
-None yet.
+An independent review sent requests of up to 500 KB to a real host's HTTP port with OpenSSL: in TLS 1.2 and 1.3, a byte at a time, slowly, in small records, and between updates of the key. All were answered.
+
+**The fix had caused a bug.** The limit was 17 KiB, so a client that pads every record to 16 KiB was closed after an update of its key. It now allows two records, which `a_padded_record_without_data_may_come_before_a_large_one` requires.
+So a hostile connection to the HTTP port can keep twice as much. A client that sends two such records without data in a row is still closed. No one else has attacked this repair. The review only read the charges.

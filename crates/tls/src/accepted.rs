@@ -1,7 +1,7 @@
 //! A server's end of a client's connection, once the handshake is over.
 //!
 //! TLS keeps the parts of a record or of a handshake message until that is whole, and the client chooses when. So the
-//! server is told how much that is, and the connection fails if more than a record's worth brings no data.
+//! server is told how much that is, and the connection fails if more than two records' worth brings no data.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;

@@ -133,8 +133,8 @@ mod tests {
         }
     }
 
-    /// Has a client send its token and then these bytes of a handshake, and hang up. Gives why the server stops reading.
-    async fn send_as_handshake(plain: &[u8]) -> io::Error {
+    /// Has a client send its token and then these records, and hang up. Gives why the server stops reading.
+    async fn send_records(records: impl IntoIterator<Item = (ContentType, &[u8])>) -> io::Error {
         let folder = tempfile::tempdir().unwrap();
         let certs = NodeCerts::load(&Authority::open(folder.path()).unwrap().issue(&["a"]).unwrap()).unwrap();
         let mut config = ClientConfig::clone(&certs.for_bearers);
@@ -152,12 +152,9 @@ mod tests {
         let (first, secrets) = client.dangerous_extract_secrets().unwrap().tx;
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else { panic!("another cipher") };
         let mut encrypter = suite.aead_alg.encrypter(key, iv);
-        for (number, part) in (first..).zip(plain.chunks(16 << 10)) {
-            let record = OutboundPlainMessage {
-                typ: ContentType::Handshake,
-                version: ProtocolVersion::TLSv1_2,
-                payload: part.into(),
-            };
+        for (number, (typ, part)) in (first..).zip(records) {
+            let record =
+                OutboundPlainMessage { typ, version: ProtocolVersion::TLSv1_2, payload: part.into() };
             near.write_all(&encrypter.encrypt(record, number).unwrap().encode()).await.unwrap();
         }
         near.shutdown().await.unwrap();
@@ -169,8 +166,20 @@ mod tests {
     fn a_client_that_sends_most_of_a_huge_handshake_message_after_its_token_is_not_waited_for() {
         let key_update = [&[24, 0, 0xfa, 0][..], &[0; 60_000]].concat();
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        let error = runtime.block_on(send_as_handshake(&key_update));
+        let error = runtime
+            .block_on(send_records(key_update.chunks(16 << 10).map(|part| (ContentType::Handshake, part))));
         assert_ne!(error.kind(), io::ErrorKind::UnexpectedEof, "it was all kept, until the client hung up");
+    }
+
+    /// A client may pad every record to the largest size, even one with no data, such as an update of its key.
+    #[tokio::test]
+    async fn a_padded_record_without_data_may_come_before_a_large_one() {
+        // A record's true type is its last byte that is not zero.
+        let mut padded = vec![0; 16 << 10];
+        padded[0] = ContentType::ApplicationData.into();
+        let records =
+            [(ContentType::Unknown(0), &padded[..]), (ContentType::ApplicationData, &[1; 16 << 10])];
+        assert_eq!(send_records(records).await.kind(), io::ErrorKind::UnexpectedEof);
     }
 
     #[tokio::test]

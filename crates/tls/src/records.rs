@@ -10,8 +10,8 @@ use crate::stream::Buffered;
 
 /// It ends with the length of the body, in two bytes.
 const HEADER_BYTES: usize = 5;
-/// The largest record with its overhead and padding, and some small ones before it, such as updates of the key.
-const MAX_BYTES_WITHOUT_DATA: usize = 17 << 10;
+/// The largest record with its overhead, and an update of the key before it, which may be padded to the same size.
+const MAX_BYTES_WITHOUT_DATA: usize = 33 << 10;
 
 pub struct Records {
     reader: Buffered,
@@ -67,7 +67,7 @@ impl AsyncRead for Records {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
         let Self { reader, place, bytes_without_data } = self.get_mut();
         if *bytes_without_data > Some(MAX_BYTES_WITHOUT_DATA) {
-            let reason = "the caller has sent more than a TLS record without any data";
+            let reason = "the caller has sent more than two TLS records without any data";
             return Poll::Ready(Err(io::Error::new(io::ErrorKind::InvalidData, reason)));
         }
         let ready = ready!(Pin::new(&mut *reader).poll_fill_buf(context))?;
