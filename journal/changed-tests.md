@@ -151,6 +151,10 @@ No one else has checked these.
 ### Bugs 11, 74 and 104: manifests, headers and the claim
 - Six tests that were expected to fail have lost that mark, and are otherwise the same.
 - The unit tests and the fingerprint of an object's layout give `Draft::new` a header. `no_whole_object_is_taken_for_one_that_was_cut_short` has six more sizes, since the header moves the end of the first block.
-- **Needs a check:** `a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_lost` needs an owner that has applied an object's record and cannot log it. It cut the owner from the registry before the put, and such an owner now applies no record.
+- `a_replaced_owner_whose_object_has_been_collected_does_not_call_its_events_lost` needs an owner that has applied an object's record and cannot log it. It cut the owner from the registry before the put, and such an owner now applies no record.
   So that one link is cut once the record is applied, just before the pause. The other cuts, the seed and the assertions are the same.
 - The `Copy` in `running_copy.rs` can be given the original's addresses. No older test does that.
+
+An independent review read these against the diffs, and found each as strict as before. The owner in the moved cut still cannot log its record, and is cut from the registry before it is paused.
+For bugs 23, 94, 103, 105, 107 and 112, older tests only lost their marks, and two planted bugs follow the throttle's line.
+The review itself let the helper of `a_client_that_sends_most_of_a_huge_handshake_message_…` take records of any type. That test sends the same bytes. No one else has checked that.

@@ -101,4 +101,8 @@ That missed a cut within a sector, which the headers now show.
 A fourth review found that the verdicts had made one case worse. Only a container's owner could withdraw its verdict, so if it had reported a missing object and could not be taken over, no container tiered even once the object was back. The manifests mend that.
 That review only read the rule about sizes, and a restored registry's verdicts, and found no fault.
 
-No one else has yet attacked the manifests, the volumes or the headers.
+A fifth review ran the manifests under [power cuts and pauses of the registry](104-open-detour-keeps-objects.md#attempt-to-break-it), and only read the volumes and the headers. It found no way to delete an object that is in use.
+
+- **The manifests caused [bug 113](113-index-fills-without-the-registry.md),** which is open.
+- By arithmetic, a container with 200 busy streams can write 70 MB of manifests an hour, which etcd keeps until it compacts. Thirty such containers would fill its default quota of 2 GB.
+- A manifest does not name an object's maker. So a replaced owner's leftover of the same number would pass for it, until that is collected.

@@ -99,4 +99,4 @@ That review came before the present rule for nodes without the registry, and the
 A later review attacked the first of those on 60 seeds, half of them secure. A copy's controller and host called the original all the time, while its nodes restarted and lost the registry at random. Log servers vouched for callers in 56 of the runs.
 No event or object was lost, and no cluster became read-only. Whenever the log servers and a leader had the registry, and another kind of node restarted, a write and a commit took under 3 s. It did not attack the rule for routes.
 
-No one has tried to break the claim or the challenge yet.
+Another review read the claim and the challenge, and ran no copy against them. It found that the challenge had caused [bug 114](114-no-deletions-from-full-storage.md), which is open.

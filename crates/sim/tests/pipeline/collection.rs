@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use anabranch_client::{Retention, ScalePlan, Stream, StreamSettings};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::{Draft, MemoryShelf, Shelf};
+use anabranch_wire::calls::file_store::Conditions;
 use anabranch_world::World;
 use bytes::Bytes;
 
 use crate::raw::{Part, RawTransaction};
-use crate::rig::{AGES, Rig, SECOND};
+use crate::rig::{AGES, Rig, SECOND, tiering_soon};
 
 /// One container, which makes an object every second, and an index page of every two.
 async fn start(world: &World) -> Rig {
@@ -197,4 +198,111 @@ fn the_objects_of_aborted_detours_are_deleted() {
 #[test]
 fn the_objects_of_aborted_detours_are_deleted_though_an_older_detour_stays_open() {
     abort_detours_and_require_their_collection(true);
+}
+
+/// Detours share objects or have their own, and end in any order, while hosts lose power and the registry stands still.
+#[test]
+fn the_objects_of_open_detours_are_kept_while_those_around_them_are_deleted() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let (mut tuning, mut rng) = (Tuning { hosts: 2, ..tiering_soon() }, world.rng());
+            (tuning.host.tier_after, tuning.host.collect_interval) = (SECOND / 2, SECOND / 4);
+            let rig = Rig::start(&world, tuning, 2).await;
+            let (segments, mut open) = (rig.segments().await, Vec::new());
+            let detour = Part::first(segments[0]).then(segments[1].container);
+            let registry = world.node("registry");
+            for _ in 0..150 {
+                if open.len() < 6 {
+                    open.push(RawTransaction::begin(&rig).await);
+                }
+                let which = rng.usize(..open.len());
+                open[which].write(detour, rng.usize(1..10)).await;
+                match rng.u8(..40) {
+                    0..4 => drop(open.swap_remove(which).commit().await.unwrap()),
+                    4..12 => {
+                        let txn = open.swap_remove(which).txn;
+                        rig.deployment.finish("an abort", rig.client.abort(txn)).await;
+                    }
+                    12 => {
+                        let host = rng.choice(rig.deployment.hosts()).unwrap();
+                        host.lose_power();
+                        host.start();
+                    }
+                    13 => {
+                        registry.pause();
+                        world.sleep(rng.u32(..4) * SECOND).await;
+                        registry.resume();
+                    }
+                    _ => {}
+                }
+                world.sleep(rng.u32(..1000) * SECOND / 1000).await;
+            }
+            assert!(world.count("object_deleted") > 0);
+            for transaction in open {
+                transaction.commit().await.unwrap();
+            }
+            rig.audit().await;
+            rig.await_tiering().await;
+            assert_eq!(world.count("objects_missing"), 0);
+        });
+    }
+}
+
+/// Storage that is full takes no put, and deleting a stream is the way to make room there.
+fn delete_a_stream_from_storage_that_takes_no_puts(does_host_restart: bool) {
+    World::run(0, async |world| {
+        let rig = start(&world).await;
+        make_objects(&rig, 20, 100).await;
+        rig.deployment.set_storage(Conditions { write_bytes_per_s: Some(0), ..Conditions::default() }).await;
+        if does_host_restart {
+            rig.deployment.hosts()[0].crash();
+            rig.deployment.hosts()[0].start();
+        }
+        rig.deployment.finish("a deletion", rig.stream.delete()).await;
+        world.sleep(120 * SECOND).await;
+        assert_eq!(rig.deployment.objects().len(), 0, "a deleted stream's objects are kept");
+    });
+}
+
+#[test]
+fn a_deleted_streams_objects_are_deleted_from_storage_that_takes_no_puts() {
+    delete_a_stream_from_storage_that_takes_no_puts(false);
+}
+
+#[test]
+#[should_panic(expected = "a deleted stream's objects are kept")] // Known bug 114
+fn a_host_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed() {
+    delete_a_stream_from_storage_that_takes_no_puts(true);
+}
+
+/// The host has the least memory that it may, and the log has room for all of this.
+fn make_many_small_appends(is_registry_out: bool) {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (256 << 20, 8 << 20);
+        tuning.host = tuning.host.within(100_000_000);
+        let rig = Rig::start(&world, tuning, 128).await;
+        let mut writer = rig.stream.writer();
+        for round in 0..2500 {
+            if round == 1 && is_registry_out {
+                world.node("registry").crash();
+            }
+            for key in 0..256_u32 {
+                drop(writer.write(key.to_le_bytes(), vec![0; 10]).await.unwrap());
+            }
+            let flushed = world.env().timeout(120 * SECOND, writer.flush()).await;
+            flushed.unwrap_or_else(|| panic!("appends stopped in round {round}")).unwrap();
+        }
+    });
+}
+
+#[test]
+fn many_small_appends_go_on_though_they_are_more_than_the_index_holds() {
+    make_many_small_appends(false);
+}
+
+#[test]
+#[should_panic(expected = "appends stopped")] // Known bug 113
+fn many_small_appends_go_on_without_the_registry_while_the_log_has_room() {
+    make_many_small_appends(true);
 }
