@@ -6,16 +6,16 @@
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("the protocol", 17, 0x4fc1e7576e6ecc7a);
+pub const PROTOCOL: Format = Format::new("the protocol", 17, 0xa328063c81d5736f);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
 pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 10, 0xed4c6979474714ad);
-pub const CONTAINER_LOG: Format = Format::new("a container's log", 5, 0x2f6a93374c303b34);
+pub const CONTAINER_LOG: Format = Format::new("a container's log", 5, 0x2c7def419a269100);
 /// Their names, blocks, events and index pages.
 pub const OBJECTS: Format = Format::new("long-term objects", 3, 0xcce5496a8445afb9);
 /// Every file in a log server's folder.
 pub const JOURNAL: Format = Format::new("a log server's journal", 2, 0x1524347c7ea7fe36);
-pub const REGISTRY: Format = Format::new("the registry's records", 5, 0xc0f9e77abc794ec0);
+pub const REGISTRY: Format = Format::new("the registry's records", 5, 0xe9522df375fe0b8e);
 pub const REGISTRY_FILE: Format = Format::new("the embedded registry's file", 1, 0x7c7230c1916d536e);
 pub const CUT: Format = Format::new("a cut or a position", 2, 0x30d607114567ce69);
 
