@@ -84,6 +84,13 @@ impl Node {
         state.executor.release_held();
     }
 
+    /// Ends a pause of this length as if the machine had been suspended, so that its monotonic clock has stood still.
+    /// Timers that were set before it may fire early.
+    pub fn resume_from_suspension(&self, span: Duration) {
+        self.world.state().nodes[self.id.0].suspended_for += span;
+        self.resume();
+    }
+
     /// Kills the process. Its connections are reset, and new ones refused.
     pub fn crash(&self) {
         tracing::info!("{self} crashed");
@@ -153,7 +160,8 @@ impl Simulated {
 #[async_trait]
 impl Platform for Simulated {
     fn now(&self) -> Instant {
-        self.world.began + self.world.elapsed()
+        let suspended_for = self.world.state().nodes[self.process.node.0].suspended_for;
+        self.world.began + self.world.elapsed() - suspended_for
     }
 
     fn wall_clock(&self) -> Timestamp {
@@ -163,6 +171,7 @@ impl Platform for Simulated {
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        let deadline = deadline + self.world.state().nodes[self.process.node.0].suspended_for;
         Sleep::until(self.world.clone(), micros(deadline.saturating_duration_since(self.world.began))).boxed()
     }
 

@@ -1,6 +1,7 @@
 //! All that a world is, behind its one lock. No task runs and none is dropped while that is held.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_platform::Env;
 use fastrand::Rng;
@@ -37,6 +38,8 @@ pub(crate) struct NodeState {
     pub fuse: Option<(u64, oneshot::Sender<()>)>,
     pub powered: bool,
     pub wall_offset: i64,
+    /// For how long its monotonic clock has stood still.
+    pub suspended_for: Duration,
     pub disk: DiskState,
 }
 

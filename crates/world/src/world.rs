@@ -71,6 +71,7 @@ impl World {
                 fuse: None,
                 powered: true,
                 wall_offset: 0,
+                suspended_for: Duration::ZERO,
                 disk: Default::default(),
             };
             state.nodes.push(node);
