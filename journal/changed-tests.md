@@ -122,7 +122,8 @@ A node without the registry no longer admits an unknown caller. These tests came
 `a_follower_whose_stream_outgrows_the_room_for_readers_is_told_to_try_again_and_misses_nothing` took the first of its 64 followers to be one that is turned away. That depends on the order in which they hear of the scale,
 so it failed when the simulator's draws shifted. Commit 2a56b8e has it judge all of them: each gets the event, or is told to try again and then gets it from its position.
 An independent review found that stricter than before, with the same seed and load, but wrong in one number. It required more than 32 to be turned away. There is room for 64 readers, and each follower counts as two after the scale,
-so exactly 32 may stay, and in one run they did. The review made it at least 32, which is what the limit on readers implies. The first test required one. No one else has checked that last change.
+so exactly 32 may stay, and in one run they did. The review made it at least 32, which is what the limit on readers implies. The first test required one. A second review agrees: 257 segments count as two readers, so at most 32 followers can stay, and nothing requires fewer.
+
 ### Bugs 16 and 95, old numbers
 No older test's limit, time, workload or seed changed.
 An independent review read each change, and found all but one at least as strict as before. The storms' last step asks less after retention, as it must, but it spares only pages, and then requires that those go too.
@@ -141,13 +142,20 @@ The review made the fuzzer's clients send the new call as a stream, as the libra
 
 ### Bugs 63, 67, 73 and 100, the later fixes
 
-No one else has checked these.
+An independent review read each of these against its earlier form, and found it as strict. The 120 seeds have the fault and the limit that they had at 41a8a51, and a miss on any thread fails the test.
+The tests in `unwitnessed.rs` that lose a roll now pass on the takeover's own check, and the runs with `--believe-after` keep what they tested before.
 
 - `nothing_moves_when_the_whole_cluster_is_short_of_cpu` has its first 120 seeds again, where it had three. They run on four threads.
 - `a_host_that_was_briefly_down_stalls_no_client_of_a_gateway_that_cannot_reach_it` shares its body with a new test, and has the same steps, times and seeds.
 - The two tests of `set_back` in `out_of_step.rs` run as before, and again with `--believe-after`. A takeover now notices their loss first, and the second run keeps the comparison of orders under test.
   `hosts_and_containers_show_the_controllers_log_to_be_old_if_its_takeover_has_not` does the same for `unwitnessed.rs`.
 - The made-up node of `no_delay_is_held_against_a_node_that_is_busy_in_bursts` and its control fills in the reply's new field. Their checks are the same.
+
+### Bug 73, servers that are declared lost
+
+**Requires less progress, and needs a check:** `a_takeover_on_restarted_servers_waits_until_all_others_but_one_answer_or_are_declared_lost` required that a takeover goes on once one of two silent servers is declared lost.
+Those two may have been a quorum, so that could lose entries. It now requires that the takeover still waits and names the other, and goes on once both are declared lost. Its seed, faults and limits are the same.
+
 ### Bugs 11, 74 and 104: manifests, headers and the claim
 - Six tests that were expected to fail have lost that mark, and are otherwise the same.
 - The unit tests and the fingerprint of an object's layout give `Draft::new` a header. `no_whole_object_is_taken_for_one_that_was_cut_short` has six more sizes, since the header moves the end of the first block.

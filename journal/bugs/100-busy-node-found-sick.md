@@ -52,4 +52,4 @@ The leader's time slice was cut from 10 to 2 ms, and its sending of answers was 
 
 ## Attempt to break it
 
-None yet.
+An independent review only read the fix, and found no fault. No more is excused than the CPU time that was used, unless that is most of the wait.

@@ -36,3 +36,5 @@ An independent review only read the fix, and found no fault.
 A second ran 24 seeds with restarts of controllers and hosts before and during the deletion, and found none either. But it found the same stall with no change of leader, in 3 of 44 runs in which ten streams were being cut as the logs filled.
 Six calls with other orders were waiting for room, and no more may be out at once, so the deletion was never sent. A deletion that has not been sent now gets an urgent call beyond that limit, once for each answer that brings progress.
 By reading, that also covers one that lies beyond a full batch. `a_stream_can_be_deleted_on_a_full_log_behind_other_orders_that_wait_for_room` fails without it, and all 44 runs pass with it. No one else has attacked this repair.
+
+A third review only read that repair, and found no way to leave a deletion without an urgent call.

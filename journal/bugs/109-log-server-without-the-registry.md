@@ -38,4 +38,5 @@ No log server lacked the registry in that run. The host noticed its own loss aft
 
 ## Attempt to break it
 
-No one else has attacked this fix.
+An independent review ran 150 seeds with three or five log servers, which restarted and lost the registry at random. Twelve copies of the registry were made in each, and their owners kept trying to take the log over.
+Servers vouched for new processes in every run. No copy got in, and the original was never fenced. It was not run with security, with a copy's own log servers, or on real processes.

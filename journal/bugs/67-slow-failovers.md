@@ -101,3 +101,5 @@ The tests of the last four fixes each fail without theirs. No one else has tried
 
 Each of the first four tests in the first list above, and of the last three, fails when its fix is turned off. So does the fifth, without the quicker notice of a lost registry. That was not tried for the others.
 Only read: routes are taken only from a process that has shared a leader with the caller, which no process of a copy of the cluster has.
+
+A later review only read the changes to standbys, to the relay, and to moves from a host without the registry. It found no wait without an end, and nothing that safety depends on.

@@ -81,5 +81,5 @@ The two tests `a_log_is_salvaged_whole_though_one_server_that_had_it_…` fail w
 
 Another review broke that repair. A server whose disk had been put back with the registry held the log's start, and so counted as sound. The controller's log went back for good, and a later stream was lost, though the one silent server had it.
 Now only a member of the log's open ledger that has not restarted counts as sound. So after a restore, every log's first takeover waits until every server has answered or is declared lost.
-`a_log_is_salvaged_whole_though_one_server_that_had_it_is_on_an_old_disk_and_the_other_starts_last` fails without that. No one else has attacked this repair.
+`a_log_is_salvaged_whole_though_one_server_that_had_it_is_on_an_old_disk_and_the_other_starts_last` fails without that. A further review ran it at six more seeds, half of them with takeovers, and nothing was lost.
 By reading, a server that joined after the backup is not waited for, since the registry does not know of it. The runbook therefore has every log server start before the other nodes.

@@ -1,6 +1,6 @@
 # Bug 73: a registry that has gone back is not noticed if no running log server is a witness
 
-All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left.
+All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. **[Three other cases are open](#what-is-open),** and can lose acknowledged events.
 
 ## How it showed
 
@@ -29,7 +29,7 @@ A release that orders wait for may use the log servers' reserve, as a placement 
   which no leader of its log can have sent. A sweep goes to every container soon after a transaction's end, so any container will do. A client that lies holds up only its own commit.
 
 **Case 1.** A server that has restarted may have been down for all the lost time. So before a takeover fences one, it needs an answer from a member that has not restarted, or from so many of the cluster's log servers that the
-silent ones are fewer than a quorum (`ledger/witnesses.rs`). Every entry of the lost time is on a quorum, and a server that has one refuses the stale registry, so it stays silent and the takeover waits. Servers that are declared lost do not count, and `--believe-after` opts out of this wait too.
+silent ones are fewer than a quorum (`ledger/witnesses.rs`). Every entry of the lost time is on a quorum, and a server that has one refuses the stale registry, so it stays silent and the takeover waits. It also goes on once all the silent ones are declared lost, and `--believe-after` opts out of this wait too.
 
 An independent check also found that servers which had run on a stale registry then refused the newest, so that the cluster never came back. They are now neither fenced nor written to, and a boot's first mark counts on the disk only in the sum of all marks.
 
@@ -55,11 +55,22 @@ If that is past where a takeover ends the registry's last ledger, the cluster be
 **Orders are compared by number only.** That could mislead only after a log had gone back unnoticed, been written to, and been replaced by its first version. The last step is itself a stale registry, since it lacks what was written in between.
 The servers that took those writes refuse it, and takeovers wait for them, so no leader comes to compare orders. A test forces such a fork with `--believe-after`, and shows that.
 
+## What is open
+
+Each loses acknowledged entries without a sign, and has a test that is expected to fail.
+
+- **A roll that left no mark.** No log server has the registry while the owner rolls, and the new ledger takes one batch. After a restore a minute later, with every server running, the takeover ends the log before that batch.
+  It sees the later ledger, but a server learns that an entry was acknowledged only with the next, so that looks like a roll which the registry never took. With a second batch the loss is noticed.
+  No fix was tried. A takeover could keep the entries of a later ledger of the same owner, which does no harm if they were never acknowledged.
+- **A backup from before the log's first ledger.** Such a takeover needs no witness, and a server that begins to start before any log exists waits for none. If only servers that were down since the backup are started, the log begins again.
+  No fix was tried. A first takeover could wait as others do, and a first start would then need all registered log servers but one.
+- **Both clocks stood still,** as in a paused virtual machine. The members then pass for witnesses. Counting the wall clock mended only a suspended machine.
+  If clocks may disagree, this looks just like a sound failover with the other servers down. Only the rule that every takeover waits for all servers but one would cover it, and [that was dropped](#what-failed-on-the-way).
+
 ## Limits
 
 - A loss of under two seconds can still go unnoticed, as the [guarantees](../../docs/guarantees.md) say. The check of later ledgers narrows that, but a server learns that an entry was acknowledged only with the next.
   The same goes for a backup that is made in the moment between a new server's witnesses' marks and its registration, if those witnesses go away at once.
-- A server whose monotonic clock stood still, as on a suspended machine, cannot know that it was away, and may pass for a witness. A stopped process does know.
 - `--believe-after` opts out of the wait for a witness, and of the check of later ledgers. So does declaring a member lost, of the latter.
 
 ## Tests
@@ -72,8 +83,8 @@ The servers that took those writes refuse it, and takeovers wait for them, so no
 
 ## Cost
 
-Availability: if all of a ledger's servers restart and two other log servers stay away (three, with five copies), its takeover waits until one returns or is declared lost.
-It also waits if as many are away, and the owner was lost while every log server that the new owner reaches lacked the registry. That has been seen with half of all links broken.
+Availability: if all of a ledger's servers restart and two other log servers stay away (three, with five copies), its takeover waits until one returns or all are declared lost.
+It also waits if as many are away, and the owner was lost while every log server that the new owner reaches lacked the registry, or before the wall clock of each leapt forward. The former has been seen with half of all links broken.
 While fewer than a quorum of log servers run, a new one cannot join until the missing ones are declared lost.
 
 Every takeover fences one round trip later. A new log server takes about a second longer to join. Surveys and their answers have new fields, and log servers a new call.
@@ -101,8 +112,21 @@ With the release kept out of the reserve, a deletion on a full log never ended. 
 An independent review ran case 1 on 60 seeds, with three or five copies, one to three spare servers, any number down since the backup and restarted up to twelve times on the stale registry, and any of the others started. No takeover lost an entry.
 It made a sound cluster read-only through the hosts' new evidence, with a copy's leader. That is fixed ([bug 74](74-copy-of-a-running-cluster.md)), since a host no longer admits such a leader.
 
-It proposed the narrower rule for witnesses. No one else has yet tried to break the fixes of the narrower forms.
+It proposed the narrower rule for witnesses.
 
 An independent review read the fix of case 3, and found neither a hang nor a false alarm. The last released order never falls, and none is sent before its release is durable, so no leader underrates what was sent.
 Every new leader asks every owner, and every answer in step releases what is withheld. It ran the test of case 3 and its control on 20 more seeds, and both passed.
 It checked the changed helper in `unwitnessed.rs`. The two older tests have the same steps, times and seed, and now also require that the cluster becomes read-only.
+
+A later review attacked the fixes of the narrower forms. It found the three open cases, and four faults that it mended. Each has a test in `unwitnessed.rs` that failed before. No one else has attacked these repairs.
+
+- **One declaration could lose entries.** A server was declared lost, returned after the backup, and made a quorum with one other. After the restore only that other one counted as silent, so the takeover went on without an entry.
+  Servers that are declared lost now count with the silent ones, unless all are.
+- **Suspended machines passed for witnesses,** and a takeover went on with 1 of 11 entries. A server's uptime now also counts its wall clock's leaps forward.
+- **No new server could join while the registry took over a second to answer.** The others took every read for their first after a gap, so none of their marks counted. For that purpose, a gap must now also be twice as long as the one before.
+- **A first start could stall.** A server that was ready a moment after the first logs had begun waited a second or two to join, and for good if another was lost meanwhile. That failed seed 284 of `pipeline` and seed 209 of `redelivery`.
+  A server no longer waits if no log had a ledger as it began to start. One that starts later still does.
+
+It ran 2,000 seeds on a sound registry, with 2 to 8 servers and 3 or 5 copies. Three owners raced and abandoned takeovers, while servers joined, restarted, paused, and had their clocks jump, links were cut, and the registry was slow or down.
+None became read-only or lost an entry, and in each a takeover ended and every new server had joined once all were started again. In 14 the final read failed until it was repeated. Wiped disks were left to the ledger's storms.
+A loss of under two seconds and `--believe-after` are outside what the guarantees promise, and were not run.

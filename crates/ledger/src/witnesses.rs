@@ -69,8 +69,8 @@ fn is_witnessed(ledger: &Ledger, answers: &Answers) -> bool {
 }
 
 /// Returns once `ledger` [is witnessed](is_witnessed), or too few servers are silent to have acknowledged an entry by
-/// themselves. Until then it tells `waiting` which are silent. A server that knows the registry to be stale does not
-/// start, and so stays among them. Gives the answers that it has had.
+/// themselves, or all of those are declared lost. Until then it tells `waiting` which are awaited. A server that knows
+/// the registry to be stale does not start, and so stays among them. Gives the answers that it has had.
 pub(crate) async fn await_witness(
     client: &LogClient,
     log: LogId,
@@ -94,8 +94,9 @@ pub(crate) async fn await_witness(
         }
         if std::mem::replace(&mut enough, usize::MAX) == usize::MAX {
             let silent = not_declared_lost(&client.registry, silent).await?;
+            // A server that is declared lost may have made a quorum with any that is not.
             // A cluster that can only be read is known to have a stale registry.
-            if (silent.len() < needed && !heard.is_empty()) || client.find_salvage().await?.is_some() {
+            if (silent.is_empty() && !heard.is_empty()) || client.find_salvage().await?.is_some() {
                 return Ok(heard);
             }
             waiting(silent);

@@ -75,13 +75,14 @@ pub async fn boot(
     let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
     let mut recovered = recover(env, &folder, manifest, Position(marked)).await.map_err(disk_failed)?;
-    let mut logs = Vec::new();
+    let (mut logs, mut is_founder) = (Vec::new(), true);
     for (log, Versioned { value: record, .. }) in registry.list_patiently::<LogRecord>().await?.entries {
         let (log, start) = (log.parse::<LogId>()?, record.log_start());
         accept_if_told(require_known_ledgers(&mut recovered.index, log, &record), registry, settings).await?;
         recovered.index.log(log).truncate(start);
         recovered.journal.files.truncate(log, start);
         logs.push((log, record.snapshot_bytes));
+        is_founder &= record.ledgers.is_empty();
     }
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
     let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, confirmed.own).await?;
@@ -94,7 +95,7 @@ pub async fn boot(
     let identity = noted.mark.identity;
     let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
     logs.into_iter().for_each(|(log, snapshot_bytes)| store.expect_snapshot(log, snapshot_bytes));
-    await_witnesses(env, registry, cluster, settings, waiting).await?;
+    await_witnesses(env, registry, cluster, settings, is_founder, waiting).await?;
     register(registry, settings, identity).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
     Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file })

@@ -25,11 +25,14 @@ const USUAL_WAIT: Duration = Duration::from_secs(5);
 
 /// Returns once a quorum of the other servers, or all that are not declared lost, have made a new mark. Calls `waiting`
 /// if that takes long.
+///
+/// A server `is_founder` if no log had a ledger as it began to start. It does not wait, though others were quicker.
 pub async fn await_witnesses(
     env: &Env,
     registry: &Registry,
     cluster: ClusterId,
     Settings { name, address, .. }: &Settings,
+    is_founder: bool,
     waiting: &(dyn Fn() + Sync),
 ) -> Result<()> {
     if registry.get_patiently::<LogServerRecord>(name).await?.is_some() {
@@ -37,7 +40,7 @@ pub async fn await_witnesses(
     }
     let logs = registry.list_patiently::<LogRecord>().await?.entries;
     let quorums = logs.iter().filter_map(|(_, log)| log.value.ledgers.last()).map(|it| it.copies / 2 + 1);
-    let Some(quorum) = quorums.max() else { return Ok(()) };
+    let Some(quorum) = quorums.max().filter(|_| !is_founder) else { return Ok(()) };
     let own = Arc::new(registry.register_boot(name, address, BootId(env.secret())).await?.into());
     let peers = Peers::of_node(env, PeerSettings { cluster: Some(cluster), patience: PATIENCE }, &own);
     let (before, began) = (Marks::read(registry).await?, env.now());

@@ -46,9 +46,9 @@ pub async fn note_marks(
         let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
         marks.require(name, confirmed)?;
         {
-            let (state, now) = (&mut *shared.state.lock(), shared.env.now());
-            state.contacts.note_registry_read(now);
-            if confirmed.own != shared.confirmed.borrow().own && !state.contacts.is_just_back(now) {
+            let state = &mut *shared.state.lock();
+            state.contacts.note_registry_read();
+            if confirmed.own != shared.confirmed.borrow().own && !state.contacts.is_just_back() {
                 state.lasting_mark = confirmed.own;
             }
         }

@@ -1,36 +1,52 @@
 //! Since when the server has kept reading the registry, and when each log was last known to end in a given ledger.
 //!
 //! A server that was cut off or paused has not seen what the registry held meanwhile, and cannot tell if that is lost.
+//! The monotonic clock stands still while a machine is suspended, so uptime also counts the wall clock's leaps forward.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{BootId, LedgerNumber, LogId};
+use anabranch_model::{BootId, LedgerNumber, LogId, Timestamp};
+use anabranch_platform::Env;
 use anabranch_wire::calls::log_server::{Recency, StillOpen};
 
+/// The two clocks differ by less than this for want of precision, or while one is being slewed.
+const LEAST_LEAP: Duration = Duration::from_millis(500);
+
+/// Its times are uptimes.
 pub struct Contacts {
+    env: Env,
     boot: BootId,
-    started: Instant,
+    clocks: (Instant, Timestamp),
+    uptime: Duration,
     /// The first and the last of the present run of reads.
-    registry_reads: (Instant, Instant),
-    /// With the uptime at which it was so.
+    registry_reads: (Duration, Duration),
+    /// The time between the last two reads.
+    pace: Duration,
+    back_at: Option<Duration>,
     still_open: BTreeMap<LogId, (LedgerNumber, Duration)>,
 }
 
 impl Contacts {
     /// A server has just written to the registry when it starts.
-    pub fn new(boot: BootId, now: Instant) -> Self {
-        Self { boot, started: now, registry_reads: (now, now), still_open: BTreeMap::new() }
+    pub fn new(env: &Env, boot: BootId) -> Self {
+        let (uptime, registry_reads, pace, back_at, still_open) = Default::default();
+        let clocks = (env.now(), env.wall_clock());
+        Self { env: env.clone(), boot, clocks, uptime, registry_reads, pace, back_at, still_open }
     }
 
-    pub fn note_registry_read(&mut self, now: Instant) {
-        self.registry_reads = (self.reading_since(now), now);
+    pub fn note_registry_read(&mut self) {
+        let now = self.uptime();
+        let gap = now - self.registry_reads.1;
+        if gap > Recency::LONGEST_GAP.max(2 * self.pace) {
+            self.back_at = Some(now);
+        }
+        (self.registry_reads, self.pace) = ((self.reading_since(now), now), gap);
     }
 
-    /// Whether it has only just got the registry back.
-    pub fn is_just_back(&self, now: Instant) -> bool {
-        let since = self.reading_since(now);
-        since > self.started && now - since < Recency::LONGEST_GAP
+    /// Whether it had only just got the registry back at the last read. One that is always slow has not been away.
+    pub fn is_just_back(&self) -> bool {
+        self.back_at.is_some_and(|at| self.registry_reads.1 - at < Recency::LONGEST_GAP)
     }
 
     pub fn note_still_open(&mut self, log: LogId, word: &StillOpen) {
@@ -40,13 +56,21 @@ impl Contacts {
         }
     }
 
-    pub fn recency(&self, log: LogId, now: Instant) -> Recency {
-        let uptime = now - self.started;
+    pub fn recency(&mut self, log: LogId) -> Recency {
+        let uptime = self.uptime();
         let still_open = self.still_open.get(&log).map(|&(ledger, at)| (ledger, uptime.saturating_sub(at)));
-        Recency { uptime, registry_read_for: now - self.reading_since(now), still_open }
+        Recency { uptime, registry_read_for: uptime - self.reading_since(uptime), still_open }
     }
 
-    fn reading_since(&self, now: Instant) -> Instant {
+    fn uptime(&mut self) -> Duration {
+        let now = (self.env.now(), self.env.wall_clock());
+        let before = std::mem::replace(&mut self.clocks, now);
+        let (passed, by_wall_clock) = (now.0 - before.0, now.1.since(before.1));
+        self.uptime += if by_wall_clock > passed + LEAST_LEAP { by_wall_clock } else { passed };
+        self.uptime
+    }
+
+    fn reading_since(&self, now: Duration) -> Duration {
         let (first, last) = self.registry_reads;
         if now - last > Recency::LONGEST_GAP { now } else { first }
     }

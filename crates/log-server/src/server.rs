@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Checkup, Disk, Env, Listener, Metric};
@@ -78,7 +78,7 @@ impl LogServer {
             state: Mutex::new(State {
                 store,
                 company: Company::default(),
-                contacts: Contacts::new(noted.mark.identity.boot, env.now()),
+                contacts: Contacts::new(env, noted.mark.identity.boot),
                 lasting_mark: earlier_mark,
                 queue: Queue::default(),
                 surveyed: BTreeSet::new(),
@@ -193,7 +193,7 @@ impl Shared {
             LogServerCall::Fence(call) => self.update(|state| state.queue.push_fence(&mut state.store, call)),
             LogServerCall::Read(call) => self.env.spawn(self.clone().read(call)).detach(),
             LogServerCall::Survey(call) => {
-                self.update(|state| call.responder.reply(&state.survey(&call.request, self.env.now())))
+                self.update(|state| call.responder.reply(&state.survey(&call.request)))
             }
             LogServerCall::GetAcknowledged(Inbound { request, responder, .. }) => {
                 responder.reply(&self.state.lock().store.tail(request.log, request.ledger).acknowledged)
@@ -230,7 +230,7 @@ impl Shared {
 }
 
 impl State {
-    fn survey(&mut self, survey: &Survey, now: Instant) -> Holdings {
+    fn survey(&mut self, survey: &Survey) -> Holdings {
         self.surveyed.insert(survey.log);
         self.store.truncate(survey.log, survey.start);
         let mut previous = LedgerNumber(0);
@@ -239,7 +239,7 @@ impl State {
         }
         self.store.expect_snapshot(survey.log, survey.snapshot_bytes);
         survey.still_open.iter().for_each(|word| self.contacts.note_still_open(survey.log, word));
-        let (holdings, recency) = (self.store.holdings(survey.log), self.contacts.recency(survey.log, now));
+        let (holdings, recency) = (self.store.holdings(survey.log), self.contacts.recency(survey.log));
         Holdings { room: self.queue.less_waiting(holdings.room), recency, ..holdings }
     }
 

@@ -6,10 +6,10 @@ use anabranch_ledger::LogSettings;
 use anabranch_model::{LogId, Result, TxnId};
 use anabranch_registry::Location;
 use anabranch_registry::embedded::MemoryStore;
-use anabranch_registry::records::LogRecord;
+use anabranch_registry::records::{LogRecord, LogServerRecord};
 use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
-use anabranch_world::World;
+use anabranch_world::{Impairment, World};
 
 use crate::rig::{AGES, Rig, SECOND};
 use crate::scene::{LOG, Scene, append, contents};
@@ -226,7 +226,10 @@ fn a_takeover_on_restarted_servers_waits_until_all_others_but_one_answer_or_are_
         let is_named = |server: &&Arc<Process>| why.contains(server.name().as_str());
         assert!(others[1..].iter().all(is_named) && why.contains("node declare-lost"), "{why}");
         scene.cluster.declare_lost(others[1]).await.unwrap();
-        assert_eq!(contents(&scene.own(&successor, 3).await).await.len(), 1);
+        let why = scene.take_over(&successor, 3, 60 * SECOND).await.err().unwrap();
+        assert!(why.contains(others[2].name().as_str()), "the two may have been a quorum: {why}");
+        scene.cluster.declare_lost(others[2]).await.unwrap();
+        assert_eq!(contents(&scene.own(&successor, 4).await).await.len(), 1);
     });
 }
 
@@ -375,4 +378,179 @@ fn control_a_commit_that_is_made_before_the_first_answer_is_merged_if_no_log_has
             assert_eq!(commit_before_the_first_answer_with(loss, false, leader_changes), Some((Ok(()), 2)));
         }
     }
+}
+
+/// The servers of the log's open ledger, and the others.
+async fn members_and_others(scene: &Scene) -> (Vec<&Arc<Process>>, Vec<&Arc<Process>>) {
+    let registry = Location::Embedded(scene.world.node("registry").address(7400)).connect(&scene.world.env());
+    let record = registry.get_patiently::<LogRecord>(&LOG).await.unwrap().unwrap().value;
+    let members = Vec::from_iter(record.ledgers.last().unwrap().servers().cloned());
+    scene.cluster.log_servers.iter().partition(|it| members.contains(&it.name()))
+}
+
+/// Stops every process that is not `spared`, and starts the registry from the backup.
+fn restore(scene: &Scene, backup: &MemoryStore, spared: &[&Arc<Process>]) {
+    let processes = scene.cluster.processes();
+    processes.iter().filter(|it| spared.iter().all(|one| one.node != it.node)).for_each(|it| it.crash());
+    scene.world.env().count("fault_registry_restored");
+    scene.cluster.registry_store.restore(backup);
+    processes[0].start();
+}
+
+/// A takeover may wait, or make the cluster read-only, but must not go on without an entry.
+async fn require_no_silent_loss(scene: &Scene, entries: usize) {
+    if let Ok(log) = scene.take_over(&scene.client("successor").await, 2, 60 * SECOND).await
+        && scene.world.count("logs_out_of_step") == 0
+    {
+        assert_eq!(contents(&log).await.len(), entries, "it went on without acknowledged entries");
+    }
+}
+
+/// The ledger's machines are suspended from the backup until after the restore.
+fn restore_beside_servers_that_were_suspended(stops_wall_clock: bool) {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 6).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        append(&log, "before the backup").await;
+        world.sleep(3 * SECOND).await;
+        let (members, _) = members_and_others(&scene).await;
+        let (backup, began) = (scene.cluster.registry_store.copy(), world.elapsed());
+        for server in &members {
+            server.node.pause();
+            world.cut(&server.node, &world.node("owner"));
+        }
+        for _ in 0..10 {
+            append(&log, "since the backup").await;
+            world.sleep(SECOND).await;
+        }
+        drop(log);
+        restore(&scene, &backup, &members);
+        world.sleep(SECOND).await;
+        let span = world.elapsed() - began;
+        for server in &members {
+            server.node.jump_clock_back(span * u32::from(stops_wall_clock));
+            server.node.resume_from_suspension(span);
+        }
+        require_no_silent_loss(&scene, 11).await;
+    });
+}
+
+#[test]
+fn a_takeover_does_not_go_on_from_a_stale_registry_with_servers_that_were_suspended_since_the_backup() {
+    restore_beside_servers_that_were_suspended(false);
+}
+
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 73
+fn a_takeover_does_not_go_on_from_a_stale_registry_with_servers_whose_clocks_all_stood_still() {
+    restore_beside_servers_that_were_suspended(true);
+}
+
+/// No log server has the registry while the log rolls, so none makes a mark. All of them start after the restore.
+fn restore_after_a_roll_that_left_no_mark(entries: usize) {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 6).await;
+        let (servers, log) = (&scene.cluster.log_servers, scene.own(&scene.client("owner").await, 1).await);
+        append(&log, "before the backup").await;
+        world.sleep(3 * SECOND).await;
+        let backup = scene.cluster.registry_store.copy();
+        servers.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
+        members_and_others(&scene).await.0.iter().for_each(|server| server.crash());
+        for _ in 0..entries {
+            append(&log, "since the backup").await;
+        }
+        world.sleep(60 * SECOND).await;
+        drop(log);
+        restore(&scene, &backup, &[]);
+        world.heal();
+        servers.iter().for_each(|server| server.start());
+        world.sleep(5 * SECOND).await;
+        require_no_silent_loss(&scene, 1 + entries).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 73
+fn a_lost_roll_is_noticed_though_its_servers_lacked_the_registry_and_took_only_one_entry() {
+    restore_after_a_roll_that_left_no_mark(1);
+}
+
+#[test]
+fn control_a_lost_roll_is_noticed_if_its_servers_lacked_the_registry_and_took_two_entries() {
+    restore_after_a_roll_that_left_no_mark(2);
+}
+
+/// One server is declared lost before the backup, and returns after it. The log goes on with that one and another.
+#[test]
+fn a_takeover_does_not_go_on_from_a_stale_registry_in_which_a_server_that_has_returned_is_still_lost() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 5).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        append(&log, "before the backup").await;
+        let (members, others) = members_and_others(&scene).await;
+        others[0].crash();
+        scene.cluster.declare_lost(others[0]).await.unwrap();
+        world.sleep(3 * SECOND).await;
+        let backup = scene.cluster.registry_store.copy();
+        members.iter().for_each(|server| server.crash());
+        others[0].start();
+        let has_gone_on = world.env().timeout(30 * SECOND, append(&log, "since the backup")).await.is_some();
+        world.sleep(10 * SECOND).await;
+        drop(log);
+        restore(&scene, &backup, &[]);
+        members.iter().for_each(|server| server.start());
+        require_no_silent_loss(&scene, 1 + usize::from(has_gone_on)).await;
+    });
+}
+
+/// Three of the six servers go down before the log's first ledger, and are the first to start after the restore.
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 73
+fn a_log_does_not_begin_again_on_a_registry_from_before_its_first_ledger() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 6).await;
+        let (backup, absent) = (scene.cluster.registry_store.copy(), &scene.cluster.log_servers[..3]);
+        absent.iter().for_each(|server| server.crash());
+        append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
+        world.sleep(10 * SECOND).await;
+        restore(&scene, &backup, &[]);
+        absent.iter().for_each(|server| server.start());
+        require_no_silent_loss(&scene, 1).await;
+    });
+}
+
+#[test]
+fn a_new_log_server_joins_though_the_registry_is_slow() {
+    for delay_ms in [300, 1100, 1500] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 3).await;
+            let log = scene.own(&scene.client("owner").await, 1).await;
+            let slow = Impairment { delay: SECOND * delay_ms / 1000, ..Impairment::default() };
+            for server in &scene.cluster.log_servers {
+                world.impair(&world.node("registry"), &server.node, slow);
+            }
+            append(&log, "entry").await;
+            let name = scene.add_server("log-3", "log-3").name();
+            world.sleep(60 * SECOND).await;
+            let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
+            let record = registry.get_patiently::<LogServerRecord>(&name).await.unwrap();
+            assert!(record.is_some(), "it has not joined, with answers {delay_ms} ms late");
+        });
+    }
+}
+
+/// Three servers start for the first time. The log begins on two before the third is ready, and one of those is lost.
+#[test]
+fn a_log_server_that_is_slow_in_a_clusters_first_start_waits_for_no_other() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 2).await;
+        let (owner, disk) = (scene.client("owner").await, world.node("log-2").disk());
+        disk.slow_writes(SECOND);
+        scene.add_server("log-2", "log-2");
+        world.sleep(SECOND / 2).await;
+        let log = scene.own(&owner, 1).await;
+        scene.server(0).crash();
+        disk.slow_writes(Default::default());
+        world.env().timeout(30 * SECOND, append(&log, "entry")).await.expect("the log goes on");
+    });
 }
