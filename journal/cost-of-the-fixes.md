@@ -134,5 +134,6 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - A proxy that passes another name on to a node without security needs `--http-name` ([51](bugs/51-web-page.md)).
 - A salvage usually waits until every log server has answered or is declared lost ([68](bugs/68-accepted-stale-registry.md)), and `salvage` fails at its end if any container does not answer ([65](bugs/65-old-segments.md)).
 - With security, a stalled reader counts for 128 KiB more, so it is closed sooner when a node's buffers run short. What TLS keeps of an unfinished record counts too, and clients' records are decrypted one at a time ([105](bugs/105-stalled-tls-connections.md)).
+- Where snapshots take much of a log server's budget, throttling begins later and more abruptly, and a busy log has less room for large events. That changed the protocol ([110](bugs/110-large-snapshots.md)).
 
 Each bug's file has its smaller costs, under "Cost".

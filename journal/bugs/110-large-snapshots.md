@@ -1,6 +1,6 @@
 # Bug 110: as the logs' snapshots grow, a small budget takes less and less, until writes wait for minutes
 
-**Open.** It breaks P1 of [the promises](../../docs/promises.md), and loses nothing.
+It broke P1 of [the promises](../../docs/promises.md), and lost nothing. **The audit's seed has not yet been run with the fix,** and no one else has tried to break it.
 
 ## How it showed
 
@@ -29,9 +29,39 @@ In the simulator, old segments and marks that leave the same 13.3 MB make a back
 
 ## Fix
 
-None was tried.
+The throttle goes by the room that tiering can free. Servers say what their logs' snapshots take. A busy log holds two, the latest and the one that it has not yet been truncated past,
+so twice that is left out of the room of which half must be free. The sizes are estimates, so at least a quarter of the room always counts.
+
+Writes still stop when a 64th of the whole room is left. What servers accept, what they withhold and how much an owner may have in flight are unchanged, and those are what guard the reserve ([bug 23](23-reserve.md)).
+
+A log can now stay over half full without being throttled. A pulled event that is larger than the room would then wait, so it goes straight into an object whenever the log is over half full.
+That keeps what [bug 43](43-large-event-never-pulled.md)'s fix did. It was found by reading, and has no test of its own.
 
 ## Tests
 
-Expected to fail: `writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget`, in `cargo test -p anabranch-sim --test containers large_snapshots`.
-No document promises half. The test holds the cause, and the audit's seed holds the promise.
+- `writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget`, in `cargo test -p anabranch-sim --test containers large_snapshots`, is no longer expected to fail, and is otherwise unchanged.
+- `room_that_snapshots_hold_slows_no_writer_and_writes_still_stop_with_as_much_to_spare` is a unit test of the throttle.
+
+The first uses seed 0. These are its backlog's times in seconds, with four more seeds:
+
+| seed | without the fix: small snapshots | large | with the fix: small snapshots | large |
+| --- | --- | --- | --- | --- |
+| 0 | 12.9 | 48.2 | 11.8 | 15.8 |
+| 1 | 12.5 | 48.6 | 12.4 | 17.6 |
+| 2 | 13.4 | 56.4 | 17.5 | 27.5 |
+| 3 | 6.3 | 42.7 | 2.5 | 20.7 |
+| 4 | 17.4 | 48.9 | 16.3 | 25.8 |
+| mean | 12.5 | 49.0 | 12.1 | 21.5 |
+
+So large snapshots still cost something, since they do take room, and each truncation writes them again. **Seed 3 would fail the test even with the fix,** because its time with small snapshots is so short.
+That time varies widely, so a change that shifts the simulator's draws could do the same to seed 0. No document promises half. The test holds the cause, and the audit's seed holds the promise.
+
+## Cost
+
+- The protocol changed: `Room` has `snapshot_bytes`.
+- Where snapshots are a large part of the budget, throttling begins later, with as little as an eighth of the room free, and so is more abrupt. In the test, a saturated log had about 1 to 2 MB free, where it had 2 to 5.
+  A writer's event of over a quarter of what is free waits until the load eases, as before, so that now applies to smaller events.
+
+## What failed on the way
+
+Leaving out one snapshot of each log, and not two, still took 34 s. With the rate also scaled to the whole room, it took 27 to 47 s on four seeds.

@@ -84,6 +84,10 @@ pub const WINDOW_STEPS: u32 = 8;
 
 /// While this share of the room is free there is no limit, so bursts and short outages of storage slow no one.
 pub const LIMITED_BELOW: f64 = 0.5;
+/// A busy log holds its latest snapshot, and the one before until it is truncated past that, when the next is soon due.
+pub const SNAPSHOTS_IN_A_LOG: f64 = 2.0;
+/// Snapshots' sizes are estimates, and err upwards. This share of the room is always taken to be for events.
+pub const LEAST_EVENTS_SHARE: f64 = 0.25;
 /// The curve alone would let a trickle through for ever.
 pub const STOPPED_BELOW: f64 = 1.0 / 64.0;
 /// The rate at which limiting starts would use up what is left in this long, which is time for several objects to free room.

@@ -83,6 +83,7 @@ impl Budget {
             budget_bytes: self.file_limit(journal, Urgency::Data) as u64 * journal.geometry().file_bytes,
             // Logs are truncated until half is free, and data must fit in that twice. A full disk may be cleared.
             largest_event_bytes: room(self.max_files, unused) / 4,
+            snapshot_bytes: self.snapshot_bytes.values().fold(0, |sum, bytes| sum.saturating_add(*bytes)),
         }
     }
 

@@ -99,6 +99,24 @@ fn the_log_keeps_some_room_when_tiering_stops() {
 }
 
 #[test]
+fn room_that_snapshots_hold_slows_no_writer_and_writes_still_stop_with_as_much_to_spare() {
+    #[expect(clippy::disallowed_methods, reason = "no time passes")]
+    let now = Instant::now();
+    let rate = |free_bytes, snapshot_bytes| {
+        let room = Room { free_bytes, total_bytes: 64_000, snapshot_bytes, ..Room::default() };
+        let mut throttle = Throttle::new(now);
+        throttle.update(now, room, 0.0, [None, None]);
+        throttle.bytes_per_s()
+    };
+    assert!(rate(24_000, 0).is_some());
+    assert_eq!(rate(24_000, 20_000), None);
+    for snapshot_bytes in [0, 20_000, 64_000, u64::MAX] {
+        assert!(rate(7_000, snapshot_bytes).is_some_and(|rate| rate > 0.0));
+        assert_eq!(rate(999, snapshot_bytes), Some(0.0));
+    }
+}
+
+#[test]
 fn a_key_with_most_of_the_events_is_noticed_and_even_traffic_is_not() {
     let share = |hot_in_ten: u32| {
         let mut load = Load::default();

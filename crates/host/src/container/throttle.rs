@@ -4,6 +4,8 @@
 //! So it settles where it equals the rate at which tiering frees room, without having to measure that, and it reaches
 //! zero gently, with room to spare, if tiering stops.
 //!
+//! The room that counts is what tiering can free. What snapshots hold stays taken however slowly writers go.
+//!
 //! Stages that are catching up want all the room that tiering frees, for as long as that takes. So most of the rate is
 //! reserved for writers, and the rest for transactions and pulls. What either class does not use is the other's.
 //! While a pull is waiting, its class gets more. Cuts, scales and readers wait for pulls, and those come to an end.
@@ -17,8 +19,8 @@ use anabranch_ledger::Room;
 
 use super::admission::Class;
 use crate::tuning::{
-    HORIZON_S, LIMITED_BELOW, POLL_INTERVAL, STOPPED_BELOW, TIMER_GRAIN, WRITERS_SHARE,
-    WRITERS_SHARE_BESIDE_PULLS,
+    HORIZON_S, LEAST_EVENTS_SHARE, LIMITED_BELOW, POLL_INTERVAL, SNAPSHOTS_IN_A_LOG, STOPPED_BELOW,
+    TIMER_GRAIN, WRITERS_SHARE, WRITERS_SHARE_BESIDE_PULLS,
 };
 
 /// For each class, the size of the append whose turn it is, if any is waiting.
@@ -39,10 +41,7 @@ impl Throttle {
 
     /// `index_use` is the share of the index's room that is taken. Gives whether limiting has just begun.
     pub fn update(&mut self, now: Instant, room: Room, index_use: f64, wanted: Wanted) -> bool {
-        let total_bytes = room.total_bytes as f64;
-        let free = (room.free_bytes as f64 / total_bytes.max(1.0)).min(1.0 - index_use);
-        let free = if free < STOPPED_BELOW { 0.0 } else { free };
-        let rate = (free < LIMITED_BELOW).then(|| total_bytes * free / HORIZON_S * free / LIMITED_BELOW);
+        let rate = allowed_rate(room, index_use);
         match rate {
             // Limiting begins with full savings. A sender that waited before an answer had told it why would make a detour.
             Some(rate) if !self.is_limiting() => self.earn(rate, Duration::MAX, wanted),
@@ -101,4 +100,20 @@ impl Throttle {
         let saved_bytes = &mut self.saved_bytes[class as usize];
         *saved_bytes = (*saved_bytes - bytes as f64).max(0.0);
     }
+}
+
+/// In bytes a second, or `None` if there is no limit.
+fn allowed_rate(room: Room, index_use: f64) -> Option<f64> {
+    let (free_bytes, total_bytes) = (room.free_bytes as f64, (room.total_bytes as f64).max(1.0));
+    let index_free = 1.0 - index_use;
+    if (free_bytes / total_bytes).min(index_free) < STOPPED_BELOW {
+        return Some(0.0);
+    }
+    let events_bytes =
+        (total_bytes - SNAPSHOTS_IN_A_LOG * room.snapshot_bytes as f64).max(total_bytes * LEAST_EVENTS_SHARE);
+    let curve = |bytes: f64, free: f64| {
+        (free < LIMITED_BELOW).then(|| bytes * free / HORIZON_S * free / LIMITED_BELOW)
+    };
+    let rates = [curve(events_bytes, free_bytes / events_bytes), curve(total_bytes, index_free)];
+    rates.into_iter().flatten().reduce(f64::min)
 }

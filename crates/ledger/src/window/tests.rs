@@ -9,6 +9,7 @@ const ROOMY: Room = Room {
     budget_bytes: 1 << 31,
     largest_event_bytes: 1 << 28,
     control_bytes: 1 << 30,
+    snapshot_bytes: 0,
 };
 const FULL: Room = Room { free_bytes: 0, ..ROOMY };
 const OLD: LedgerNumber = LedgerNumber(1);

@@ -73,7 +73,6 @@ fn time_a_backlog(has_large_snapshots: bool) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "over twice as long")] // Known bug 110
 fn writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget() {
     let [before, after] = [false, true].map(time_a_backlog);
     assert!(after < 2 * before, "a backlog took over twice as long: {after:.1?}, and {before:.1?} before");

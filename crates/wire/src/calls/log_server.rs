@@ -124,6 +124,8 @@ pub struct Room {
     pub largest_event_bytes: u64,
     /// What is free for [`Urgency::Control`].
     pub control_bytes: u64,
+    /// What the server's logs expect their snapshots to take, one of each.
+    pub snapshot_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

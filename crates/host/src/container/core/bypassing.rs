@@ -69,9 +69,12 @@ impl Core {
         Some((self.state().segment(append.segment).ok()?.stream, sender))
     }
 
-    /// A throttled log has little room for as long as others want all that tiering frees, and that may be for ever.
+    /// A log is over half full for as long as others want all that tiering frees, and that may be for ever.
+    /// If snapshots take much of it, it need not be throttled meanwhile.
     fn largest_pulled_event_bytes(&self) -> Option<u64> {
-        let room_bytes = self.machine.allowance().filter(|_| self.throttle.is_limiting());
+        let room = self.machine.log().progress().room;
+        let is_short = self.throttle.is_limiting() || room.free_bytes < room.total_bytes / 2;
+        let room_bytes = self.machine.allowance().filter(|_| is_short);
         self.largest_event_bytes.into_iter().chain(room_bytes.map(|it| it.max(SMALL_BYTES))).min()
     }
 
