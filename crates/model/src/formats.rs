@@ -6,7 +6,7 @@
 use crate::{Error, Result};
 
 /// Every call and reply, the hello, frames, datagrams and events.
-pub const PROTOCOL: Format = Format::new("the protocol", 17, 0xa328063c81d5736f);
+pub const PROTOCOL: Format = Format::new("the protocol", 17, 0xc13c71d87ea0c6b7);
 /// How records and snapshots lie in entries.
 pub const LOG_ENTRIES: Format = Format::new("log entries", 1, 0xc18ca40a8191c3c4);
 pub const CONTROLLER_LOG: Format = Format::new("the controller's log", 10, 0xed4c6979474714ad);
