@@ -40,13 +40,33 @@ impl<'a> Caller<'a> {
         }
         let request = self.dice.bend(request);
         println!("{request:?}");
-        let mut reply = self.peer.call_with(&request, &[body]);
+        let reply = self.peer.call_with(&request, &[body]).map(|reply| reply.map(|(reply, _)| reply));
+        self.await_or_owe(request, reply).await
+    }
+
+    /// For a stream of one reply, which is owed as a call's is.
+    pub async fn call_while_wanted<C: Call + Debug>(&mut self, request: C) -> Option<C::Reply> {
+        if self.dice.one_in(8) {
+            return self.subscribe(request).await;
+        }
+        let request = self.dice.bend(request);
+        println!("as a stream of one: {request:?}");
+        let reply = self.peer.call_while_wanted(&request);
+        self.await_or_owe(request, reply).await
+    }
+
+    async fn await_or_owe<C: Call + Debug>(
+        &mut self,
+        request: C,
+        reply: impl Future<Output = anabranch_model::Result<C::Reply>> + Send + 'static,
+    ) -> Option<C::Reply> {
+        let mut reply = Box::pin(reply);
         let wait = if self.dice.one_in(8) { Duration::ZERO } else { GLANCE };
         let Some(prompt) = self.env.timeout(wait, &mut reply).await else {
             self.owed.push((format!("{request:?}"), self.env.spawn(reply.map(drop))));
             return None;
         };
-        prompt.ok().map(|(reply, _)| reply)
+        prompt.ok()
     }
 
     /// For a call that may wait for ever. Gives its first reply, and takes the rest.

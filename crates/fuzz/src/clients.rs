@@ -177,7 +177,7 @@ impl<'a> Scene<'a> {
                     numbers,
                     since: Offset(0),
                 };
-                caller.subscribe(request).await.map(drop)
+                caller.call_while_wanted(request).await.map(drop)
             }
             0 => caller.call(GetMarks { relayed, container, name, segments }).await.map(drop),
             1 => {
