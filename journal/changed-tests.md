@@ -165,4 +165,11 @@ Those two may have been a quorum, so that could lose entries. It now requires th
 
 An independent review read these against the diffs, and found each as strict as before. The owner in the moved cut still cannot log its record, and is cut from the registry before it is paused.
 For bugs 23, 94, 103, 105, 107 and 112, older tests only lost their marks, and two planted bugs follow the throttle's line.
-The review itself let the helper of `a_client_that_sends_most_of_a_huge_handshake_message_…` take records of any type. That test sends the same bytes. No one else has checked that.
+The review itself let the helper of `a_client_that_sends_most_of_a_huge_handshake_message_…` take records of any type. That test sends the same bytes.
+Another review checked that against the diff: the same bytes go in the same records of 16 KiB, of the same type, and the assertion is the same.
+
+### Bugs 16 and 114: the fuzzer's lookups, and storage that takes no puts
+
+- When `FindOldNumbers` became a stream of one reply, the fuzzer's line went from `call` to `subscribe`. An independent review found that **less strict**: the fuzzer requires an answer to every call, and none to a subscription.
+  It now sends the lookup as clients do and requires an answer again. One time in eight it still uses `subscribe`, which also sends some as plain calls. No one else has checked this repair.
+- The helper of the two older tests of bug 114 takes the restart as a closure, where it took a flag. Their steps, times and seed are the same, and one has lost its mark. No one else has checked that.

@@ -61,7 +61,7 @@ A rolling restart onto a copy is refused once anything has been tiered. The regi
 
 After a takeover, a container's tiering waits for one small read for each stream that has objects there, 32 at a time, and so for every file store that holds one of those. It also waits for a listing, for up to ten seconds. Each put waits for up to four reads of one byte, and each round of collection makes a few more. `ContainerReport` has a new field.
 A container's puts wait for listings for up to a fiftieth of the time, and a bucket charges for those. Each takeover makes one more registry write (`StorageVerdict`), which every host reads. Its first put waits ten seconds if another container has no working owner.
-**Each object waits for a write to the registry** before it counts, and so does a transaction's append that bypasses the log. A container makes at most ten such writes a second, and fewer if it has over 200 streams. Their effect on speed has not been measured.
+**Each object waits for a write to the registry** before it counts, and so does a transaction's append that bypasses the log. A container makes at most ten such writes a second, and fewer if it has over 200 streams or the cluster is large. Their effect on speed has not been measured.
 Without the registry a container goes on putting objects, but its backlog does not shrink, a pulled event that is too large for the log waits, and nothing is deleted. Its log could not be truncated then before, either.
 While a container is in doubt, every host lists its objects, at most every 5 s.
 A check reads two headers for each stream and each owner that has made objects for it. Each probe of a directory or a file store has one more call. After a swap, puts wait for the registry and for a listing of every container. A file system whose inode numbers change makes that happen needlessly.
@@ -104,5 +104,5 @@ That review only read the rule about sizes, and a restored registry's verdicts, 
 A fifth review ran the manifests under [power cuts and pauses of the registry](104-open-detour-keeps-objects.md#attempt-to-break-it), and only read the volumes and the headers. It found no way to delete an object that is in use.
 
 - **The manifests caused [bug 113](113-index-fills-without-the-registry.md),** which is open.
-- By arithmetic, a container with 200 busy streams can write 70 MB of manifests an hour, which etcd keeps until it compacts. Thirty such containers would fill its default quota of 2 GB.
+- By arithmetic, a container with 200 busy streams can write 70 MB of manifests an hour, which etcd keeps until it compacts. Thirty such containers would fill its default quota of 2 GB. That was [bug 115](115-manifests-fill-the-registry.md), which is fixed.
 - A manifest does not name an object's maker. So a replaced owner's leftover of the same number would pass for it, until that is collected.

@@ -14,8 +14,19 @@ Tiering used to empty it without the registry. Now an object counts only once th
 
 ## Fix
 
-None was made. An object could count at once while the index is crowded, but that would bring back a case of bug 11, which is worse: no other host would know that a copy of the storage lacks it.
-A fix needs an index that can refer to an unlisted object and still fall back on the log.
+None was kept. The manifests stay, since the case of bug 11 that they close is worse: it divides the only copy of events between two places.
+
+## What failed on the way
+
+An object was made to count at once while the index is over half full. The test of this bug then passed. But another container put objects into a copy of the storage that lacked those, since no manifest named them.
+`nothing_is_put_into_a_copy_that_lacks_only_what_a_crowded_container_tiered_without_the_registry`, in `containers`, shows that, and has been kept.
+
+Three other ways were only thought through.
+
+- A smaller extent, or a higher limit, only moves the point at which appends stop.
+- The owner could use an unlisted object in memory, and log its record later. Its state would then differ from a replay of its log, and it could take no snapshot meanwhile.
+- The index of what is in the log could be paged out to the log itself, as the index of objects is to objects. That would fix it, and needs neither the registry nor storage.
+  It changes the container's log, and how reads, merges and tiering find an extent. There was no time for that.
 
 ## Tests
 

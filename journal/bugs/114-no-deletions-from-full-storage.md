@@ -1,6 +1,6 @@
 # Bug 114: a host that starts on storage that takes no puts deletes nothing there
 
-**Open.** The challenge of [bug 74](74-copy-of-a-running-cluster.md) caused it. It breaks O11 of [the promises](../../docs/promises.md), and loses nothing.
+**Fixed in part.** It is open if every log server has restarted too. The challenge of [bug 74](74-copy-of-a-running-cluster.md) caused it. It breaks O11 of [the promises](../../docs/promises.md), and loses nothing.
 
 ## How it showed
 
@@ -13,8 +13,29 @@ A starting host deletes nothing until it has put its challenge ten times and no 
 
 ## Fix
 
-None was made. A host could go ahead once its puts have failed for long, but so could a copy's, which would then delete a running original's objects. That is worse.
+A challenge that one host has passed now counts for later hosts, for as long as the cluster has been running without a break (`claim.rs`).
+
+Each renewal of the badge says, in the lowest bit of its nonce, whether its host had passed. A host whose own challenge has taken 20 s looks at that record in the registry.
+It may delete if a log server that registered before that renewal takes it for a member. A copy's log servers register after all that the original wrote, and the original's refuse a copy's hosts, so a copy inherits nothing.
+The host's own challenge goes on, and an objection still stops it.
+
+## What remains
+
+Nothing is inherited if every log server has restarted since the last renewal, as after a power cut or a whole rolling restart. The same holds if that renewal came in the first ten seconds of its host.
+
+Such a cluster looks just like a copy with the same addresses, and the two can signal to each other only by deletions. That would need a stock of objects that are kept for the purpose, and has not been built.
+Going ahead once puts have failed for long is worse, since a copy would then delete a running original's objects.
 
 ## Tests
 
-In `pipeline`, `a_host_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed` is expected to fail. `a_deleted_streams_objects_are_deleted_from_storage_that_takes_no_puts` is its control.
+- In `pipeline`, `a_host_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed` was expected to fail, and passes. `a_deleted_streams_objects_are_deleted_from_storage_that_takes_no_puts` is its control.
+- `a_whole_cluster_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed` is expected to fail.
+- `cargo test -p anabranch-sim --test log_hazards takes_no_puts` gives such storage to a copy. Both tests lose the original's objects if the log server's age is not checked, and one does if its answer is not.
+
+## Cost
+
+One bit of the badge's nonce has a meaning. No layout changed, and a host makes no further call unless its challenge is held up. It then asks the registry and the log servers every 20 s.
+
+## Attempt to break it
+
+No one else has attacked this fix.

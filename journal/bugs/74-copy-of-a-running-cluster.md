@@ -59,7 +59,7 @@ A node's hello has 16 more bytes. The registry has a new record for each name an
 those records every 5 s. A host also lists the badges as it starts, and reads the marks before it renews one. A newly started node's first connection waits for up to 2 s at a node that has only just lost the registry.
 
 **The claim.** A cluster whose log servers all start at new host names or IP addresses, while no host runs, tiers nothing until an operator claims the storage. Its logs fill meanwhile, and `node wait` does not show that.
-A host deletes nothing for ten seconds after it starts, and for as long as the storage then refuses its puts. It makes ten small puts as it starts, and one more small read every 2 s for ever. The registry has a new record, `StorageClaim`.
+A host deletes nothing for ten seconds after it starts, and for as long as the storage then refuses its puts, unless an earlier host's challenge [still counts](114-no-deletions-from-full-storage.md). It makes ten small puts as it starts, and one more small read every 2 s for ever. The registry has a new record, `StorageClaim`.
 
 **Availability.** A node that is cut off from the registry counts as down towards every process that starts later, unless it reaches a log server that has seen that process listed. So if all log servers are cut off, such a process cannot take the log over until a link is back,
 though it has the registry itself. It then goes on unaided. A log server that has restarted since the cut is of no help, since its boot is not known. Processes that were running before are not affected.
@@ -99,4 +99,4 @@ That review came before the present rule for nodes without the registry, and the
 A later review attacked the first of those on 60 seeds, half of them secure. A copy's controller and host called the original all the time, while its nodes restarted and lost the registry at random. Log servers vouched for callers in 56 of the runs.
 No event or object was lost, and no cluster became read-only. Whenever the log servers and a leader had the registry, and another kind of node restarted, a write and a commit took under 3 s. It did not attack the rule for routes.
 
-Another review read the claim and the challenge, and ran no copy against them. It found that the challenge had caused [bug 114](114-no-deletions-from-full-storage.md), which is open.
+Another review read the claim and the challenge, and ran no copy against them. It found that the challenge had caused [bug 114](114-no-deletions-from-full-storage.md), which is fixed in part.

@@ -19,6 +19,7 @@ mod volumes;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anabranch_model::{Checksum, ClusterId, Error, Result};
 use anabranch_platform::{Backoff, Env};
@@ -53,6 +54,8 @@ pub(crate) struct Badged {
     /// By place.
     volumes: Vec<Mutex<Option<VolumeId>>>,
     swaps: watch::Sender<u64>,
+    /// No other cluster has objected to this host's challenge.
+    has_passed: AtomicBool,
 }
 
 impl Badged {
@@ -68,6 +71,7 @@ impl Badged {
             folder: format!("cluster-{cluster}/"),
             latest: Mutex::new(Badge { generation: 0, nonce: 0 }),
             has_grown: Notify::new(),
+            has_passed: AtomicBool::new(false),
         }
     }
 

@@ -6,6 +6,7 @@
 //!   there has answered it, and then keeps that record up to date. A cluster that starts on none of them waits for an operator.
 //! - **Who else is there.** A copy in a network of its own can have the same addresses. So a host also deletes nothing until it has
 //!   announced itself in the storage, and no other cluster has objected (`badge::challenge`).
+//!   Storage that is full takes no announcement. An earlier host's then counts, if the cluster has been running ever since.
 
 use std::convert::Infallible;
 
@@ -13,11 +14,11 @@ use anabranch_ledger::LogClient;
 use anabranch_model::{BootId, Error, Result};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
-use anabranch_registry::records::{Salvage, StorageClaim};
+use anabranch_registry::records::{LogServerRecord, Salvage, StorageClaim};
 use tokio::sync::SetOnce;
 
 use crate::badge::Badged;
-use crate::tuning::{CHALLENGE_INTERVAL, POLL_INTERVAL};
+use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGE_PATIENCE, POLL_INTERVAL};
 
 #[derive(Default)]
 pub(crate) struct Claim {
@@ -49,8 +50,12 @@ impl Claim {
         let challenge = async {
             // A cluster that can only be read leaves its storage as it is.
             if registry.get_patiently::<Salvage>(Salvage::KEY).await?.is_none() {
-                storage.challenge(registry, boot).await?;
-                self.is_unopposed.set(()).expect("there is one challenge");
+                tokio::select! {
+                    biased;
+                    outcome = storage.challenge(registry, boot) => outcome?,
+                    never = self.inherit_a_pass(env, registry, logs) => match never {},
+                }
+                self.is_unopposed.set(()).ok();
             }
             std::future::pending().await
         };
@@ -69,6 +74,33 @@ impl Claim {
             failed = hold => failed,
         }
     }
+
+    /// For a host whose own challenge is held up.
+    async fn inherit_a_pass(&self, env: &Env, registry: &Registry, logs: &LogClient) -> Infallible {
+        loop {
+            env.sleep(CHALLENGE_PATIENCE).await;
+            if has_run_since_a_pass(env, registry, logs).await == Ok(true) {
+                self.is_unopposed.set(()).ok();
+                return std::future::pending().await;
+            }
+        }
+    }
+}
+
+/// Whether a log server that takes this host for a member was already running when a host that had passed the challenge wrote
+/// to this registry. A copy's log servers register after all that the original wrote there, and the original's refuse its hosts.
+async fn has_run_since_a_pass(env: &Env, registry: &Registry, logs: &LogClient) -> Result<bool> {
+    let Some(pass) = Badged::last_pass(registry).await? else { return Ok(false) };
+    for (name, _) in registry.list::<LogServerRecord>().await?.entries {
+        let name = name.parse()?;
+        // The record is read after the answer, so it is no older than the process that answered.
+        if env.timeout(CHALLENGE_INTERVAL, logs.is_known_to(&name)).await == Some(true)
+            && registry.get::<LogServerRecord>(&name).await?.is_some_and(|it| it.revision < pass)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 async fn await_home(env: &Env, registry: &Registry, logs: &LogClient) -> Result<()> {

@@ -170,6 +170,13 @@ pub const MOST_MANIFEST_RANGES: usize = 10_000;
 pub const LEAST_MANIFEST_PAUSE: Duration = Duration::from_millis(100);
 /// A longer manifest is written less often, so no container writes over about 20 KB a second to the registry.
 pub const MANIFEST_PAUSE_PER_RANGE: Duration = Duration::from_micros(500);
+/// All containers together write no more to the registry for their manifests, each an equal share. An etcd that is compacted
+/// hourly keeps up to two hours of that, which is a quarter of its default quota.
+pub const MANIFEST_BYTES_PER_S: f64 = 70_000.0;
+/// About what the registry keeps of a write beside its value: the key, the revisions, and their place in its file.
+pub const REGISTRY_WRITE_OVERHEAD_BYTES: usize = 150;
+/// A container may be so far ahead of its share, so that a burst of objects does not wait.
+pub const MANIFEST_BURST: Duration = Duration::from_secs(30);
 /// So many of a container's latest objects are looked for before a put. The very latest may have gone into a copy already.
 pub const LATEST_OBJECTS_CHECKED: usize = 2;
 /// They are looked for again after a put that took longer than this, beside which another look costs little.
@@ -219,5 +226,7 @@ pub const BADGE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// times. Other hosts look half as often, so a cluster that is running has several chances to object.
 pub const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
 pub const CHALLENGES: u32 = 10;
+/// A host whose challenge has taken twice its usual time looks for an earlier one that still holds, and then again so often.
+pub const CHALLENGE_PATIENCE: Duration = CHALLENGE_INTERVAL.saturating_mul(2 * CHALLENGES);
 /// A host that is more generations behind than this must list the badges before each put.
 pub const KEPT_BADGES: u64 = 16;

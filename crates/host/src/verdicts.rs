@@ -93,6 +93,11 @@ impl Verdicts {
         self.view.send_modify(|view| view.owners = owners.collect());
     }
 
+    /// How many containers have an owner, in the whole cluster.
+    pub fn owned_containers(&self) -> usize {
+        self.view.borrow().owners.len()
+    }
+
     /// Fails if the storage has been replaced, and has not been found whole since.
     pub fn require_checked(&self) -> Result<()> {
         let view = self.view.borrow();

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use anabranch_model::NodeName;
 use anabranch_registry::KnownBoots;
 use anabranch_wire::calls::log_server::Vouch;
 use anabranch_wire::rpc::{Membership, Registration};
@@ -41,6 +42,14 @@ impl LogClient {
         let servers = servers.filter_map(|(name, _)| self.bulk_peer(name).ok());
         let answers = FuturesUnordered::from_iter(servers.map(|server| server.call(&Vouch(own))));
         answers.any(|answer| std::future::ready(answer == Ok(true))).await
+    }
+
+    /// Whether this log server takes this process for a member of its own cluster.
+    pub async fn is_known_to(&self, server: &NodeName) -> bool {
+        let (Some(&own), Ok(server)) = (self.registration().get(), self.bulk_peer(server)) else {
+            return false;
+        };
+        server.call(&Vouch(own)).await == Ok(true)
     }
 }
 

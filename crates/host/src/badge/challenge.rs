@@ -3,12 +3,15 @@
 //! A host that has registered writes its boot to the *challenge*, again and again for a while. Every host reads that, and if
 //! its own registry has no such host, writes the boot to the *objection*. A host that finds one of its own cluster's boots there stops.
 //! Unlike all other objects these two are overwritten, so that an idle cluster only reads one name, and lists nothing.
+//!
+//! Each renewal of the badge also tells the registry whether its host had passed the challenge.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::SeqCst;
 
 use anabranch_model::{BootId, Error, Result};
-use anabranch_registry::Registry;
-use anabranch_registry::records::HostRecord;
+use anabranch_registry::records::{Badge, HostRecord};
+use anabranch_registry::{Registry, Revision};
 
 use super::{BADGES, Badged};
 use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGES};
@@ -16,6 +19,8 @@ use crate::tuning::{CHALLENGE_INTERVAL, CHALLENGES};
 const CHALLENGE: &str = "challenge";
 const OBJECTION: &str = "objection";
 const PLACE: usize = 0;
+/// This bit of a renewed badge's nonce is set if its host had passed the challenge.
+const PASSED: u64 = 1;
 
 impl Badged {
     /// Returns once others have had their time to object. Time in which the storage fails does not count.
@@ -51,7 +56,18 @@ impl Badged {
                 }
             }
         }
+        self.has_passed.store(true, SeqCst);
         Ok(())
+    }
+
+    pub(super) fn new_nonce(&self) -> u64 {
+        (self.env.random() & !PASSED) | if self.has_passed.load(SeqCst) { PASSED } else { 0 }
+    }
+
+    /// A revision of the registry that a host wrote after it had passed the challenge, if one is known.
+    pub async fn last_pass(registry: &Registry) -> Result<Option<Revision>> {
+        let renewed = registry.get::<Badge>(Badge::KEY).await?.filter(|it| it.value.generation > 0);
+        Ok(renewed.filter(|it| it.value.nonce & PASSED != 0).map(|it| it.revision))
     }
 
     pub async fn answer_challenges(&self, registry: &Registry) -> Infallible {

@@ -56,7 +56,7 @@ impl Badged {
     ) -> Infallible {
         loop {
             self.has_grown.notified().await;
-            let nonce = self.env.random();
+            let nonce = self.new_nonce();
             let is_renewed = loop {
                 let swaps = *self.swaps.borrow();
                 match is_current().and_then(|()| self.renew(registry, nonce, swaps)).await {

@@ -3,11 +3,15 @@
 //! An object is listed after it has been put and before the log counts on it, and is deleted only once it is no longer
 //! listed. So storage is complete just if it has every listed object, whatever has become of the owner. Without the
 //! registry, tiering therefore frees nothing, but the log could not be truncated then either.
+//!
+//! The registry keeps every version for an hour or two, and refuses all writes once it is full. So the containers share a
+//! fixed rate of bytes, however many they are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anabranch_model::{ContainerId, Result};
+use anabranch_model::{ContainerId, Result, codec};
 use anabranch_registry::records::ObjectManifest;
 use anabranch_registry::{Registry, Swap};
 use anabranch_storage::LongTerm;
@@ -19,7 +23,10 @@ use super::collect::surely_in_use;
 use super::object::ObjectName;
 use super::object_set::{ObjectId, ObjectSet};
 use super::sizes::find_cut_short;
-use crate::tuning::{LEAST_MANIFEST_PAUSE, MANIFEST_PAUSE_PER_RANGE, MOST_MANIFEST_RANGES};
+use crate::tuning::{
+    LEAST_MANIFEST_PAUSE, MANIFEST_BURST, MANIFEST_BYTES_PER_S, MANIFEST_PAUSE_PER_RANGE,
+    MOST_MANIFEST_RANGES, REGISTRY_WRITE_OVERHEAD_BYTES,
+};
 
 /// Counts the requests to bring the manifest up to date.
 #[derive(Default)]
@@ -46,6 +53,8 @@ impl Updates {
 pub(super) async fn publish_manifests(container: Arc<Container>) {
     let Container { id, epoch, env, settings, registry, manifest_updates: updates, .. } = &*container;
     let (mut requests, mut published, mut revision) = (updates.asked.subscribe(), None, None);
+    // When the container's share of the rate will have paid for all that it has written.
+    let mut paid_at = env.now();
     loop {
         let asked = *requests.borrow_and_update();
         let unrecorded = updates.unrecorded.lock().clone();
@@ -73,10 +82,16 @@ pub(super) async fn publish_manifests(container: Arc<Container>) {
         }
         updates.done.send_replace(asked);
         if is_new {
-            env.sleep(pause).await;
+            paid_at = paid_at.max(env.now()) + time_to_pay(&manifest, container.verdicts.owned_containers());
+            env.sleep(pause.max((paid_at - env.now()).saturating_sub(MANIFEST_BURST))).await;
         }
         requests.changed().await.expect("the container has the sender");
     }
+}
+
+fn time_to_pay(manifest: &ObjectManifest, containers: usize) -> Duration {
+    let bytes = codec::encoded_bytes(manifest) + REGISTRY_WRITE_OVERHEAD_BYTES;
+    Duration::from_secs_f64((bytes * containers.max(1)) as f64 / MANIFEST_BYTES_PER_S)
 }
 
 /// What a host has seen of the objects in a container's manifest.

@@ -472,6 +472,43 @@ fn others_go_on_beside_a_container_that_lost_the_registry_before_its_objects_exp
     });
 }
 
+/// As the next test, but the container's index is over half full, and counting on objects would empty it (bug 113).
+#[test]
+fn nothing_is_put_into_a_copy_that_lacks_only_what_a_crowded_container_tiered_without_the_registry() {
+    World::run(0, async |world| {
+        let mut tuning = tiering_soon();
+        let controller = &mut tuning.controller;
+        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        // The index has room for 4,000 appends.
+        tuning.host.memory_bytes = 4000 * 512;
+        let (rig, owner, _, key) = start_three(&world, tuning).await;
+        let (segment, before) = (rig.segments().await[0], rig.deployment.objects());
+        let own_key = (0..KEYS).find(|key| segment.range.contains(KeyHash::of(&key.to_le_bytes()))).unwrap();
+        rig.deployment.hosts().iter().for_each(|host| world.cut(&host.node, &world.node("registry")));
+        // Until the connections have closed. A manifest that was sent on one would arrive when the link is mended.
+        world.sleep(60 * SECOND).await;
+        let (mut writer, tiered) = (rig.stream.writer(), world.count("object_tiered"));
+        for _ in 0..3500 {
+            rig.deployment.finish("a write", rig.send(&mut writer, own_key..own_key + 1, 100).await).await;
+        }
+        world.sleep(30 * SECOND).await;
+        let is_only_in_storage = world.count("object_tiered") > tiered;
+
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        let later = rig.deployment.objects().into_keys().filter(|name| !before.contains_key(name));
+        later.for_each(|name| rig.deployment.shelf.lose(&name));
+        world.heal();
+        rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
+        rig.deployment.hosts().iter().for_each(|host| host.start());
+        let is_split = is_tiered(&rig, key).await && is_only_in_storage;
+        assert!(!is_split, "an object was put into storage that lacks one");
+
+        world.heal();
+        await_whole(&rig).await;
+        assert_eq!(rig.audit().await, 3 * KEYS as usize + 3501);
+    });
+}
+
 /// If the container counts on an object that no one else has heard of, they cannot tell that a copy lacks it.
 #[test]
 fn nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_the_registry_before_it_was_lost()

@@ -11,7 +11,7 @@ use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_registry::records::StorageClaim;
 use anabranch_registry::{Location, Registry, Tokens};
 use anabranch_sim::Credential;
-use anabranch_storage::file_store::{self, FileStore, MemoryShelf};
+use anabranch_storage::file_store::{self, Conditions, FileStore, MemoryShelf};
 use anabranch_wire::calls::events::GetRoutes;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{DiskCopy, World};
@@ -404,6 +404,38 @@ fn a_copy_that_has_a_claim_deletes_nothing_from_the_storage_of_an_idle_original_
         require_unharmed(&rig, objects).await;
         assert_eq!(world.count("copy_found_storage_ahead"), 1);
     });
+}
+
+/// The copy cannot announce itself, and the challenge that the original has passed must not count for it.
+fn share_storage_that_takes_no_puts(starts_log_servers_first: bool) {
+    World::run(0, async |world| {
+        let rig = original(&world).await;
+        world.sleep(20 * SECOND).await;
+        write(&rig).await;
+        rig.await_tiering().await;
+        let (copy, objects) = (Copy::start_registry(&rig, snapshots(&rig)), rig.deployment.objects());
+        rig.deployment.set_storage(Conditions { write_bytes_per_s: Some(0), ..Conditions::default() }).await;
+        let controllers = &rig.deployment.controllers;
+        controllers.iter().for_each(|it| world.cut(&it.node, &world.node("copy-controller-0")));
+        let early = (!starts_log_servers_first).then(|| copy.start_host(copy.originals_storage()));
+        world.sleep(60 * SECOND).await;
+        copy.start_log_servers_and_controller().await;
+        copy.claim_storage().await;
+        let host = early.unwrap_or_else(|| copy.start_host(copy.originals_storage()));
+        assert!(copy.delete_stream(host).await, "the copy does not work");
+        world.sleep(60 * SECOND).await;
+        require_unharmed(&rig, objects).await;
+    });
+}
+
+#[test]
+fn a_copy_that_has_a_claim_deletes_nothing_from_storage_that_takes_no_puts() {
+    share_storage_that_takes_no_puts(true);
+}
+
+#[test]
+fn a_copys_host_that_finds_the_originals_log_servers_deletes_nothing_from_storage_that_takes_no_puts() {
+    share_storage_that_takes_no_puts(false);
 }
 
 /// All of the original but its storage is switched off. The copy adds a stream, and deletes the one that it had.

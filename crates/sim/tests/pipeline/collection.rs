@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_client::{Retention, ScalePlan, Stream, StreamSettings};
+use anabranch_client::{Retention, ScalePlan, Stream, StreamSettings, Writer};
+use anabranch_model::codec;
+use anabranch_registry::Location;
+use anabranch_registry::records::ObjectManifest;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::{Draft, MemoryShelf, Shelf};
 use anabranch_wire::calls::file_store::Conditions;
@@ -249,15 +252,12 @@ fn the_objects_of_open_detours_are_kept_while_those_around_them_are_deleted() {
 }
 
 /// Storage that is full takes no put, and deleting a stream is the way to make room there.
-fn delete_a_stream_from_storage_that_takes_no_puts(does_host_restart: bool) {
+fn delete_a_stream_from_storage_that_takes_no_puts(restart: impl FnOnce(&Rig)) {
     World::run(0, async |world| {
         let rig = start(&world).await;
         make_objects(&rig, 20, 100).await;
         rig.deployment.set_storage(Conditions { write_bytes_per_s: Some(0), ..Conditions::default() }).await;
-        if does_host_restart {
-            rig.deployment.hosts()[0].crash();
-            rig.deployment.hosts()[0].start();
-        }
+        restart(&rig);
         rig.deployment.finish("a deletion", rig.stream.delete()).await;
         world.sleep(120 * SECOND).await;
         assert_eq!(rig.deployment.objects().len(), 0, "a deleted stream's objects are kept");
@@ -266,13 +266,77 @@ fn delete_a_stream_from_storage_that_takes_no_puts(does_host_restart: bool) {
 
 #[test]
 fn a_deleted_streams_objects_are_deleted_from_storage_that_takes_no_puts() {
-    delete_a_stream_from_storage_that_takes_no_puts(false);
+    delete_a_stream_from_storage_that_takes_no_puts(|_| {});
+}
+
+#[test]
+fn a_host_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed() {
+    delete_a_stream_from_storage_that_takes_no_puts(|rig| {
+        rig.deployment.hosts()[0].crash();
+        rig.deployment.hosts()[0].start();
+    });
 }
 
 #[test]
 #[should_panic(expected = "a deleted stream's objects are kept")] // Known bug 114
-fn a_host_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed() {
-    delete_a_stream_from_storage_that_takes_no_puts(true);
+fn a_whole_cluster_that_starts_on_storage_that_takes_no_puts_deletes_what_is_not_needed() {
+    delete_a_stream_from_storage_that_takes_no_puts(|rig| {
+        let nodes = [rig.deployment.hosts(), rig.deployment.cluster.log_servers.clone()].concat();
+        nodes.iter().for_each(|it| it.crash());
+        nodes.iter().for_each(|it| it.start());
+    });
+}
+
+/// Each container has objects of many streams, and makes another whenever it can. A manifest lists them all.
+#[test]
+fn manifests_do_not_fill_the_registry_between_two_compactions() {
+    const CONTAINERS: u32 = 24;
+    /// A third of etcd's default quota, in the two hours that it keeps at most.
+    const MOST_BYTES_PER_S: u64 = (2 << 30) / 3 / 7200;
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (256 << 20, 8 << 20);
+        (tuning.host.containers, tuning.host.object_bytes) = (CONTAINERS, 100);
+        let rig = Rig::start(&world, tuning, CONTAINERS).await;
+        let write = async |writer: &mut Writer| {
+            for key in 0..4 * CONTAINERS {
+                drop(writer.write(key.to_le_bytes(), vec![0; 100]).await.unwrap());
+            }
+            writer.flush().await.unwrap();
+        };
+        for number in 0..200 {
+            let name = format!("idle-{number}");
+            let stream = rig.client.create_stream(&name, CONTAINERS, Default::default()).await.unwrap();
+            write(&mut stream.writer()).await;
+        }
+        let (env, mut writer) = (world.env(), rig.stream.writer());
+        let registry = Location::Embedded(world.node("registry").address(7400)).connect(&env);
+        let (began, mut since, mut bytes) = (world.elapsed(), Default::default(), 0);
+        let keep_writing = async {
+            loop {
+                write(&mut writer).await;
+                world.sleep(SECOND / 10).await;
+            }
+        };
+        // A burst is allowed at first.
+        let (from, until) = (25 * SECOND, 35 * SECOND);
+        let measure = async {
+            loop {
+                let changes = registry.list_changes::<ObjectManifest>(since).await.unwrap();
+                if world.elapsed() > began + from {
+                    bytes +=
+                        changes.entries.iter().map(|it| codec::encoded_bytes(&it.1.value)).sum::<usize>();
+                }
+                since = changes.revision;
+                world.sleep(SECOND / 20).await;
+            }
+        };
+        env.timeout(until, futures::future::join(keep_writing, measure)).await;
+        let bytes_per_s = bytes as u64 / (until - from).as_secs();
+        println!("manifests take {bytes_per_s} bytes a second");
+        assert!((1..MOST_BYTES_PER_S).contains(&bytes_per_s), "manifests take {bytes_per_s} bytes a second");
+        rig.await_tiering().await;
+    });
 }
 
 /// The host has the least memory that it may, and the log has room for all of this.
