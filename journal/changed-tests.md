@@ -127,7 +127,7 @@ so exactly 32 may stay, and in one run they did. The review made it at least 32,
 ### Bugs 16 and 95, old numbers
 No older test's limit, time, workload or seed changed.
 An independent review read each change, and found all but one at least as strict as before. The storms' last step asks less after retention, as it must, but it spares only pages, and then requires that those go too.
-The review made the fuzzer's clients send the new call as a stream, as the library now does. No one else has checked that.
+The review made the fuzzer's clients send the new call as a stream, as the library now does. A check found that looser, and it is repaired below.
 
 - Four tests lost their marks as expected to fail. `thirty_processes_…` also requires that all 6,000 events are acknowledged and stored.
 - `old_irregular_numbers_are_skipped_in_a_true_replay_and_never_stored_again_under_another_key` required that an old number with another key is refused, which was the bug. It now requires that it is skipped.
@@ -171,5 +171,5 @@ Another review checked that against the diff: the same bytes go in the same reco
 ### Bugs 16 and 114: the fuzzer's lookups, and storage that takes no puts
 
 - When `FindOldNumbers` became a stream of one reply, the fuzzer's line went from `call` to `subscribe`. An independent review found that **less strict**: the fuzzer requires an answer to every call, and none to a subscription.
-  It now sends the lookup as clients do and requires an answer again. One time in eight it still uses `subscribe`, which also sends some as plain calls. No one else has checked this repair.
-- The helper of the two older tests of bug 114 takes the restart as a closure, where it took a flag. Their steps, times and seed are the same, and one has lost its mark. No one else has checked that.
+  It now sends the lookup as clients do and requires an answer again. One time in eight it still uses `subscribe`, which also sends some as plain calls. Someone else read this repair, and agrees.
+- The helper of the two older tests of bug 114 takes the restart as a closure, where it took a flag. Their steps, times and seed are the same, and one has lost its mark. Someone else read that, and agrees.

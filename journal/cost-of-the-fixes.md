@@ -114,7 +114,7 @@ A build reads only its own versions, so a build with the fixes can neither join 
 | the registry's records | 3 to 4 | [1](bugs/01-believed-after-a-wait.md), [10](bugs/10-restored-copy.md), [11](bugs/11-old-copy-of-storage.md), [21](bugs/21-later-change-undone.md), [68](bugs/68-accepted-stale-registry.md), [75](bugs/75-late-first-registration.md) |
 | a cut or a position | 1 to 2 | [6](bugs/06-another-cluster.md) |
 
-The later fixes raised four of them again: the protocol to 17, the controller's log to 10, a container's log to 5, and the registry's records to 5.
+The later fixes raised four of them again: the protocol to 17, the controller's log to 10, a container's log to 5, and the registry's records to 5. They also raised long-term objects from 2 to 3 ([11](bugs/11-old-copy-of-storage.md), [16](bugs/16-used-numbers.md)).
 
 ## Other changes that users will notice
 
