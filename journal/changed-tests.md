@@ -153,7 +153,7 @@ The tests in `unwitnessed.rs` that lose a roll now pass on the takeover's own ch
 
 ### Bug 73, servers that are declared lost
 
-**Requires less progress, and needs a check:** `a_takeover_on_restarted_servers_waits_until_all_others_but_one_answer_or_are_declared_lost` required that a takeover goes on once one of two silent servers is declared lost.
+**Requires less progress, which an independent review found sound:** `a_takeover_on_restarted_servers_waits_until_all_others_but_one_answer_or_are_declared_lost` required that a takeover goes on once one of two silent servers is declared lost.
 Those two may have been a quorum, so that could lose entries. It now requires that the takeover still waits and names the other, and goes on once both are declared lost. Its seed, faults and limits are the same.
 
 ### Bugs 11, 74 and 104: manifests, headers and the claim

@@ -1,6 +1,6 @@
 # Bug 110: as the logs' snapshots grow, a small budget takes less and less, until writes wait for minutes
 
-It broke P1 of [the promises](../../docs/promises.md), and lost nothing. **The audit's seed has not yet been run with the fix,** and no one else has tried to break it.
+It broke P1 of [the promises](../../docs/promises.md), and lost nothing. **The audit's seed has not yet been run with the fix.**
 
 ## How it showed
 
@@ -65,3 +65,10 @@ That time varies widely, so a change that shifts the simulator's draws could do 
 ## What failed on the way
 
 Leaving out one snapshot of each log, and not two, still took 34 s. With the rate also scaled to the whole room, it took 27 to 47 s on four seeds.
+
+## Attempt to break it
+
+An independent review ran the test's cluster and load with large snapshots on four seeds, with the fix and with its allowance for snapshots set to zero. Storage was out for a minute, and each host was restarted meanwhile.
+With the fix, no server's room for control entries that was looked at fell below 1.6 MB, and a stream could still be created. Once storage was back, a new write took under 2 s, unaided. The writers then made 40 to 57 rounds in 10 s, against 34 to 40 without.
+
+Large events starve under such load, with the fix or without: [bug 117](117-large-event-waits.md). With it, an event of 500 KB took from 0.1 s to over 10 s, and without it about 7 s. Pulls were only read.

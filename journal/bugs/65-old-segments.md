@@ -61,4 +61,4 @@ the trail ended there: it found none of 50 events, and no error. It now also rea
 `a_salvage_finds_the_segments_that_came_after_forgotten_ones`, in `log_hazards`, reads both ways. It copies the command's loop, since real processes would take minutes to forget a segment.
 A container that does not answer has no test, and no one else has attacked this repair.
 
-A further review only read that repair. A salvage asks as many containers as the controller knows, so it would miss one that was added in a time which the controller's log has lost. That was not run.
+A further review only read that repair. A salvage asks as many containers as the controller knows, so it would miss one that was added in a time which the controller's log has lost. A salvage does miss such a container's events, though for another reason. That is [bug 116](116-salvage-misses-added-containers.md).

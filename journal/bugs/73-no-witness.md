@@ -64,6 +64,9 @@ Each loses acknowledged entries without a sign, and has a test that is expected 
   No fix was tried. A takeover could keep the entries of a later ledger of the same owner, which does no harm if they were never acknowledged.
 - **A backup from before the log's first ledger.** Such a takeover needs no witness, and a server that begins to start before any log exists waits for none. If only servers that were down since the backup are started, the log begins again.
   No fix was tried. A first takeover could wait as others do, and a first start would then need all registered log servers but one.
+- **A first start that outlasts the backup.** A server that began to start before any log existed joins without the others' marks, however late. If the log's members are down from the backup on, it can make a quorum with one other server.
+  The restored registry does not name it, so only one server seems silent, and the takeover goes on. The repair of the first start's stall opened this case. That stall was met in ordinary first starts, so the repair stays.
+  No fix was tried. Such a server could register before it prepares its disk, so that every backup with a ledger names it.
 - **Both clocks stood still,** as in a paused virtual machine. The members then pass for witnesses. Counting the wall clock mended only a suspended machine.
   If clocks may disagree, this looks just like a sound failover with the other servers down. Only the rule that every takeover waits for all servers but one would cover it, and [that was dropped](#what-failed-on-the-way).
 
@@ -118,7 +121,7 @@ An independent review read the fix of case 3, and found neither a hang nor a fal
 Every new leader asks every owner, and every answer in step releases what is withheld. It ran the test of case 3 and its control on 20 more seeds, and both passed.
 It checked the changed helper in `unwitnessed.rs`. The two older tests have the same steps, times and seed, and now also require that the cluster becomes read-only.
 
-A later review attacked the fixes of the narrower forms. It found the three open cases, and four faults that it mended. Each has a test in `unwitnessed.rs` that failed before. No one else has attacked these repairs.
+A later review attacked the fixes of the narrower forms. It found the three open cases, and four faults that it mended. Each has a test in `unwitnessed.rs` that failed before.
 
 - **One declaration could lose entries.** A server was declared lost, returned after the backup, and made a quorum with one other. After the restore only that other one counted as silent, so the takeover went on without an entry.
   Servers that are declared lost now count with the silent ones, unless all are.
@@ -130,3 +133,5 @@ A later review attacked the fixes of the narrower forms. It found the three open
 It ran 2,000 seeds on a sound registry, with 2 to 8 servers and 3 or 5 copies. Three owners raced and abandoned takeovers, while servers joined, restarted, paused, and had their clocks jump, links were cut, and the registry was slow or down.
 None became read-only or lost an entry, and in each a takeover ended and every new server had joined once all were started again. In 14 the final read failed until it was repeated. Wiped disks were left to the ledger's storms.
 A loss of under two seconds and `--believe-after` are outside what the guarantees promise, and were not run.
+
+A further review attacked those four repairs. It broke the last: see "A first start that outlasts the backup" above. It found no fault in the other three by reading.

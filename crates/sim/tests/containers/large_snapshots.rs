@@ -77,3 +77,36 @@ fn writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget() {
     let [before, after] = [false, true].map(time_a_backlog);
     assert!(after < 2 * before, "a backlog took over twice as long: {after:.1?}, and {before:.1?} before");
 }
+
+/// Storage takes any amount, and snapshots are small. The event is within the limit.
+#[test]
+#[should_panic(expected = "the large event is still waiting")] // Known bug 117
+fn a_large_event_is_written_while_others_saturate_a_small_log() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 3, ..Tuning::default() };
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (BUDGET_BYTES, 256 << 10);
+        (tuning.host.containers, tuning.host.object_bytes) = (2, 512 << 10);
+        let rig = Rig::start(&world, tuning, 1).await;
+        let latency = Duration::from_millis(20);
+        rig.deployment.set_storage(Conditions { latency, ..Conditions::default() }).await;
+        let others = join_all((0..OTHER_WRITERS).map(async |number| {
+            let name = format!("other-{number}");
+            let stream = rig.client.create_stream(&name, 6, Default::default()).await.unwrap();
+            loop {
+                write_and_flush(&stream, 20, 20).await;
+            }
+        }));
+        let write = async {
+            world.sleep(Duration::from_secs(2)).await;
+            let mut writer = rig.stream.writer();
+            drop(writer.write("key", vec![0; 4_000_000]).await.unwrap());
+            writer.flush().await.unwrap();
+        };
+        let env = world.env();
+        tokio::select! {
+            biased;
+            done = env.timeout(Duration::from_secs(150), write) => done.expect("the large event is still waiting"),
+            _ = others => unreachable!(),
+        }
+    });
+}

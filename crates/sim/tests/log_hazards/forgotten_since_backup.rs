@@ -96,3 +96,43 @@ fn restore_after_forgetting(is_secure: bool) {
 fn a_salvage_finds_the_segments_that_came_after_forgotten_ones() {
     [false, true].into_iter().for_each(restore_after_forgetting);
 }
+
+/// A host is added after the backup, and the stream is spread over its container too. Every node starts again.
+#[test]
+#[should_panic(expected = "missed events and said nothing")] // Known bug 116
+fn a_salvage_finds_the_events_of_a_container_that_was_added_since_the_backup() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 3).await;
+        let (deployment, cluster) = (&rig.deployment, &rig.deployment.cluster);
+        let (backup, added) = (cluster.registry_store.copy(), ContainerId(rig.containers().await.len() as _));
+        deployment.controllers.iter().for_each(|it| it.crash());
+        deployment.controllers.iter().for_each(|it| it.start());
+        deployment.add_host();
+        world.sleep(10 * SECOND).await;
+        rig.scale(16).await;
+        deployment.finish("a write", rig.write(KEYS, 10)).await;
+        assert!(rig.segments().await.iter().any(|it| it.container == added));
+
+        let processes = cluster.processes();
+        processes.iter().for_each(|it| it.crash());
+        cluster.registry_store.restore(&backup);
+        processes[0].start();
+        let registry = Location::Embedded(processes[0].node.address(7400)).connect(&world.env());
+        Salvage { evidence: "a test".into(), may_deliver_orders: true }.declare(&registry).await.unwrap();
+        processes[1..].iter().for_each(|it| it.start());
+        world.sleep(60 * SECOND).await;
+
+        let read_all = async {
+            let described = rig.stream.describe().await?;
+            let mut segments = Vec::from_iter(described.segments.iter().map(|it| it.segment));
+            for container in (0..described.containers).map(ContainerId) {
+                segments.extend(rig.stream.segments_in(container).await?);
+            }
+            salvage(&rig.stream, &segments).await
+        };
+        // It may also fail.
+        if let Ok(events) = world.env().timeout(120 * SECOND, read_all).await.expect("the salvage ends") {
+            assert_eq!(events, KEYS, "the salvage missed events and said nothing");
+        }
+    });
+}

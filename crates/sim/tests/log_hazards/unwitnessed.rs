@@ -554,3 +554,31 @@ fn a_log_server_that_is_slow_in_a_clusters_first_start_waits_for_no_other() {
         world.env().timeout(30 * SECOND, append(&log, "entry")).await.expect("the log goes on");
     });
 }
+
+/// A fifth server begins its first start before the log does, and ends it after the backup. The log goes on with that one
+/// and another.
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 73
+fn a_takeover_does_not_go_on_from_a_stale_registry_that_lacks_a_server_whose_first_start_was_slow() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 4).await;
+        let (owner, node) = (scene.client("owner").await, world.node("log-4"));
+        node.disk().slow_writes(SECOND);
+        scene.add_server("log-4", "log-4");
+        world.sleep(SECOND / 2).await;
+        node.pause();
+        let log = scene.own(&owner, 1).await;
+        append(&log, "before the backup").await;
+        world.sleep(3 * SECOND).await;
+        let (backup, (members, _)) = (scene.cluster.registry_store.copy(), members_and_others(&scene).await);
+        members.iter().for_each(|server| server.crash());
+        node.disk().slow_writes(Default::default());
+        node.resume();
+        let has_gone_on = world.env().timeout(30 * SECOND, append(&log, "since the backup")).await.is_some();
+        world.sleep(10 * SECOND).await;
+        drop(log);
+        restore(&scene, &backup, &[]);
+        members.iter().for_each(|server| server.start());
+        require_no_silent_loss(&scene, 1 + usize::from(has_gone_on)).await;
+    });
+}
