@@ -38,4 +38,4 @@ One bit of the badge's nonce has a meaning. No layout changed, and a host makes 
 
 ## Attempt to break it
 
-No one else has attacked this fix.
+An independent review ran the tests above on 20 more seeds, and each did as expected. By reading, it found no way for a copy to inherit a pass, since a copy's log servers register anew. It tried no new fault.

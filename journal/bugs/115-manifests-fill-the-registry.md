@@ -32,4 +32,5 @@ An idle container's share is not lent to others. None of this has been measured 
 
 ## Attempt to break it
 
-No one else has attacked this fix.
+An independent review wrote 4 MB a second for 40 s to 24 containers with 200 streams each, on budgets of 64 MB, and restarted a host meanwhile. On that one seed, the slowest write took about 70 ms with the limit and without.
+It did not check that the limit was reached. Larger clusters, for which the cost above is greatest, were not run.

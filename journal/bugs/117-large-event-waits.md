@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent review of [bug 110](110-large-snapshots.md)'s fix ran twelve writers that send all they can, with budgets of 24 MB and sound storage. Another writer's event of 4 MB, which is within the limit, was not written in 150 s.
+An independent review of [bug 110](110-large-snapshots.md)'s fix ran twelve writers that send all they can, with budgets of 24 MB and sound storage. Another writer's event of 4 MB, which is within the limit, was not written in 150 s, with that fix or without.
 Where snapshots took a fifth of the budget, one of 1 MB was not written in 60 s, on three seeds of four with that fix and on all four without. Once the load ended, the largest events took under 5 s.
 
 ## Cause

@@ -65,7 +65,8 @@ Each loses acknowledged entries without a sign, and has a test that is expected 
 - **A backup from before the log's first ledger.** Such a takeover needs no witness, and a server that begins to start before any log exists waits for none. If only servers that were down since the backup are started, the log begins again.
   No fix was tried. A first takeover could wait as others do, and a first start would then need all registered log servers but one.
 - **A first start that outlasts the backup.** A server that began to start before any log existed joins without the others' marks, however late. If the log's members are down from the backup on, it can make a quorum with one other server.
-  The restored registry does not name it, so only one server seems silent, and the takeover goes on. The repair of the first start's stall opened this case. That stall was met in ordinary first starts, so the repair stays.
+  The restored registry does not name it, so only one server seems silent, and the takeover goes on. The repair of the first start's stall opened this case: without it, the test loses nothing.
+  The repair stays, since that stall was met in ordinary first starts and could last for good, while this needs a backup that is taken during a first start.
   No fix was tried. Such a server could register before it prepares its disk, so that every backup with a ledger names it.
 - **Both clocks stood still,** as in a paused virtual machine. The members then pass for witnesses. Counting the wall clock mended only a suspended machine.
   If clocks may disagree, this looks just like a sound failover with the other servers down. Only the rule that every takeover waits for all servers but one would cover it, and [that was dropped](#what-failed-on-the-way).
@@ -134,4 +135,4 @@ It ran 2,000 seeds on a sound registry, with 2 to 8 servers and 3 or 5 copies. T
 None became read-only or lost an entry, and in each a takeover ended and every new server had joined once all were started again. In 14 the final read failed until it was repeated. Wiped disks were left to the ledger's storms.
 A loss of under two seconds and `--believe-after` are outside what the guarantees promise, and were not run.
 
-A further review attacked those four repairs. It broke the last: see "A first start that outlasts the backup" above. It found no fault in the other three by reading.
+A further review attacked those four repairs. It broke the last: see "A first start that outlasts the backup" above. It found no fault in the other three by reading, and the four repairs' tests passed on 20 more seeds.
