@@ -1,6 +1,6 @@
 # Bug 116: a salvage misses the events of a container that was added since the backup
 
-**Open.** The runbook warns that what was acknowledged since the backup can be missing. But here no log server has lost anything, and the salvage ends without an error.
+The runbook warns that what was acknowledged since the backup can be missing. But here no log server had lost anything, and the salvage ended without an error.
 
 ## How it showed
 
@@ -11,14 +11,27 @@ With the added host left off, the salvage had not ended after two minutes. That 
 
 ## Cause
 
-The controller gives the returning host a container with the same number, so the salvage does ask it. It answers that it has no segment of the stream.
-By reading, the registry has no record of its log, so the log begins again, empty. `ledger/rediscover` looks only for a log whose start the servers no longer have.
+The controller gives the returning host a container with the same number, so the salvage did ask it. But the registry had no ledger of its log, so the log began again, empty.
+`ledger/rediscover.rs` looked only for a log whose start the servers no longer have.
 
 ## Fix
 
-None was tried, for lack of time. In a cluster that can only be read, a takeover of a log without a ledger could rediscover it from what the servers hold.
-That would leave the containers that the controller does not make again. A salvage should fail if a log server holds a log that it has not asked about.
+In a cluster that can only be read, a log without a ledger on record is found again from what the servers hold. If it has no snapshot yet, it is replayed from its first entry.
+
+A container that the controller does not make again, because its host stays away, is still not asked for its segments. In the two such runs that were tried the salvage did not end, so it did not pass for whole.
+By reading, it could miss such a container without a sign if no other segment leads there. No run has shown that. Failing whenever a log server holds a log that the salvage has not asked about would rule it out.
 
 ## Tests
 
-Expected to fail: `a_salvage_finds_the_events_of_a_container_that_was_added_since_the_backup`, in `cargo test -p anabranch-sim --test log_hazards`. It copies the command's loop.
+In `cargo test -p anabranch-sim --test log_hazards forgotten_since_backup`. They copy the command's loop.
+
+- `a_salvage_finds_the_events_of_a_container_that_was_added_since_the_backup` failed before the fix. It now also requires that the salvage succeeds, with a new client, on four seeds, half of them with forgotten segments.
+- `a_salvage_does_not_pass_over_an_added_container_whose_host_stays_away` has the two runs above.
+
+## Cost
+
+In a salvage, a log without a ledger on record waits until every log server has answered or is declared lost.
+
+## Attempt to break it
+
+No one else has tried yet.

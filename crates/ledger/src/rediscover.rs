@@ -1,4 +1,4 @@
-//! Finds a log again from what its servers hold, when a stale registry names entries that have since been truncated.
+//! Finds a log again from what its servers hold, when a stale registry lacks it, or names entries that have since been truncated.
 //!
 //! This is only for a cluster that is read-only. The log cannot go back to what its record says, so it goes forward to
 //! its newest state. A ledger's number tells its owner, and a later owner's entries replace an earlier one's, so the
@@ -55,7 +55,11 @@ pub(crate) async fn rediscover(
             .iter()
             .filter(|it| answers.get(&it.server).is_some_and(|now| now.identity == it.identity));
         let others = client.roster().len().saturating_sub(sound.count());
-        let has_start = line.first().is_some_and(|(_, entries)| entries.start <= record.start);
+        let reaches_start = line.first().is_some_and(|(_, entries)| entries.start <= record.start);
+        // A log that began after the backup has no ledger on record, so all of it must be found again.
+        let is_unrecorded = record.ledgers.is_empty();
+        let (has_start, beginning) =
+            (reaches_start && !is_unrecorded, (reaches_start && is_unrecorded).then_some(record.start));
         if has_start && (silent.is_empty() || others < quorum(client.settings.copies)) {
             return Ok(None);
         }
@@ -65,7 +69,7 @@ pub(crate) async fn rediscover(
                 LostDisk::COMMAND
             )),
             None if answers.is_empty() => waiting("log servers".into()),
-            None => match find_checkpoint(client, log, &line, &answers).await {
+            None => match find_checkpoint(client, log, &line, &answers, beginning).await {
                 Ok(found) => return Ok(found),
                 Err(error) => waiting(error.to_string()),
             },
@@ -97,13 +101,15 @@ fn line_up(held: impl Iterator<Item = Stretch>) -> Vec<Stretch> {
     line
 }
 
+/// A log that has no snapshot is replayed from its `beginning`, if that is given.
 async fn find_checkpoint(
     client: &LogClient,
     log: LogId,
     line: &[Stretch],
     answers: &Answers,
+    beginning: Option<Lsn>,
 ) -> Result<Option<Rediscovered>> {
-    let (mut ledgers, mut begun, mut checkpoint, mut next) = (Vec::new(), None, None, Lsn(0));
+    let (mut ledgers, mut begun, mut checkpoint, mut next) = (Vec::new(), None, beginning, Lsn(0));
     for &(number, Range { start, end }) in line {
         let holders = answers.iter().filter(|(_, it)| it.held.iter().any(|(ledger, _)| *ledger == number));
         let servers = Vec::from_iter(holders.map(|(server, _)| server.clone()));

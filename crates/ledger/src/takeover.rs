@@ -130,7 +130,7 @@ impl Takeover<'_> {
     ) -> Result<(Answers, Option<Salvage>), Stopped> {
         let Rediscovered { mut ledgers, checkpoint, end } = found;
         // Ledgers' numbers must rise, so it takes an owner that is later than those which the registry has lost.
-        let lost = ledgers.last().expect("a snapshot was found in one").number.owner();
+        let lost = ledgers.last().expect("a checkpoint was found in one").number.owner();
         if lost > self.epoch {
             ownership.update(|record| record.owner.epoch = lost).await?;
             return Err(Stopped::Superseded(lost));
@@ -143,7 +143,7 @@ impl Takeover<'_> {
             (record.start, record.checkpoint, record.ledgers) = (ledgers[0].first, checkpoint, ledgers);
         };
         ownership.update(replace).await?;
-        tracing::warn!(log = %self.log, "the log was truncated after the registry's time, and has been found again");
+        tracing::warn!(log = %self.log, "the log began or was truncated after the registry's time, and has been found again");
         self.client.env.count("log_rediscovered");
         Ok((answers, self.client.find_salvage().await?))
     }

@@ -97,12 +97,15 @@ fn a_salvage_finds_the_segments_that_came_after_forgotten_ones() {
     [false, true].into_iter().for_each(restore_after_forgetting);
 }
 
-/// A host is added after the backup, and the stream is spread over its container too. Every node starts again.
-#[test]
-#[should_panic(expected = "missed events and said nothing")] // Known bug 116
-fn a_salvage_finds_the_events_of_a_container_that_was_added_since_the_backup() {
-    World::run(0, async |world| {
-        let rig = Rig::start(&world, Tuning::default(), 3).await;
+/// A host is added after the backup, and the stream is spread over its container too.
+/// Gives how many events a salvage finds, unless it fails or does not end.
+fn salvage_with_an_added_container(seed: u64, does_host_return: bool, forgets: bool) -> Option<u32> {
+    World::run(seed, async |world| {
+        let mut tuning = Tuning::default();
+        if forgets {
+            tuning.controller.segment_memory.usual = 120 * SECOND;
+        }
+        let rig = Rig::start(&world, tuning, 3).await;
         let (deployment, cluster) = (&rig.deployment, &rig.deployment.cluster);
         let (backup, added) = (cluster.registry_store.copy(), ContainerId(rig.containers().await.len() as _));
         deployment.controllers.iter().for_each(|it| it.crash());
@@ -110,6 +113,13 @@ fn a_salvage_finds_the_events_of_a_container_that_was_added_since_the_backup() {
         deployment.add_host();
         world.sleep(10 * SECOND).await;
         rig.scale(16).await;
+        if forgets {
+            for age in [Some(SECOND), None] {
+                let retention = Retention { age, bytes: None };
+                rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
+                world.sleep(240 * SECOND).await;
+            }
+        }
         deployment.finish("a write", rig.write(KEYS, 10)).await;
         assert!(rig.segments().await.iter().any(|it| it.container == added));
 
@@ -119,20 +129,35 @@ fn a_salvage_finds_the_events_of_a_container_that_was_added_since_the_backup() {
         processes[0].start();
         let registry = Location::Embedded(processes[0].node.address(7400)).connect(&world.env());
         Salvage { evidence: "a test".into(), may_deliver_orders: true }.declare(&registry).await.unwrap();
-        processes[1..].iter().for_each(|it| it.start());
+        let added_host = deployment.hosts().pop().unwrap();
+        let returning = processes[1..].iter().filter(|it| does_host_return || it.name() != added_host.name());
+        returning.for_each(|it| it.start());
         world.sleep(60 * SECOND).await;
 
         let read_all = async {
-            let described = rig.stream.describe().await?;
+            let stream = deployment.client().await.stream(rig.stream.name().as_str()).await?;
+            let described = stream.describe().await?;
             let mut segments = Vec::from_iter(described.segments.iter().map(|it| it.segment));
             for container in (0..described.containers).map(ContainerId) {
-                segments.extend(rig.stream.segments_in(container).await?);
+                segments.extend(stream.segments_in(container).await?);
             }
-            salvage(&rig.stream, &segments).await
+            salvage(&stream, &segments).await
         };
-        // It may also fail.
-        if let Ok(events) = world.env().timeout(120 * SECOND, read_all).await.expect("the salvage ends") {
-            assert_eq!(events, KEYS, "the salvage missed events and said nothing");
-        }
-    });
+        world.env().timeout(120 * SECOND, read_all).await?.ok()
+    })
+}
+
+#[test]
+fn a_salvage_finds_the_events_of_a_container_that_was_added_since_the_backup() {
+    for seed in 0..4 {
+        assert_eq!(salvage_with_an_added_container(seed, true, seed % 2 == 1), Some(KEYS));
+    }
+}
+
+#[test]
+fn a_salvage_does_not_pass_over_an_added_container_whose_host_stays_away() {
+    for forgets in [false, true] {
+        let events = salvage_with_an_added_container(0, false, forgets);
+        assert!(events.is_none_or(|it| it == KEYS), "the salvage missed events and said nothing");
+    }
 }
