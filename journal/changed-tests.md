@@ -156,6 +156,12 @@ The tests in `unwitnessed.rs` that lose a roll now pass on the takeover's own ch
 **Requires less progress, which an independent review found sound:** `a_takeover_on_restarted_servers_waits_until_all_others_but_one_answer_or_are_declared_lost` required that a takeover goes on once one of two silent servers is declared lost.
 Those two may have been a quorum, so that could lose entries. It now requires that the takeover still waits and names the other, and goes on once both are declared lost. Its seed, faults and limits are the same.
 
+A second independent review found that the old test was wrong. A declaration gives up one copy of an entry, which the guarantees allow. The other silent server may hold the last copy, and to the nodes that run, this looks just like
+a restore after the log went on with those two. So no system can pass the old test and keep the guarantee. The new one keeps every other assertion, requires the wait and its reason, and requires progress at the first step
+at which the guarantee allows it. It could be stricter in one small way: it does not require that the reason stops naming the server that is declared lost.
+
+Later, two tests of bug 73 lost their marks as expected to fail, and are otherwise the same.
+
 ### Bugs 11, 74 and 104: manifests, headers and the claim
 - Six tests that were expected to fail have lost that mark, and are otherwise the same.
 - The unit tests and the fingerprint of an object's layout give `Draft::new` a header. `no_whole_object_is_taken_for_one_that_was_cut_short` has six more sizes, since the header moves the end of the first block.

@@ -54,6 +54,7 @@ Some failures now wait for an operator, where the cluster used to go on and coul
 
 - A takeover waits if one member of a log's open ledger stays away and another has restarted, as after a power cut from which one machine does not return ([1](bugs/01-believed-after-a-wait.md)).
 - It also waits if two other log servers stay away, and either all the members have restarted, or the owner was lost while every server that answers lacked the registry, or before the wall clock of each leapt forward. One that is declared lost counts as away, until all of them are ([73](bugs/73-no-witness.md)).
+- A log's first ledger waits for all log servers but one, unless a quorum have neither restarted nor lacked the registry since they first started. A takeover without a witness waits for the entries of an unfinished roll, while their server answers ([73](bugs/73-no-witness.md)).
 - While fewer than a quorum of log servers run, a new one cannot join until the missing ones are declared lost ([73](bugs/73-no-witness.md)).
 - A host does not start on storage that is newer than the registry. A node that is cut off from the registry counts as down towards nodes that start later, unless a log server vouches for the caller, by a new call. So they cannot take over a log while all log servers are cut off ([74](bugs/74-copy-of-a-running-cluster.md), [109](bugs/109-log-server-without-the-registry.md)). The hello is longer, and the registry has a record of boots for each node, which every node lists every 5 s.
 - In a salvage, a log that has been truncated since the backup waits for every log server ([68](bugs/68-accepted-stale-registry.md)).

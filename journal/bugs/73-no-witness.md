@@ -1,6 +1,6 @@
 # Bug 73: a registry that has gone back is not noticed if no running log server is a witness
 
-All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. **[Three other cases are open](#what-is-open),** and can lose acknowledged events.
+All three cases are fixed, and so are [the narrower forms](#the-narrower-forms) of 1 and 2 that the first fixes left. So are two of three that a later review found. **[Other cases are open](#what-is-open),** and can lose acknowledged events.
 
 ## How it showed
 
@@ -55,21 +55,45 @@ If that is past where a takeover ends the registry's last ledger, the cluster be
 **Orders are compared by number only.** That could mislead only after a log had gone back unnoticed, been written to, and been replaced by its first version. The last step is itself a stale registry, since it lacks what was written in between.
 The servers that took those writes refuse it, and takeovers wait for them, so no leader comes to compare orders. A test forces such a fork with `--believe-after`, and shows that.
 
+## A roll that left no mark
+
+No log server has the registry while the owner rolls, and the new ledger takes one batch. After a restore, the takeover ended the log before that batch.
+A server learns that an entry was acknowledged only with the next, so this looks like a roll which the registry never took.
+
+A takeover without a witness now keeps such entries in either case. It has heard from one of every quorum, so it sees each that was acknowledged. It reads those that follow the open ledger's end without a gap
+from the later ledger, and writes them back to the open one with its other unsettled entries (`find_strays`). This is safe:
+
+- They are the same owner's, and an owner gives every ledger the same entry under each number. So it is as if one member of the open ledger had had them, and a takeover may always keep such an entry.
+- No entry returns that a completed takeover dropped. That takeover put its own ledger last in the record, and only ledgers after the last are looked at.
+- If the registry has lost that takeover too, its owner told no one anything before it had an entry on a quorum. One of those servers is heard, or the takeover waits. A later owner's ledger now counts as proof of a stale registry, and nothing is kept then.
+- An abandoned takeover leaves only copies of the old owner's entries, as before.
+
+The first version could still lose the entry. A running server that had been told of the roll answered that it had stored copies past the old ledger's end, and kept none.
+It now refuses them, so the takeover uses other servers, or waits until those are restarted. On a sound registry no one sends such copies.
+
+## A backup from before the log's first ledger
+
+Such a takeover needed no witness, so the log began again if only servers that had been down since the backup were started.
+It now waits as others do, until fewer than a quorum of the servers are silent or all of those are declared lost. If a server has any ledger of the log, the cluster becomes read-only.
+
+A first start does not wait for absent servers. It is enough that a quorum are in their first boot and have kept reading the registry, since they would have seen the marks of a log that had begun.
+A server's first lineage is now the number of its first boot, which shows that with no new field. The takeover judges by the survey that it makes anyway, so a healthy start sends no more messages.
+
 ## What is open
 
 Each loses acknowledged entries without a sign, and has a test that is expected to fail.
 
-- **A roll that left no mark.** No log server has the registry while the owner rolls, and the new ledger takes one batch. After a restore a minute later, with every server running, the takeover ends the log before that batch.
-  It sees the later ledger, but a server learns that an entry was acknowledged only with the next, so that looks like a roll which the registry never took. With a second batch the loss is noticed.
-  No fix was tried. A takeover could keep the entries of a later ledger of the same owner, which does no harm if they were never acknowledged.
-- **A backup from before the log's first ledger.** Such a takeover needs no witness, and a server that begins to start before any log exists waits for none. If only servers that were down since the backup are started, the log begins again.
-  No fix was tried. A first takeover could wait as others do, and a first start would then need all registered log servers but one.
 - **A first start that outlasts the backup.** A server that began to start before any log existed joins without the others' marks, however late. If the log's members are down from the backup on, it can make a quorum with one other server.
   The restored registry does not name it, so only one server seems silent, and the takeover goes on. The repair of the first start's stall opened this case: without it, the test loses nothing.
   The repair stays, since that stall was met in ordinary first starts and could last for good, while this needs a backup that is taken during a first start.
   No fix was tried. Such a server could register before it prepares its disk, so that every backup with a ledger names it.
 - **Both clocks stood still,** as in a paused virtual machine. The members then pass for witnesses. Counting the wall clock mended only a suspended machine.
   If clocks may disagree, this looks just like a sound failover with the other servers down. Only the rule that every takeover waits for all servers but one would cover it, and [that was dropped](#what-failed-on-the-way).
+
+Two narrower forms of the lost roll and the lost first ledger remain. They were found by reading, and have no test.
+
+- The servers that a log first began on are not in the backup at all, or a quorum of brand-new servers is started on it. That looks just like a first start.
+- A roll left no mark, but a server outside the new ledger read the registry throughout, and the restore took under two seconds. The takeover then has a witness, and keeps nothing of the later ledger.
 
 ## Limits
 
@@ -89,6 +113,8 @@ Each loses acknowledged entries without a sign, and has a test that is expected 
 
 Availability: if all of a ledger's servers restart and two other log servers stay away (three, with five copies), its takeover waits until one returns or all are declared lost.
 It also waits if as many are away, and the owner was lost while every log server that the new owner reaches lacked the registry, or before the wall clock of each leapt forward. The former has been seen with half of all links broken.
+A log's first ledger waits in the same way, unless a quorum of servers have neither restarted nor lacked the registry since they first started.
+A takeover without a witness also waits while a server that answers cannot give the entries of an unfinished roll. Stopping that server ends the wait.
 While fewer than a quorum of log servers run, a new one cannot join until the missing ones are declared lost.
 
 Every takeover fences one round trip later. A new log server takes about a second longer to join. Surveys and their answers have new fields, and log servers a new call.
@@ -122,7 +148,7 @@ An independent review read the fix of case 3, and found neither a hang nor a fal
 Every new leader asks every owner, and every answer in step releases what is withheld. It ran the test of case 3 and its control on 20 more seeds, and both passed.
 It checked the changed helper in `unwitnessed.rs`. The two older tests have the same steps, times and seed, and now also require that the cluster becomes read-only.
 
-A later review attacked the fixes of the narrower forms. It found the three open cases, and four faults that it mended. Each has a test in `unwitnessed.rs` that failed before.
+A later review attacked the fixes of the narrower forms. It found the clocks that stood still, the roll without a mark and the backup from before the first ledger, and four faults that it mended. Each has a test in `unwitnessed.rs` that failed before.
 
 - **One declaration could lose entries.** A server was declared lost, returned after the backup, and made a quorum with one other. After the restore only that other one counted as silent, so the takeover went on without an entry.
   Servers that are declared lost now count with the silent ones, unless all are.
@@ -136,3 +162,5 @@ None became read-only or lost an entry, and in each a takeover ended and every n
 A loss of under two seconds and `--believe-after` are outside what the guarantees promise, and were not run.
 
 A further review attacked those four repairs. It broke the last: see "A first start that outlasts the backup" above. It found no fault in the other three by reading, and the four repairs' tests passed on 20 more seeds.
+
+No one else has attacked the fixes of the roll without a mark and of the backup from before the first ledger. They have run only in the simulator.

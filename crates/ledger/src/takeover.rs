@@ -26,7 +26,7 @@ use crate::selection::{choose, on_distinct_machines};
 use crate::settings::quorum;
 use crate::survey::Answers;
 use crate::vigil::Vigil;
-use crate::witnesses::{await_witness, find_lost_ledger};
+use crate::witnesses::{Stray, await_witness, find_lost_ledger, find_strays, may_begin};
 use crate::{LogClient, Stopped};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -69,12 +69,16 @@ pub(crate) async fn open_next_ledger(
     let survey = takeover.survey(quorum(copies)).map(Ok);
     let settle = async {
         // A fence would leave a trace of a stale registry on the server, which would then refuse the right one.
-        let witnesses = takeover.find_witnesses().await?;
-        Ok::<_, Stopped>((takeover.settle().await?, witnesses))
+        let mut witnesses = takeover.find_witnesses().await?;
+        Ok::<_, Stopped>((takeover.settle(&mut witnesses).await?, witnesses))
     };
-    let (((first, stand_ins), witnesses), answers) = futures::try_join!(settle, survey)?;
+    let (((first, stand_ins), mut witnesses), answers) = futures::try_join!(settle, survey)?;
     let recent = (client.env.now() < began + ANSWERS_KEPT).then_some(answers);
-    let (members, answers) = takeover.choose_members(recent).await;
+    let (mut members, mut answers) = takeover.choose_members(recent).await;
+    if record.ledgers.is_empty() && takeover.needs_witnesses() && !may_begin(client, &answers) {
+        witnesses = takeover.await_witness(None).await?;
+        (members, answers) = takeover.choose_members(None).await;
+    }
     // A stale registry would have the log end where an older ledger did. One that goes back after this loses the claim,
     // and so refuses the next write.
     let ((), mut salvage) =
@@ -149,7 +153,7 @@ impl Takeover<'_> {
     }
 
     /// Gives the open ledger's end, once all before it is on a quorum, and the stand-ins that it took.
-    async fn settle(&self) -> Result<(Lsn, Vec<NodeName>), Stopped> {
+    async fn settle(&self, witnesses: &mut Answers) -> Result<(Lsn, Vec<NodeName>), Stopped> {
         let Some(ledger) = self.record.ledgers.last() else { return Ok((Lsn(0), Vec::new())) };
         let LogClient { env, settings, .. } = self.client;
         self.client.roster_known().await;
@@ -194,12 +198,18 @@ impl Takeover<'_> {
                 (self.waiting)(want_of_proof(&evidence.describe()));
                 continue;
             };
-            match self.write_back(ledger, &evidence, unsettled.clone(), &mut failed_copies).await {
+            let strays = find_strays(ledger, unsettled.end, witnesses);
+            let unsettled = unsettled.start..strays.last().map_or(unsettled.end, |last| last.entries.end);
+            match self.write_back(ledger, &evidence, unsettled.clone(), &strays, &mut failed_copies).await {
                 Ok(stand_ins) => {
                     env.count(if believe { "takeover_believed" } else { "takeover_certain" });
                     return Ok((unsettled.end, stand_ins));
                 }
                 Err(wanted) => (self.waiting)(wanted),
+            }
+            if !strays.is_empty() {
+                // Their server may have gone, and then counts as silent.
+                *witnesses = self.find_witnesses().await?;
             }
         }
     }
@@ -210,13 +220,19 @@ impl Takeover<'_> {
         lost_members(&self.client.registry, self.log, ledger).await
     }
 
-    /// The open ledger, unless an operator has set `believe_after`, and so chosen to go on without servers that stay away.
-    fn ledger_to_vouch_for(&self) -> Option<&Ledger> {
-        self.record.ledgers.last().filter(|_| self.client.settings.believe_after.is_none())
+    /// An operator who has set `believe_after` has chosen to go on without servers that stay away.
+    fn needs_witnesses(&self) -> bool {
+        self.client.settings.believe_after.is_none()
     }
 
     async fn find_witnesses(&self) -> Result<Answers> {
-        let Some(ledger) = self.ledger_to_vouch_for() else { return Ok(Answers::new()) };
+        match self.record.ledgers.last() {
+            Some(open) if self.needs_witnesses() => self.await_witness(Some(open)).await,
+            _ => Ok(Answers::new()),
+        }
+    }
+
+    async fn await_witness(&self, ledger: Option<&Ledger>) -> Result<Answers> {
         let waiting = |silent: Vec<NodeName>| {
             let names = Vec::from_iter(silent.iter().map(NodeName::as_str)).join(", ");
             (self.waiting)(want_of_proof(&format!(
@@ -234,10 +250,13 @@ impl Takeover<'_> {
         answers: impl Iterator<Item = (&'a NodeName, &'a Holdings)>,
     ) -> Result<Option<Salvage>> {
         let LogClient { env, registry, .. } = self.client;
-        let Some(open) = self.ledger_to_vouch_for() else { return Ok(None) };
-        let Some(evidence) = find_lost_ledger(open, end, self.epoch, answers) else { return Ok(None) };
+        let open = self.record.ledgers.last();
+        let evidence = find_lost_ledger(open, end, self.epoch, answers);
+        let Some(evidence) = evidence.filter(|_| self.needs_witnesses()) else { return Ok(None) };
         // The entries may then have been lost with disks that an operator has given up.
-        if !lost_members(registry, self.log, open).await?.is_empty() {
+        if let Some(open) = open
+            && !lost_members(registry, self.log, open).await?.is_empty()
+        {
             return Ok(None);
         }
         let evidence = format!("log {} has gone back: {evidence}", self.log);
@@ -270,12 +289,13 @@ impl Takeover<'_> {
 
     /// Sees that a quorum has `entries`. Gives the servers that were sent them and are not members, or what is wanting.
     ///
-    /// `failures` counts how often each server has not stored its copies, so that in time every server is tried.
+    /// The last of them are the `strays`. `failures` counts how often each server has not stored its copies, so that in time every server is tried.
     async fn write_back(
         &self,
         ledger: &Ledger,
         evidence: &Evidence<'_>,
         entries: Range<Lsn>,
+        strays: &[Stray],
         failures: &mut BTreeMap<NodeName, u32>,
     ) -> Result<Vec<NodeName>, String> {
         let LogClient { env, settings, .. } = self.client;
@@ -290,7 +310,7 @@ impl Takeover<'_> {
         // The nearest servers may be the ones that have failed, so the survey then waits for all.
         let enough = if failures.is_empty() { needed } else { usize::MAX };
         let (copies, answers) =
-            futures::join!(self.read(ledger, evidence, entries.clone()), self.survey(enough));
+            futures::join!(self.read(ledger, evidence, entries.clone(), strays), self.survey(enough));
         let copies = copies.map_err(|error| want_of_proof(&format!("{UNREADABLE} ({error})")))?;
 
         let is_member = |server: &NodeName| ledger.servers().any(|member| member == server);
@@ -339,15 +359,20 @@ impl Takeover<'_> {
         ledger: &Ledger,
         evidence: &Evidence<'_>,
         entries: Range<Lsn>,
+        strays: &[Stray],
     ) -> Result<Vec<Entry>> {
         let mut servers: Vec<_> = ledger.servers().cloned().collect();
         servers.sort_by_key(|server| std::cmp::Reverse(evidence.tail(server).map(|tail| tail.end)));
-        let source = LedgerRead { client: self.client, log: self.log, ledger: ledger.number, servers };
+        let own = (ledger.number, servers, strays.first().map_or(entries.end, |first| first.entries.start));
+        let strays = strays.iter().map(|it| (it.ledger, vec![it.server.clone()], it.entries.end));
         let mut read = Vec::new();
-        while (read.len() as u64) < entries.end - entries.start {
-            read.extend(
-                source.read(entries.start + read.len() as u64..entries.end, Parts::Whole, u64::MAX).await?,
-            );
+        for (ledger, servers, end) in Vec::from_iter(std::iter::once(own).chain(strays)) {
+            let source = LedgerRead { client: self.client, log: self.log, ledger, servers };
+            while (read.len() as u64) < end - entries.start {
+                read.extend(
+                    source.read(entries.start + read.len() as u64..end, Parts::Whole, u64::MAX).await?,
+                );
+            }
         }
         Ok(read)
     }

@@ -162,7 +162,9 @@ async fn settle_lineage(
             tracing::warn!("the disk is damaged, empty or old, so what it lacks will not be believed");
         }
         if !is_unbroken {
-            (journal.manifest.lineage, journal.manifest.lineage_from) = (Lineage(env.random()), position);
+            let (random, is_first_boot) = (env.random(), previous.is_none() && confirmed == MarkNumber(0));
+            journal.manifest.lineage = Lineage(if is_first_boot { boot.0 } else { random });
+            journal.manifest.lineage_from = position;
         }
         journal.manifest.damaged = recovered.damaged;
         manifests.write(journal.next_manifest()).await.map_err(disk_failed)?;

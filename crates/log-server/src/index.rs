@@ -100,6 +100,12 @@ impl Log {
         })
     }
 
+    /// Whether a later ledger is known to have taken over from `ledger` at or before `lsn`.
+    pub fn is_past_end(&self, ledger: LedgerNumber, lsn: Lsn) -> bool {
+        let superseded_from = self.ledgers.get(&ledger).and_then(|it| it.superseded_from);
+        superseded_from.is_some_and(|end| lsn >= end) || (ledger < self.start.ledger && lsn >= self.start.lsn)
+    }
+
     pub fn accept(&mut self, ledger: LedgerNumber, info: EntryInfo, end: Position) {
         let ledger = self.ledgers.entry(ledger).or_default();
         ledger.accepted.insert(info.lsn..info.lsn.next());

@@ -108,6 +108,11 @@ impl Store {
         {
             return Admission::Refused(Stored::Gap);
         }
+        // Only a takeover on a stale registry sends such copies, and it must not count on them.
+        if write.follows.is_none() && write.entries.iter().any(|(info, _)| log.is_past_end(ledger, info.lsn))
+        {
+            return Admission::Refused(Stored::Gap);
+        }
         if write.entries.iter().any(|(info, _)| log.conflicts_with(ledger, info)) {
             return Admission::Refused(Stored::Conflict);
         }

@@ -470,7 +470,6 @@ fn restore_after_a_roll_that_left_no_mark(entries: usize) {
 }
 
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 73
 fn a_lost_roll_is_noticed_though_its_servers_lacked_the_registry_and_took_only_one_entry() {
     restore_after_a_roll_that_left_no_mark(1);
 }
@@ -505,7 +504,6 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_in_which_a_server_that_has_re
 
 /// Three of the six servers go down before the log's first ledger, and are the first to start after the restore.
 #[test]
-#[should_panic(expected = "without acknowledged entries")] // Known bug 73
 fn a_log_does_not_begin_again_on_a_registry_from_before_its_first_ledger() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 6).await;
@@ -580,5 +578,87 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_that_lacks_a_server_whose_fir
         restore(&scene, &backup, &[]);
         members.iter().for_each(|server| server.start());
         require_no_silent_loss(&scene, 1 + usize::from(has_gone_on)).await;
+    });
+}
+
+/// The registry is sound, and never takes a roll. The new ledger has an entry that was not acknowledged.
+#[test]
+fn an_entry_of_a_roll_that_the_registry_never_took_is_kept_or_dropped_for_good() {
+    for is_seen_at_first in [true, false] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 6).await;
+            let log = scene.own(&scene.client("owner").await, 1).await;
+            append(&log, "acknowledged").await;
+            world.sleep(3 * SECOND).await;
+            let (members, others) = members_and_others(&scene).await;
+            world.cut(&world.node("owner"), &world.node("registry"));
+            members.iter().for_each(|server| server.crash());
+            assert!(world.env().timeout(10 * SECOND, append(&log, "in doubt")).await.is_none());
+            drop(log);
+            members.iter().for_each(|server| server.start());
+            for server in others.iter().filter(|_| !is_seen_at_first) {
+                server.crash();
+                scene.cluster.declare_lost(server).await.unwrap();
+            }
+            let successor = scene.client("successor").await;
+            let first = contents(&scene.own(&successor, 2).await).await;
+            assert_eq!(first.len(), 1 + usize::from(is_seen_at_first));
+
+            let servers = &scene.cluster.log_servers;
+            servers.iter().for_each(|server| server.crash());
+            servers.iter().for_each(|server| server.start());
+            world.sleep(10 * SECOND).await;
+            assert_eq!(contents(&scene.own(&successor, 3).await).await, first);
+            assert_eq!(world.count("logs_out_of_step"), 0);
+        });
+    }
+}
+
+/// The registry is sound. Three of six servers are lost before the log's first ledger.
+#[test]
+fn a_log_begins_without_absent_servers_unless_the_others_have_restarted() {
+    for restarts in [false, true] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 6).await;
+            let (absent, present) = scene.cluster.log_servers.split_at(3);
+            absent.iter().for_each(|server| server.crash());
+            for server in present.iter().filter(|_| restarts) {
+                server.crash();
+                server.start();
+            }
+            world.sleep(30 * SECOND).await;
+            let owner = scene.client("owner").await;
+            assert_eq!(scene.take_over(&owner, 1, 5 * SECOND).await.is_ok(), !restarts);
+            absent[..2].iter().for_each(|server| server.start());
+            append(&scene.own(&owner, 2).await, "entry").await;
+        });
+    }
+}
+
+/// Two members stay in the lost ledger and keep running. They have been told where the earlier one ends, and hold no more of it.
+#[test]
+fn an_entry_of_a_lost_roll_is_kept_on_a_quorum_though_members_know_the_earlier_ledger_to_be_closed() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 4).await;
+        let (servers, log) = (&scene.cluster.log_servers, scene.own(&scene.client("owner").await, 1).await);
+        append(&log, "before the backup").await;
+        world.sleep(3 * SECOND).await;
+        let (backup, leaver) = (scene.cluster.registry_store.copy(), members_and_others(&scene).await.0[0]);
+        servers.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
+        leaver.crash();
+        world.sleep(30 * SECOND).await;
+        assert_eq!(world.count("ledger_rolled"), 1);
+        append(&log, "since the backup").await;
+        world.sleep(30 * SECOND).await;
+        drop(log);
+        restore(&scene, &backup, &Vec::from_iter(servers));
+        world.heal();
+
+        let successor = scene.client("successor").await;
+        let why = scene.take_over(&successor, 2, 20 * SECOND).await.err().expect("no server keeps a copy");
+        assert!(why.contains("took copies"), "{why}");
+        servers.iter().for_each(|server| server.crash());
+        servers.iter().for_each(|server| server.start());
+        assert_eq!(contents(&scene.own(&successor, 3).await).await.len(), 2);
     });
 }

@@ -134,6 +134,13 @@ pub struct Identity {
     pub lineage: Lineage,
 }
 
+impl Identity {
+    /// A server's first lineage is named after its first boot. Later ones are random.
+    pub fn is_first_boot(self) -> bool {
+        self.lineage.0 == self.boot.0
+    }
+}
+
 /// Counts the marks that a server has put in the registry, through all its boots and disks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MarkNumber(pub u64);
