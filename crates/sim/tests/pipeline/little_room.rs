@@ -254,3 +254,31 @@ fn open_transactions_do_not_grow_a_snapshot_that_the_log_cannot_hold() {
         rig.deployment.finish("writing", rig.write(2 * EVENTS, 10 * FILLER_BYTES)).await;
     });
 }
+
+/// Storage and the registry are healthy. This takes 27 s if no object waits for the manifest.
+#[test]
+#[should_panic(expected = "the writers were held up")] // Known bug 118
+fn waiting_for_the_manifest_does_not_slow_a_small_log_that_many_streams_share() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (8 << 20, 256 << 10);
+        (tuning.host.containers, tuning.host.tier_after) = (1, 2 * SECOND);
+        let (rig, mut streams) = (Rig::start(&world, tuning, 1).await, Vec::new());
+        for index in 0..32 {
+            let name = format!("s{index}");
+            streams.push(rig.client.create_stream(&name, 1, Default::default()).await.unwrap());
+        }
+        let began = world.elapsed();
+        let writes = streams.iter().map(async |stream| {
+            let mut writer = stream.writer();
+            for _ in 0..EVENTS {
+                writer.write("key", vec![0; 4 * FILLER_BYTES]).await?.await?;
+            }
+            Ok(())
+        });
+        rig.deployment.finish("writing", try_join_all(writes)).await;
+        let took = world.elapsed() - began;
+        assert!(world.count("throttle_engaged") > 0);
+        assert!(took < 35 * SECOND, "the writers were held up, and took {took:.1?}");
+    });
+}
