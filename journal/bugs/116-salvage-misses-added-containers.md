@@ -34,4 +34,5 @@ In a salvage, a log without a ledger on record waits until every log server has 
 
 ## Attempt to break it
 
-No one else has tried yet.
+An independent review read the fix, and ran nothing against it. It found no fault, and the fix stays. It is reached only in a cluster that can only be read.
+If the servers have lost both such a log's first entry and all its snapshots, the log still begins again, empty.

@@ -90,7 +90,7 @@ Each loses acknowledged entries without a sign, and has a test that is expected 
 - **Both clocks stood still,** as in a paused virtual machine. The members then pass for witnesses. Counting the wall clock mended only a suspended machine.
   If clocks may disagree, this looks just like a sound failover with the other servers down. Only the rule that every takeover waits for all servers but one would cover it, and [that was dropped](#what-failed-on-the-way).
 
-Two narrower forms of the lost roll and the lost first ledger remain. They were found by reading, and have no test.
+Two narrower forms of the lost roll and the lost first ledger remain. They were found by reading, and each now has such a test too.
 
 - The servers that a log first began on are not in the backup at all, or a quorum of brand-new servers is started on it. That looks just like a first start.
 - A roll left no mark, but a server outside the new ledger read the registry throughout, and the restore took under two seconds. The takeover then has a witness, and keeps nothing of the later ledger.
@@ -163,4 +163,10 @@ A loss of under two seconds and `--believe-after` are outside what the guarantee
 
 A further review attacked those four repairs. It broke the last: see "A first start that outlasts the backup" above. It found no fault in the other three by reading, and the four repairs' tests passed on 20 more seeds.
 
-No one else has attacked the fixes of the roll without a mark and of the backup from before the first ledger. They have run only in the simulator.
+Another review attacked the fixes of the roll without a mark and of the backup from before the first ledger, with a sound registry. It found no fault in them, and they stay. They have run only in the simulator.
+
+- `unfinished_rolls_and_abandoned_takeovers_leave_one_history` cuts five owners off in their rolls, restarts the members, and abandons takeovers. On 150 seeds no entry was lost, returned or changed place, and no cluster became read-only. It keeps 12.
+- Takeovers on four servers kept unfinished rolls of up to 40 MB, with budgets of 64 MB. No run had servers too full for the copies.
+- Of 7,500 new seeds of the `ledger` scenario, three stalled. They stall without these fixes too: the rule for new servers causes that ([bug 119](119-late-server-cannot-join.md)).
+- By reading, servers learn a ledger's end only from a record that the registry has taken, so a sound takeover's copies are not refused.
+- By reading, a takeover asks only one server for the entries of an unfinished roll, and picks the same one each time. If that one answers surveys but its reads hang, the takeover waits until it is stopped, though others have the entries. This was not run.

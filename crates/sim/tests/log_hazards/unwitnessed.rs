@@ -662,3 +662,104 @@ fn an_entry_of_a_lost_roll_is_kept_on_a_quorum_though_members_know_the_earlier_l
         assert_eq!(contents(&scene.own(&successor, 3).await).await.len(), 2);
     });
 }
+
+/// The backup is from before any log server started, and is run with three new ones.
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 73
+fn a_log_does_not_begin_again_with_new_servers_on_a_registry_from_before_its_own() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 0).await;
+        let backup = scene.cluster.registry_store.copy();
+        let first = ["log-0", "log-1", "log-2"].map(|name| scene.add_server(name, name));
+        world.sleep(5 * SECOND).await;
+        append(&scene.own(&scene.client("owner").await, 1).await, "since the backup").await;
+        world.sleep(10 * SECOND).await;
+        first.iter().for_each(|server| server.crash());
+        restore(&scene, &backup, &[]);
+        ["log-3", "log-4", "log-5"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        world.sleep(5 * SECOND).await;
+        require_no_silent_loss(&scene, 1).await;
+    });
+}
+
+/// The log rolls to servers that lack the registry. Its former members keep reading that, and miss the restore.
+#[test]
+#[should_panic(expected = "without acknowledged entries")] // Known bug 73
+fn a_lost_roll_that_left_no_mark_is_noticed_though_the_registry_is_replaced_at_once() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 6).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        append(&log, "before the backup").await;
+        world.sleep(3 * SECOND).await;
+        let (backup, (members, others)) =
+            (scene.cluster.registry_store.copy(), members_and_others(&scene).await);
+        others.iter().for_each(|server| world.cut(&server.node, &world.node("registry")));
+        members.iter().for_each(|server| world.cut(&server.node, &world.node("owner")));
+        world.sleep(10 * SECOND).await;
+        assert_eq!(world.count("ledger_rolled"), 1);
+        append(&log, "since the backup").await;
+        world.sleep(10 * SECOND).await;
+        drop(log);
+        restore(&scene, &backup, &Vec::from_iter(&scene.cluster.log_servers));
+        world.heal();
+        world.sleep(5 * SECOND).await;
+        require_no_silent_loss(&scene, 2).await;
+    });
+}
+
+/// The registry is sound. Owners lose it in the middle of rolls, servers restart, and takeovers are abandoned.
+#[test]
+fn unfinished_rolls_and_abandoned_takeovers_leave_one_history() {
+    for seed in 0..12 {
+        World::run(seed, async |world| {
+            let scene = Scene::start(&world, 4 + seed as usize % 3).await;
+            let (servers, env) = (&scene.cluster.log_servers, world.env());
+            let mut known = Vec::new();
+            for round in 0..5 {
+                let name = format!("owner-{round}");
+                let log = scene.own(&scene.client(&name).await, 2 * round + 1).await;
+                let found = contents(&log).await;
+                assert!(found.starts_with(&known), "seed {seed}: {found:?} after {known:?}");
+                let doubtful = (0..).map(|it| format!("{} {it}", round.wrapping_sub(1)));
+                assert!(
+                    found[known.len()..].iter().zip(doubtful).all(|(a, b)| *a == b),
+                    "seed {seed}: {found:?}"
+                );
+                append(&log, &name).await;
+                known = contents(&log).await;
+                world.sleep(3 * SECOND).await;
+
+                let (members, _) = members_and_others(&scene).await;
+                world.cut(&world.node(&name), &world.node("registry"));
+                members[env.random() as usize % 2..].iter().for_each(|server| server.crash());
+                let texts = Vec::from_iter((0..3).map(|it| format!("{round} {it}")));
+                let appends = futures::future::join_all(texts.iter().map(|text| append(&log, text)));
+                assert!(env.timeout(SECOND * (env.random() % 8000) as u32 / 1000, appends).await.is_none());
+                drop(log);
+                members.iter().for_each(|server| server.crash());
+                members.iter().for_each(|server| server.start());
+                let (rival, away) = (scene.client(&format!("rival-{round}")).await, env.random() as usize);
+                servers[away % servers.len()].crash();
+                world.sleep(SECOND * (env.random() % 2) as u32).await;
+                let patience = SECOND * (env.random() % 30) as u32 / 1000;
+                drop(scene.take_over(&rival, 2 * round + 2, patience).await);
+                servers[away % servers.len()].start();
+            }
+            assert_eq!(world.count("logs_out_of_step"), 0, "seed {seed}");
+        });
+    }
+}
+
+/// The registry is sound. A log begins on two of three servers, and one of those is lost before the third first starts.
+#[test]
+#[should_panic(expected = "the log goes on")] // Known bug 119
+fn a_log_goes_on_with_two_of_three_servers_though_one_of_them_first_starts_late() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 2).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        append(&log, "before").await;
+        scene.server(0).crash();
+        scene.add_server("log-2", "log-2");
+        world.env().timeout(60 * SECOND, append(&log, "after")).await.expect("the log goes on");
+    });
+}
