@@ -7,6 +7,8 @@
 An independent check ran `anabranch-audit run --seed 3310013 --faults 18` at 0c49602, in a release build, with a third of its cores idle for most of the run. That was before the fix of [bug 110](110-large-snapshots.md).
 Every client went on after every fault. But two minutes after the writers had stopped, the stages had finished 426,911 of 650,767 events, which broke `Progress`. They then caught up, and every lane was right.
 
+The same seed passed once at b54fe3d, which has that fix, with 24 faults and 2,275,109 events. A seed does not fix a real cluster's timing, so one pass does not close this bug.
+
 ## Cause
 
 Not known. The log was throttled in 98% of the audit's looks. It may be bug 110, though the large writer's wait did not grow as it does there.
