@@ -68,11 +68,12 @@ impl Collector<'_> {
         let container = self.container;
         let (mut unused, mut in_use) = (Unused::new(), Vec::new());
         for (stream, mut references) in container.inspect(References::of_every_stream) {
-            self.open_pages(stream, &mut references).await;
+            container.open_pages_of(stream, &mut references).await.ok();
             let used = references.in_use();
             unused.insert(stream, gaps(0..references.next.0, &used).collect());
             in_use.extend(used.into_iter().map(|numbers| (stream, numbers)));
         }
+        container.floors.lock().retain(|stream, _| unused.contains_key(stream));
         let in_use = ObjectSet::from_iter(in_use);
         container.sample.lock().note_in_use(&in_use, &set_of(&unused));
         container.check_new_objects().await;
@@ -159,30 +160,75 @@ impl Collector<'_> {
             false => name.maker < own,
         }
     }
+}
 
-    /// A page that cannot be read keeps all that it ever referred to.
-    async fn open_pages(&self, stream: StreamId, references: &mut References) {
+/// Where each stream's objects begin, as its pages have shown. Only they tell once retention has cut into one.
+pub(super) type Floors = BTreeMap<StreamId, Floor>;
+
+pub(super) struct Floor {
+    /// No earlier owner has deleted this one or any later.
+    referred_to: ObjectNumber,
+    /// Nor has this owner.
+    kept: ObjectNumber,
+}
+
+impl Container {
+    /// The objects that no owner can have deleted, as far as the pages that have been opened show.
+    pub(super) fn surely_in_use(&self) -> ObjectSet {
+        let all = self.inspect(References::of_every_stream);
+        let floors = self.floors.lock();
+        let in_use = |(stream, mut it): (StreamId, References)| {
+            if let Some(floor) = floors.get(&stream).filter(|_| !it.cut_pages.is_empty()) {
+                it.oldest = it.oldest.min(floor.referred_to.max(floor.kept));
+            }
+            it.in_use().into_iter().map(move |numbers| (stream, numbers))
+        };
+        all.into_iter().flat_map(in_use).collect()
+    }
+
+    pub(super) fn has_cut_pages(&self) -> bool {
+        self.inspect(References::of_every_stream).values().any(|it| !it.cut_pages.is_empty())
+    }
+
+    /// Makes [`Container::surely_in_use`] complete, but for what lies behind pages that are damaged or missing.
+    pub(super) async fn open_cut_pages(&self) -> Result<()> {
+        for (stream, mut references) in self.inspect(References::of_every_stream) {
+            self.open_pages_of(stream, &mut references).await?;
+        }
+        Ok(())
+    }
+
+    /// A page that cannot be read keeps all that it ever referred to. It is a failure if another try may read it.
+    async fn open_pages_of(&self, stream: StreamId, references: &mut References) -> Result<()> {
+        let (mut outcome, mut perhaps) = (Ok(()), references.next);
         while let Some((page, head)) = references.cut_pages.pop() {
-            match self.container.page(stream, page).await {
+            match self.page(stream, page).await {
                 Ok(items) => references.note(&items, head),
-                Err(_) if self.container.inspect(|state| !state.shelves().contains_key(&stream)) => {
-                    return references.oldest = ObjectNumber(0);
+                Err(_) if self.inspect(|state| !state.shelves().contains_key(&stream)) => {
+                    references.oldest = ObjectNumber(0);
+                    return Ok(());
                 }
                 Err(error) => {
-                    let container = self.container.id;
-                    tracing::warn!(%container, %stream, %error, "keeping old objects, since an index page cannot be read");
-                    self.container.env.count("index_page_unreadable");
-                    references.oldest = references.oldest.min(page.oldest);
+                    tracing::warn!(container = %self.id, %stream, %error, "keeping old objects, since an index page cannot be read");
+                    self.env.count("index_page_unreadable");
+                    perhaps = perhaps.min(page.oldest);
+                    if !error.is_refusal() {
+                        outcome = Err(error);
+                    }
                 }
             }
         }
+        let (referred_to, kept) = (references.oldest, references.oldest.min(perhaps));
+        references.oldest = kept;
+        let mut floors = self.floors.lock();
+        let floor = floors.entry(stream).or_insert(Floor { referred_to, kept });
+        *floor = Floor { referred_to: floor.referred_to.min(referred_to), kept: floor.kept.max(kept) };
+        outcome
     }
 }
 
-/// The objects that no owner can have deleted, as far as is known without opening pages.
-pub(super) fn surely_in_use(state: &State) -> ObjectSet {
-    let all = References::of_every_stream(state).into_iter();
-    all.flat_map(|(stream, it)| it.in_use().into_iter().map(move |numbers| (stream, numbers))).collect()
+pub(super) fn has_objects(state: &State) -> bool {
+    References::of_every_stream(state).values().flat_map(References::in_use).any(|it| !it.is_empty())
 }
 
 /// What one stream refers to, as far as is known without opening pages.

@@ -19,7 +19,6 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::Container;
-use super::collect::surely_in_use;
 use super::object::ObjectName;
 use super::object_set::{ObjectId, ObjectSet};
 use super::sizes::find_cut_short;
@@ -55,15 +54,16 @@ pub(super) async fn publish_manifests(container: Arc<Container>) {
     let (mut requests, mut published, mut revision) = (updates.asked.subscribe(), None, None);
     // When the container's share of the rate will have paid for all that it has written.
     let mut paid_at = env.now();
+    // The last owner's manifest is the fuller one until pages have been read, and no one asks while storage is out.
+    if container.has_cut_pages() {
+        requests.wait_for(|asked| *asked > 0).await.map(drop).expect("the container has the sender");
+    }
     loop {
         let asked = *requests.borrow_and_update();
-        let unrecorded = updates.unrecorded.lock().clone();
-        let in_use = container.inspect(|state| {
-            let unrecorded =
-                unrecorded.into_iter().filter(|(stream, _)| state.shelves().contains_key(stream));
-            let unrecorded = unrecorded.map(|(stream, number)| (stream, number.0..number.0 + 1));
-            ObjectSet::from_iter(surely_in_use(state).ranges().chain(unrecorded))
-        });
+        let mut unrecorded = updates.unrecorded.lock().clone();
+        container.inspect(|state| unrecorded.retain(|(stream, _)| state.shelves().contains_key(stream)));
+        let unrecorded = unrecorded.into_iter().map(|(stream, number)| (stream, number.0..number.0 + 1));
+        let in_use = ObjectSet::from_iter(container.surely_in_use().ranges().chain(unrecorded));
         let objects = Vec::from_iter(in_use.ranges().take(MOST_MANIFEST_RANGES));
         let pause = LEAST_MANIFEST_PAUSE.max(MANIFEST_PAUSE_PER_RANGE * objects.len() as u32);
         let manifest = ObjectManifest { epoch: *epoch, objects };

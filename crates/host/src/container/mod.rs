@@ -138,6 +138,7 @@ pub(crate) struct Container {
     /// When a put next has to wait for a listing.
     next_listing: tokio::sync::Mutex<Instant>,
     manifest_updates: manifest::Updates,
+    floors: Mutex<collect::Floors>,
     sample: Mutex<spot_check::Sample>,
     unreadable: Mutex<unreadable::Unreadable>,
     fetches: Fetches,
@@ -163,7 +164,7 @@ impl Container {
             quotas,
         } = surroundings;
         let is_read_only = machine.log().salvage().is_some();
-        let object_check = match is_read_only || collect::surely_in_use(machine.state()).is_empty() {
+        let object_check = match is_read_only || !collect::has_objects(machine.state()) {
             true => ObjectCheck::NoneKnownMissing,
             false => ObjectCheck::UnderWay,
         };
@@ -190,6 +191,7 @@ impl Container {
             has_heard_others: SetOnce::new(),
             next_listing: env.now().into(),
             manifest_updates: Default::default(),
+            floors: Mutex::default(),
             sample: Mutex::default(),
             unreadable: Mutex::default(),
             block_fetches: Semaphore::new(BLOCK_FETCHES),

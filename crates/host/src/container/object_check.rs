@@ -21,7 +21,6 @@ use anabranch_wire::calls::orders::ObjectCheck;
 use futures::FutureExt;
 
 use super::Container;
-use super::collect::surely_in_use;
 use super::object::{ObjectName, is_cut_short};
 use super::object_set::{ObjectId, ObjectSet};
 use super::sizes::{Listed, find_cut_short};
@@ -32,7 +31,7 @@ pub(super) async fn check_objects(container: Arc<Container>) {
     let (mut may_put, mut swaps) = (container.may_put.subscribe(), container.verdicts.swaps.clone());
     loop {
         swaps.mark_unchanged();
-        let in_use = container.inspect(surely_in_use);
+        let in_use = container.surely_in_use();
         container.sample.lock().note_in_use(&in_use, &ObjectSet::default());
         let mut check =
             Check { container: &container, began: container.env.now(), in_use, logged: BTreeSet::new() };
@@ -124,10 +123,13 @@ impl Check<'_> {
         }
         let mut backoff = Backoff::new(POLL_INTERVAL, container.settings.collect_interval);
         let examine = async || {
+            container.open_cut_pages().await?;
+            container.manifest_updates.ask();
+            let in_use = container.surely_in_use();
             let listed = ObjectName::list(&*container.storage, container.id).await?;
-            let listed = those_that_count(container, &self.in_use, &listed);
+            let listed = those_that_count(container, &in_use, &listed);
             let cut_short = find_cut_short(&*container.storage, &listed).await?;
-            Ok((unlisted(container, &self.in_use, &listed), cut_short))
+            Ok((unlisted(container, &in_use, &listed), cut_short))
         };
         let (unlisted, cut_short) = loop {
             match examine().await {
@@ -164,7 +166,7 @@ impl Check<'_> {
         }
         failures.extend(container.failures_to_find(&Vec::from_iter(to_read)).await);
         // Retention may have released some meanwhile.
-        let in_use = container.inspect(surely_in_use);
+        let in_use = container.surely_in_use();
         failures.retain(|(object, _)| in_use.contains(object));
         *objects = failures.iter().map(|(object, _)| *object).collect();
 

@@ -12,7 +12,6 @@ use anabranch_model::{Error, Result, StreamId};
 use futures::StreamExt;
 
 use super::Container;
-use super::collect::surely_in_use;
 use super::object::ObjectName;
 use super::object_check::unlisted;
 use super::object_set::{ObjectId, ObjectSet};
@@ -53,7 +52,7 @@ impl Container {
     /// Stops the puts if the listing lacks anything. As after a takeover, one that fails or is very slow does not.
     pub(super) async fn list_before_put(&self) {
         let list = async || {
-            let (in_use, list) = (self.inspect(surely_in_use), ObjectName::list(&*self.storage, self.id));
+            let (in_use, list) = (self.surely_in_use(), ObjectName::list(&*self.storage, self.id));
             if !in_use.is_empty()
                 && let Some(Ok(listed)) = self.env.timeout(LONGEST_WAIT_FOR_CHECK, list).await
             {
@@ -126,7 +125,7 @@ impl Container {
         if objects.is_empty() || !*self.may_put.borrow() {
             return;
         }
-        let in_use = self.inspect(surely_in_use);
+        let in_use = self.surely_in_use();
         objects.retain(|it| in_use.contains(it));
         if !objects.is_empty() {
             self.sample.lock().missed = objects;

@@ -538,3 +538,69 @@ fn nothing_is_put_into_a_copy_that_lacks_only_what_a_container_tiered_without_th
         assert_eq!(rig.audit().await, 3 * KEYS as usize + 2);
     });
 }
+
+/// Retention has cut into a page of the index, so only that page tells which old objects are still needed. Gives one.
+async fn start_with_a_cut_page(world: &World, mut tuning: Tuning) -> (Rig, (String, Bytes)) {
+    tuning.host.page_extents = 8;
+    let rig = Rig::start(world, tuning, 1).await;
+    let retain =
+        |bytes| StreamSettings { retention: Retention { age: None, bytes: Some(bytes) }, autoscale: None };
+    rig.deployment.finish("a change of settings", rig.stream.configure(retain(1 << 20))).await;
+    for _ in 0..10 {
+        rig.deployment.finish("a write", rig.write(KEYS, 1000)).await;
+        rig.await_tiering().await;
+        world.sleep(60 * SECOND).await;
+    }
+    rig.deployment.finish("a change of settings", rig.stream.configure(retain(75_000))).await;
+    world.sleep(120 * SECOND).await;
+    rig.deployment.finish("a change of settings", rig.stream.configure(Default::default())).await;
+    let objects = rig.deployment.objects();
+    assert!((6..10).contains(&objects.len()), "{} objects are left", objects.len());
+    (rig, objects.into_iter().nth(1).unwrap())
+}
+
+#[test]
+fn a_copy_that_lacks_an_object_behind_a_partly_truncated_index_page_is_not_called_whole() {
+    World::run(0, async |world| {
+        let (rig, object) = start_with_a_cut_page(&world, tiering_soon()).await;
+        restart_hosts_without(&rig, std::slice::from_ref(&object)).await;
+        require_named_as_missing(&rig, &object.0).await;
+        put(&rig, &object.0, &object.1).await;
+        await_whole(&rig).await;
+        write_and_tier(&rig).await;
+    });
+}
+
+/// The container's last owner took it over while storage was out, and so never read the page.
+#[test]
+fn nothing_is_put_into_a_copy_that_lacks_an_object_behind_a_partly_truncated_page_of_a_container_without_an_owner()
+ {
+    World::run(0, async |world| {
+        let mut tuning = tiering_soon();
+        let controller = &mut tuning.controller;
+        (controller.takeover_patience, controller.max_sick_hosts) = (AGES, 0);
+        let (rig, (name, object)) = start_with_a_cut_page(&world, tuning).await;
+        let other = rig.client.create_stream("other", 8, Default::default()).await.unwrap();
+        rig.deployment.set_storage(Conditions { outage: true, ..Conditions::default() }).await;
+        restart_hosts_without(&rig, &[]).await;
+        world.sleep(60 * SECOND).await;
+
+        let container = rig.segments().await[0].container;
+        let owner = rig.owner_of(container).await;
+        rig.deployment.cluster.log_servers.iter().for_each(|server| world.cut(&server.node, &owner.node));
+        rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+        rig.deployment.set_storage(Conditions::default()).await;
+        restart_hosts_without(&rig, &[(name.clone(), object.clone())]).await;
+        let segments = other.map().await.unwrap().segments.clone();
+        let elsewhere = segments.iter().find(|it| it.container != container).unwrap();
+        let key =
+            (0_u32..).map(u32::to_le_bytes).find(|key| elsewhere.range.contains(KeyHash::of(key))).unwrap();
+        let before = rig.deployment.objects();
+        other.writer().write(key, "data").await.unwrap().await.unwrap();
+        world.sleep(30 * SECOND).await;
+        assert!(rig.deployment.objects() == before, "an object was put into storage that lacks {name}");
+        put(&rig, &name, &object).await;
+        world.sleep(30 * SECOND).await;
+        assert_eq!(rig.deployment.objects().len(), before.len() + 2);
+    });
+}
