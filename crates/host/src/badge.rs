@@ -305,7 +305,7 @@ impl LongTerm for Badged {
         self.require_found(place)?;
         match self.storage.get(name, range.clone()).await {
             Err(missing @ Error::NotFound(_)) => {
-                if !self.list_beside_badge(place, name).await?.contains_key(name) {
+                if self.list_beside_badge(place, name).await?.get(name).is_none_or(|bytes| *bytes == 0) {
                     return Err(missing);
                 }
                 // The storage has come back only just now, and may have gone again.

@@ -23,6 +23,7 @@ use tokio::task::spawn_blocking;
 
 use crate::long_term::{check_name, missing};
 use crate::open_folder::OpenFolder;
+use crate::partial_files::Partial;
 use crate::put_timeouts::{self, PutTimeouts};
 use crate::{Listing, LongTerm, VolumeId, partial_files};
 
@@ -138,7 +139,8 @@ impl LongTerm for Bucket {
         let objects = match self.root.clone() {
             Some(root) => {
                 let folder = PathBuf::from(folder.unwrap_or_default());
-                let files = spawn_blocking(move || partial_files::files_under(&root, &folder));
+                let files =
+                    spawn_blocking(move || partial_files::files_under(&root, &folder, Partial::Counted));
                 files.await.map_err(unavailable)?.map_err(unavailable)?
             }
             None => {
@@ -219,7 +221,11 @@ fn list_files_beside(root: &Path, witness: &Witness, prefix: &str) -> io::Result
     let (above, within) = prefix.split_at(shared);
     // Without /proc, the folder would seem empty.
     fs::metadata(open.path())?;
-    let files = partial_files::files_under(&open.path(), Path::new(folder_of(within).unwrap_or_default()))?;
+    let files = partial_files::files_under(
+        &open.path(),
+        Path::new(folder_of(within).unwrap_or_default()),
+        Partial::Empty,
+    )?;
     Ok(Some(sizes(files.into_iter().map(|(name, bytes)| (format!("{above}{name}"), bytes)), prefix)))
 }
 

@@ -60,6 +60,8 @@ pub trait LongTerm: Send + Sync + 'static {
 
     /// As [`LongTerm::list_place`] for the place of `witness`, but only from storage that has that object. Otherwise it
     /// is `Error::NotFound`. As in [`LongTerm::put_beside`], no mount can come between the look and the listing.
+    ///
+    /// This is what shows whether objects are whole, so what is half-written is named but adds nothing to a size.
     async fn list_beside(&self, witness: &str, prefix: &str) -> Result<Listing> {
         self.get(witness, 0..1).await?;
         self.list_place(self.place_of(witness), prefix).await

@@ -8,15 +8,29 @@ use std::fs::{self, DirEntry};
 use std::io;
 use std::path::Path;
 
+/// What size a half-written file is listed with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Partial {
+    Counted,
+    Empty,
+}
+
 /// For every file under `folder`, whole or not, its object's name and its size. A name may come more than once.
-pub(crate) fn files_under(root: &Path, folder: &Path) -> io::Result<Vec<(String, u64)>> {
+pub(crate) fn files_under(root: &Path, folder: &Path, partial: Partial) -> io::Result<Vec<(String, u64)>> {
     let mut files = Vec::new();
     for entry in entries(&root.join(folder))? {
         match unless_gone(entry.metadata())? {
             Some(found) if found.is_dir() => {
-                files.extend(files_under(root, &folder.join(entry.file_name()))?)
+                files.extend(files_under(root, &folder.join(entry.file_name()), partial)?)
             }
-            Some(found) => files.push((folder.join(object_of(&entry)).to_string_lossy().into(), found.len())),
+            Some(found) => {
+                let object = object_of(&entry);
+                let counts = partial == Partial::Counted || entry.file_name() == *object;
+                files.push((
+                    folder.join(object).to_string_lossy().into(),
+                    if counts { found.len() } else { 0 },
+                ));
+            }
             None => {}
         }
     }

@@ -38,6 +38,20 @@ async fn what_a_killed_host_left_half_written_in_a_directory_is_listed_and_delet
     assert_eq!(files(), 0);
 }
 
+/// A host goes by these sizes to tell whether its objects are whole.
+#[tokio::test]
+async fn a_half_written_file_adds_nothing_to_a_size_that_is_listed_beside_a_witness() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Location::Directory(folder.path().into()).connect(&Env::real()).unwrap();
+    store.put("c/witness", vec![random(1)]).await.unwrap();
+    store.put("c/a/1", vec![random(256)]).await.unwrap();
+    for left in ["c/a/1#1", "c/a/2#1"] {
+        std::fs::write(folder.path().join(left), random(256)).unwrap();
+    }
+    let listing = store.list_beside("c/witness", "c/a/").await.unwrap();
+    assert_eq!(listing, [("c/a/1".into(), 256), ("c/a/2".into(), 0)].into());
+}
+
 #[tokio::test]
 async fn a_file_store_on_disks_conforms() {
     let (env, folder) = (Env::real(), tempfile::tempdir().unwrap());
