@@ -24,10 +24,9 @@ pub(crate) fn files_under(root: &Path, folder: &Path, partial: Partial) -> io::R
                 files.extend(files_under(root, &folder.join(entry.file_name()), partial)?)
             }
             Some(found) => {
-                let object = object_of(&entry);
-                let counts = partial == Partial::Counted || entry.file_name() == *object;
+                let counts = partial == Partial::Counted || entry.file_name() == *object_of(&entry);
                 files.push((
-                    folder.join(object).to_string_lossy().into(),
+                    folder.join(object_of(&entry)).to_string_lossy().into(),
                     if counts { found.len() } else { 0 },
                 ));
             }
