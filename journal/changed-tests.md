@@ -179,3 +179,7 @@ Another review checked that against the diff: the same bytes go in the same reco
 - When `FindOldNumbers` became a stream of one reply, the fuzzer's line went from `call` to `subscribe`. An independent review found that **less strict**: the fuzzer requires an answer to every call, and none to a subscription.
   It now sends the lookup as clients do and requires an answer again. One time in eight it still uses `subscribe`, which also sends some as plain calls. Someone else read this repair, and agrees.
 - The helper of the two older tests of bug 114 takes the restart as a closure, where it took a flag. Their steps, times and seed are the same, and one has lost its mark. Someone else read that, and agrees.
+
+### Bug 35: a put's limit takes the object's name
+
+`a_put_of_any_length_comes_to_succeed_and_the_limit_falls_when_puts_are_prompt_again` passes a fixed name to `PutTimeouts::limit`. Its times and assertions are the same. Nobody else has checked that yet.

@@ -27,4 +27,4 @@ At first no opening waited before the first term of each burst of writes. The te
 
 ## Attempt to break it
 
-None yet.
+An independent review only read the fix, and found no other wait that a new opening repeats without another term having been begun.

@@ -107,7 +107,7 @@ impl LongTerm for Bucket {
         if let Some((store, timeouts)) = &self.puts {
             let bytes = payload.content_length();
             return timeouts
-                .limit(bytes, async { store.put(&path, payload).await.map(drop).map_err(interrupted) })
+                .limit(name, bytes, async { store.put(&path, payload).await.map(drop).map_err(interrupted) })
                 .await;
         }
         self.store.put(&path, payload).await.map_err(interrupted)?;
