@@ -222,6 +222,12 @@ pub enum Rule {
     LossIsReported,
     /// S15.
     SalvageKeepsTheBackup,
+    /// S16.
+    BuildsRefuseEachOther,
+    /// W18.
+    FailedWritersStop,
+    /// X1.
+    OnlyLoopback,
     /// W12 and W15.
     Generations,
     /// W20.

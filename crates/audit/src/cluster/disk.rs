@@ -1,5 +1,6 @@
 //! A log server's disk, and what can happen to it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -39,6 +40,11 @@ impl Disk {
             .filter_map(|file| file.metadata().ok())
             .map(|metadata| metadata.len())
             .sum()
+    }
+
+    /// Every file, with all that it holds.
+    pub fn contents(&self) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+        files(&self.data()).into_iter().map(|path| Ok((path.clone(), fs::read(path)?))).collect()
     }
 
     pub fn wipe(&self) -> Result<()> {

@@ -5,22 +5,28 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anabranch_processes::Process;
+use anabranch_processes::{Process, wait_for};
 use anyhow::Result;
 
 use super::{BUDGET_BYTES, Clock, Cluster, Disk, Node, Role, Setup, Shape, Volume, node, succeed};
+
+const BUCKET: &str = "audit";
 
 impl Cluster {
     pub(super) fn start_node(&mut self, role: Role, index: usize) -> Result<()> {
         let name = format!("{}-{index}", role.word());
         let folder = self.folder.join(&name);
-        let mut disk_bytes = self.network.as_ref().map(|_| BUDGET_BYTES * 2);
-        if role == Role::LogServer && self.shape.setup == Setup::Volumes {
+        let mut disk_bytes = self.network.as_ref().map(|_| self.budget_bytes * 2);
+        if role == Role::LogServer && self.shape.setup.has_volumes() {
             self.volumes.push(Volume::new(folder.clone(), BUDGET_BYTES * 4)?);
             disk_bytes = None;
         }
+        if role == Role::Etcd && self.shape.setup == Setup::AllVolumes {
+            self.volumes.push(Volume::new(folder.clone(), 1 << 30)?);
+        }
         let disk = (role == Role::LogServer).then(|| Disk::new(folder.clone(), disk_bytes)).transpose()?;
-        let library = Clock::library().filter(|_| role != Role::Etcd);
+        let is_ours = role != Role::Etcd && (role, self.shape.setup) != (Role::FileStore, Setup::S3);
+        let library = Clock::library().filter(|_| is_ours);
         let clock = library.map(|library| Clock::new(library, folder.with_extension("clock"))).transpose()?;
         let process = self.launch(self.nodes.len(), &name, disk.as_ref(), clock.as_ref())?;
         self.nodes.push(Node {
@@ -35,18 +41,37 @@ impl Cluster {
             may_stop: false,
             occurrences: Default::default(),
         });
+        if (role, index + 1, self.shape.setup)
+            == (Role::LogServer, self.shape.log_servers, Setup::LateLogServer)
+        {
+            // etcd has no leader yet, so it has been in touch with nothing.
+            self.nodes.last_mut().expect("it was just added").wipe()?;
+        }
         Ok(())
+    }
+
+    /// Starts a dead node with the cluster's present program and budget.
+    pub fn relaunch(&mut self, node: usize) -> Result<()> {
+        let Node { name, disk, clock, .. } = &self.nodes[node];
+        self.nodes[node].process = self.launch(node, name, disk.as_ref(), clock.as_ref())?;
+        self.nodes[node].state = node::State::Running;
+        Ok(())
+    }
+
+    pub(super) fn create_bucket(&self) -> Result<()> {
+        let mut curl = Command::new("curl");
+        curl.args(["-sf", "--noproxy", "*", "-X", "PUT", &format!("http://{}/{BUCKET}", self.store())]);
+        wait_for("a bucket", || Ok(succeed(&mut curl).ok()))
+    }
+
+    fn store(&self) -> &str {
+        &self.addresses_of(Role::FileStore).next().expect("there is a file store")[0]
     }
 
     /// Starts each of two dead log servers, with its disk and its name, on the other's machine and at its address.
     pub fn swap_log_servers(&mut self, one: usize, other: usize) -> Result<()> {
         self.nodes.swap(one, other);
-        for place in [one, other] {
-            let Node { name, disk, clock, .. } = &self.nodes[place];
-            self.nodes[place].process = self.launch(place, name, disk.as_ref(), clock.as_ref())?;
-            self.nodes[place].state = node::State::Running;
-        }
-        Ok(())
+        [one, other].into_iter().try_for_each(|place| self.relaunch(place))
     }
 
     /// Saves a snapshot of etcd, kills it, and gives each member a new folder that is made from the snapshot.
@@ -83,6 +108,27 @@ impl Cluster {
     }
 
     fn launch(&self, node: usize, name: &str, disk: Option<&Disk>, clock: Option<&Clock>) -> Result<Process> {
+        let mut command = match (self.shape.places()[node].0, self.shape.setup) {
+            (Role::FileStore, Setup::S3) => self.moto(node),
+            _ => self.command_line(node, name, disk),
+        };
+        if let Some(clock) = clock {
+            clock.govern(&mut command);
+        }
+        let output = File::options().create(true).append(true).open(self.log(name))?;
+        // In a group of its own, so that a shell's job control leaves it alone while it is frozen.
+        command.process_group(0).stdout(output.try_clone()?).stderr(output);
+        Process::start(command)
+    }
+
+    fn moto(&self, node: usize) -> Command {
+        let (ip, port) = self.store().rsplit_once(':').expect("it has a port");
+        let mut command = self.command(node, Path::new("moto_server"));
+        command.args(["-H", ip, "-p", port]);
+        command
+    }
+
+    fn command_line(&self, node: usize, name: &str, disk: Option<&Disk>) -> Command {
         let (role, index) = self.shape.places()[node];
         let program = if role == Role::Etcd { Path::new("etcd") } else { &self.binary };
         let mut command = self.command(node, program);
@@ -94,13 +140,13 @@ impl Cluster {
         } else if matches!(role, Role::Etcd | Role::FileStore | Role::LogServer) {
             command.arg("--data-dir").arg(disk.map_or_else(|| self.folder.join(name), Disk::data));
         }
-        if let Some(clock) = clock {
-            clock.govern(&mut command);
+        if self.shape.setup == Setup::S3 {
+            command.env("AWS_ENDPOINT_URL", format!("http://{}", self.store()));
+            command.envs([("AWS_ALLOW_HTTP", "true"), ("AWS_REGION", "us-east-1")]);
+            command.envs([("AWS_ACCESS_KEY_ID", "audit"), ("AWS_SECRET_ACCESS_KEY", "audit")]);
+            command.envs(self.store().split(':').next().map(|ip| ("NO_PROXY", ip)));
         }
-        let output = File::options().create(true).append(true).open(self.log(name))?;
-        // In a group of its own, so that a shell's job control leaves it alone while it is frozen.
-        command.process_group(0).stdout(output.try_clone()?).stderr(output);
-        Process::start(command)
+        command
     }
 
     pub(super) fn command(&self, node: usize, program: &Path) -> Command {
@@ -127,13 +173,13 @@ impl Cluster {
                 self.membership(index)
             ),
             Role::FileStore => format!("file-store --listen {address}"),
-            Role::LogServer => format!("{member} --budget {BUDGET_BYTES}"),
+            Role::LogServer => format!("{member} --budget {}", self.budget_bytes),
             Role::Controller => format!("{member} --copies {copies}"),
             Role::Host => {
-                let [store, _] = self.addresses_of(Role::FileStore).next().expect("there is a file store");
                 let storage = match self.shape.setup {
                     Setup::Folder | Setup::Volumes => self.storage().display().to_string(),
-                    _ => format!("file-store://{store}"),
+                    Setup::S3 => format!("s3://{BUCKET}/events"),
+                    _ => format!("file-store://{}", self.store()),
                 };
                 let tiers = !matches!(self.shape.setup, Setup::NoTiering | Setup::AcceptsStaleRegistry);
                 let tier_after = if tiers { "2s" } else { "1h" };

@@ -31,7 +31,7 @@ use crate::load::Access;
 use crate::record::{Fact, Recorder};
 
 /// So small that the load fills it while long-term storage is away.
-const BUDGET_BYTES: u64 = 24 << 20;
+pub const BUDGET_BYTES: u64 = 24 << 20;
 const TRIES_TO_SET: u32 = 10;
 const TOKEN_FILE: &str = "operator.token";
 /// In the line that a leader logs as a drain begins, and as any change to a node is complete.
@@ -58,6 +58,14 @@ pub enum Setup {
     Folder,
     /// As `Folder`, and that and each log server's disk is a [`Volume`].
     Volumes,
+    /// The file store, each log server and each etcd member has a [`Volume`].
+    AllVolumes,
+    /// Long-term storage is `moto_server`, which keeps its objects in memory.
+    S3,
+    /// Log servers have so many megabytes, and not the usual few.
+    Budget(u64),
+    /// The last log server is not started.
+    LateLogServer,
     /// Nothing is tiered, so no log is truncated, and its record in the registry stays as it is.
     NoTiering,
     /// As `NoTiering`, and log servers are given the flag that does nothing unless the registry is stale.
@@ -73,6 +81,14 @@ pub enum Setup {
 }
 
 impl Setup {
+    pub fn has_volumes(self) -> bool {
+        matches!(self, Self::Volumes | Self::AllVolumes)
+    }
+
+    fn budget_bytes(self) -> u64 {
+        if let Self::Budget(megabytes) = self { megabytes << 20 } else { BUDGET_BYTES }
+    }
+
     fn flag(self, role: Role) -> Option<&'static str> {
         match (self, role) {
             (Self::AcceptsStaleRegistry, Role::LogServer) => Some("--accept-stale-registry"),
@@ -122,7 +138,9 @@ pub struct Cluster {
     /// In the order of [`Shape::places`].
     pub nodes: Vec<Node>,
     pub network: Option<Network>,
-    binary: PathBuf,
+    /// The program and the log servers' budget, of nodes that are [launched again](Self::relaunch).
+    pub binary: PathBuf,
+    pub budget_bytes: u64,
     folder: PathBuf,
     logs: PathBuf,
     /// On a secure cluster, the one certificate that is good for every node.
@@ -132,7 +150,7 @@ pub struct Cluster {
     addresses: Vec<[String; 2]>,
     /// One before each etcd member, or none.
     pub proxies: Vec<Proxy>,
-    /// That of long-term storage and then the log servers', or none.
+    /// That of long-term storage and then the nodes', or none.
     pub volumes: Vec<Volume>,
     _ports: Vec<Port>,
 }
@@ -157,6 +175,7 @@ impl Cluster {
             nodes: Vec::new(),
             network,
             binary,
+            budget_bytes: shape.setup.budget_bytes(),
             folder,
             logs,
             certs,
@@ -168,11 +187,14 @@ impl Cluster {
         };
         fs::create_dir_all(&cluster.logs)?;
         fs::create_dir_all(cluster.storage())?;
-        if shape.setup == Setup::Volumes {
+        if shape.setup.has_volumes() {
             cluster.volumes.push(Volume::new(cluster.storage(), 4 << 30)?);
         }
         for (role, index) in places {
             cluster.start_node(role, index)?;
+            if role == Role::FileStore && shape.setup == Setup::S3 {
+                cluster.create_bucket()?;
+            }
         }
         Ok(cluster)
     }
@@ -291,7 +313,7 @@ impl Cluster {
                 recorder.add(Fact::Disk {
                     server: node.name.clone(),
                     used_bytes: disk.used_bytes(),
-                    budget_bytes: BUDGET_BYTES,
+                    budget_bytes: self.shape.setup.budget_bytes(),
                 });
             }
         }

@@ -6,10 +6,10 @@ use anabranch_client::{Error, ReadOptions, ScalePlan, Settings, Stream, Transact
 use anyhow::Result;
 use futures::future::try_join_all;
 
-use super::probe::{A_WHILE, EVENTS, RUNTIME, within, write};
+use super::probe::{A_WHILE, EVENTS, RUNTIME, claim, within, write};
 use super::rig::Rig;
 use crate::chore::Step;
-use crate::cluster::{End, Role, ShortObjects};
+use crate::cluster::{BUDGET_BYTES, End, Role, ShortObjects};
 use crate::load::STALLED_AFTER;
 use crate::record::{Claim, Claimant, Fact, Rule};
 use crate::schedule::Harm;
@@ -176,4 +176,91 @@ pub fn lost_piece(rig: &mut Rig) -> Result<()> {
         rig.recover()?;
     }
     Ok(())
+}
+
+/// No container can be served: two hosts are dead, and the third cannot reach the log servers. A commit must be answered.
+pub fn without_hosts(rig: &mut Rig) -> Result<()> {
+    for round in 0..3 {
+        let [one, other, last] = rig.three(Role::Host);
+        let client = rig.client_at(last, None)?;
+        let stream = rig.create(&client, &format!("probe-{round}"), 6)?;
+        let mut transaction = rig.must("a transaction", async {
+            let mut transaction = client.begin(AMPLE_TIMEOUT).await?;
+            for key in 0..EVENTS {
+                transaction.write(&stream, key.to_le_bytes(), "event").await?;
+            }
+            transaction.flush().await.map(|()| transaction)
+        })?;
+        rig.cut(&[last], &rig.all(&[Role::LogServer]))?;
+        rig.kill(&[one, other])?;
+        rig.pass_ms(3000)?;
+        rig.must("a commit while no container is served", transaction.commit())?;
+        rig.restart(&rig.all(&[Role::Controller]))?;
+        rig.mend()?;
+        rig.start(&[one, other])?;
+        require_whole(rig, &stream)?;
+        rig.progress()?;
+    }
+    rig.recover()
+}
+
+/// A transaction holds events that no longer fit once the budgets are lowered, and a scale moves their keys.
+pub fn lowered_budget(rig: &mut Rig) -> Result<()> {
+    const LARGE_EVENTS: u64 = 4;
+    let (client, servers, tag) = (rig.client()?, rig.all(&[Role::LogServer]), "x".repeat(8_000_000));
+    let stream = rig.create(&client, "probe", 1)?;
+    let mut transaction = rig.must("a transaction", async {
+        let mut transaction = client.begin(AMPLE_TIMEOUT).await?;
+        for key in 0..LARGE_EVENTS {
+            transaction.write(&stream, key.to_le_bytes(), &tag).await?;
+        }
+        transaction.flush().await.map(|()| transaction)
+    })?;
+    rig.kill(&servers)?;
+    rig.storm.cluster.budget_bytes = BUDGET_BYTES;
+    servers.iter().try_for_each(|&server| rig.storm.cluster.relaunch(server))?;
+    rig.progress()?;
+    rig.must("a scale", stream.scale(ScalePlan::To(6)))?;
+    rig.must("the commit", transaction.commit())?;
+    let [host, ..] = rig.three(Role::Host);
+    rig.restart(&[host])?;
+    rig.must("the merges", transaction.wait_until_readable())?;
+    rig.recover()?;
+    let (_, committed) = claim("large events".into(), &Ok(()), LARGE_EVENTS);
+    rig.judge(&stream, [(tag, committed)])
+}
+
+/// A host dies within moments of a commit to 300 segments, and of a scale that seals them.
+pub fn wide(rig: &mut Rig) -> Result<()> {
+    const KEYS: u64 = 3000;
+    let (client, mut claims) = (rig.client()?, Vec::new());
+    let stream = rig.create(&client, "probe", 300)?;
+    for round in 0..12 {
+        let ([host, ..], tag) = (rig.three(Role::Host), format!("commit {round}"));
+        let mut transaction = rig.must("a transaction", async {
+            let mut transaction = client.begin(AMPLE_TIMEOUT).await?;
+            for key in 0..KEYS {
+                transaction.write(&stream, key.to_le_bytes(), &tag).await?;
+            }
+            transaction.flush().await.map(|()| transaction)
+        })?;
+        let (scaled, [commit_ms, scale_ms, kill_ms]) = (stream.clone(), [0; 3].map(|_| rig.rng.u64(..30)));
+        let commit = RUNTIME.spawn(async move {
+            tokio::time::sleep(Duration::from_millis(commit_ms)).await;
+            transaction.commit().await
+        });
+        let scale = RUNTIME.spawn(async move {
+            tokio::time::sleep(Duration::from_millis(scale_ms)).await;
+            scaled.scale(ScalePlan::To(301 - round % 2)).await
+        });
+        std::thread::sleep(Duration::from_millis(10 + kill_ms));
+        rig.kill(&[host])?;
+        rig.must("the commit", async { commit.await.expect("it does not panic") })?;
+        rig.must("the scale", async { scale.await.expect("it does not panic") })?;
+        claims.push(claim(tag, &Ok(()), KEYS));
+        rig.start(&[host])?;
+        rig.pass_ms(2000)?;
+    }
+    rig.recover()?;
+    rig.judge(&stream, claims)
 }

@@ -162,3 +162,28 @@ pub fn lost_machines(rig: &mut Rig) -> Result<()> {
     }
     rig.recover()
 }
+
+/// Three of five servers acknowledge the newest entries. Two of them lose those, and the third is paused during the takeovers.
+pub fn five_copies(rig: &mut Rig) -> Result<()> {
+    let mut servers = rig.all(&[Role::LogServer]);
+    for _ in 0..3 {
+        rig.rng.shuffle(&mut servers);
+        let (&[old, wiped, paused], behind) = servers.split_first_chunk().expect("there are five");
+        rig.operate(&[Step::Wait])?;
+        rig.fail_storage()?;
+        rig.kill(behind)?;
+        rig.pass_ms(2000)?;
+        keep_copy(&mut rig.storm.cluster.nodes[old])?;
+        rig.pass_ms(2000)?;
+        rig.kill(&rig.owners())?;
+        rig.freeze(&[paused])?;
+        rig.inflict(&Harm::Restore(old))?;
+        rig.inflict(&Harm::Wipe(wiped))?;
+        rig.mend_storage()?;
+        rig.start(&[&[old, wiped], behind, &rig.owners()].concat())?;
+        rig.pass_ms(15_000)?;
+        rig.start(&[paused])?;
+        rig.progress()?;
+    }
+    rig.recover()
+}

@@ -198,3 +198,13 @@ pub fn interruptions(rig: &mut Rig) -> Result<()> {
     }
     rig.recover()
 }
+
+/// The logs have begun on two servers. One of those is lost for good, and only then does the third first start.
+pub fn late_log_server(rig: &mut Rig) -> Result<()> {
+    let servers = rig.all(&[Role::LogServer]);
+    let lost = servers[rig.rng.usize(..2)];
+    rig.pass_ms(5000)?;
+    rig.kill(&[lost])?;
+    rig.start(&servers[2..])?;
+    rig.progress()
+}

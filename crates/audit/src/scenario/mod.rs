@@ -1,8 +1,10 @@
 //! Scripted faults that a storm would not combine, or would heal too soon. Each runs on a cluster of its own, so
 //! that one broken promise hides no other. The load, the record and the checker are those of a storm.
 
+mod builds;
 mod commands;
 mod commits;
+mod crowds;
 mod disks;
 mod hostile;
 mod identity;
@@ -78,6 +80,20 @@ enum Scenario {
     LostMachines,
     RestoredRegistry,
     Tampering,
+    TotalPowerCuts,
+    FiveCopies,
+    ManyHosts,
+    S3,
+    CommitWithoutHosts,
+    LoweredBudget,
+    WideCommits,
+    FailedWriters,
+    ManyWriters,
+    SmallAppends,
+    LargeEvent,
+    LateLogServer,
+    OtherBuild,
+    ExposedNodes,
 }
 
 use Scenario::*;
@@ -97,6 +113,7 @@ impl Scenario {
             Doors | Revocation | HostileClient | Tampering => security == Security::On,
             // The proxy must be able to tell a write from a read.
             HostCannotWriteRegistry | LeaderCannotWriteRegistry => security == Security::Off,
+            ExposedNodes => security == Security::Off,
             _ => true,
         }
     }
@@ -111,6 +128,15 @@ impl Scenario {
             AcceptedStaleRegistry => (3, 3, Setup::AcceptsStaleRegistry),
             NoController => (3, 3, Setup::NoTiering),
             PowerCuts | FailingDisks => (3, 3, Setup::Volumes),
+            TotalPowerCuts => (3, 3, Setup::AllVolumes),
+            FiveCopies => (3, 5, Setup::Usual),
+            ManyHosts => (12, 7, Setup::Usual),
+            S3 => (3, 3, Setup::S3),
+            // Enough for the largest event. Its journal's files are still small enough for the usual budget.
+            LoweredBudget => (3, 3, Setup::Budget(64)),
+            WideCommits | ManyWriters => (3, 3, Setup::Budget(256)),
+            SmallAppends => (1, 3, Setup::Budget(256)),
+            LateLogServer => (3, 3, Setup::LateLogServer),
             LostMachines => (3, 6, Setup::SharedMachines),
             ChangingLeaders => (3, 3, Setup::BelievesRestarted),
             LateAppends => (3, 3, Setup::ShortMemory),
@@ -121,7 +147,8 @@ impl Scenario {
             }
             _ => (3, 3, Setup::Usual),
         };
-        Shape { hosts, log_servers, copies: 3, marks_for_s: 3600, is_secure, containers: 1, setup }
+        let copies = if self == FiveCopies { 5 } else { 3 };
+        Shape { hosts, log_servers, copies, marks_for_s: 3600, is_secure, containers: 1, setup }
     }
 
     fn mix(self) -> Mix {
@@ -133,16 +160,18 @@ impl Scenario {
             UnwitnessedStaleRegistry | AcceptedStaleRegistry | LateAppends | LostRelay | LostPiece => {
                 Mix::Idle
             }
-            Commands => Mix::Idle,
+            Commands | SmallAppends | ExposedNodes => Mix::Idle,
+            FiveCopies | CommitWithoutHosts | LoweredBudget | FailedWriters | ManyWriters => Mix::Quiet,
+            LargeEvent | LateLogServer | OtherBuild => Mix::Quiet,
             UsedNumbers => Mix::Renumbering,
             Contracts => Mix::Contracts,
-            LongOutage => Mix::Crowded,
+            LongOutage | WideCommits => Mix::Crowded,
             Applications => Mix::Applications,
             _ => Mix::Core,
         }
     }
 
-    fn play(self, rig: &mut Rig) -> Result<()> {
+    fn play(self, rig: &mut Rig, other_build: Option<&Path>) -> Result<()> {
         match self {
             OldDiskAndPause => disks::bad_disk_and_pause(rig, disks::Loss::Old),
             EmptyDiskAndPause => disks::bad_disk_and_pause(rig, disks::Loss::Empty),
@@ -177,7 +206,7 @@ impl Scenario {
             HostCannotWriteRegistry => lasting::host_cannot_write_registry(rig),
             LeaderCannotWriteRegistry => lasting::leader_cannot_write_registry(rig),
             Drains => lasting::drains(rig),
-            PowerCuts => disks::power_cuts(rig),
+            PowerCuts | TotalPowerCuts => disks::power_cuts(rig),
             FailingDisks => disks::failing_disks(rig),
             Commands => commands::commands(rig),
             MovedDisks => disks::moved_disks(rig),
@@ -187,6 +216,19 @@ impl Scenario {
             Doors => security::doors(rig),
             Revocation => security::revocation(rig),
             HostileClient => hostile::client(rig),
+            FiveCopies => disks::five_copies(rig),
+            ManyHosts => crowds::many_hosts(rig),
+            S3 => storage::s3(rig),
+            CommitWithoutHosts => commits::without_hosts(rig),
+            LoweredBudget => commits::lowered_budget(rig),
+            WideCommits => commits::wide(rig),
+            FailedWriters => crowds::failed_writers(rig),
+            ManyWriters => crowds::many_writers(rig),
+            SmallAppends => crowds::small_appends(rig),
+            LargeEvent => crowds::large_event(rig),
+            LateLogServer => lasting::late_log_server(rig),
+            OtherBuild => builds::other(rig, other_build.context("give --other-build")?),
+            ExposedNodes => builds::exposed(rig),
         }
     }
 }
@@ -216,6 +258,9 @@ pub struct Scenarios {
     /// A Python that has the package. Without this, no client uses it
     #[arg(long)]
     python: Option<PathBuf>,
+    /// An `anabranch` program whose protocol and formats all differ, for the scenario `other-build`
+    #[arg(long)]
+    other_build: Option<PathBuf>,
     /// Set on the process that runs one scenario, in namespaces of its own.
     #[arg(long, hide = true)]
     isolated: bool,
@@ -243,11 +288,19 @@ impl Scenarios {
         waiting.retain(|&(scenario, security)| scenario.can_run_with(security));
         if !Volume::are_available() {
             println!("NOT TESTED: power cuts and failing disks. They need loop devices and mkfs.ext4.");
-            waiting.retain(|(scenario, _)| scenario.shape(false).setup != Setup::Volumes);
+            waiting.retain(|(scenario, _)| !scenario.shape(false).setup.has_volumes());
         }
         if Command::new("etcdctl").arg("version").output().is_err() {
             println!("NOT TESTED: a snapshot of the registry. It needs etcdctl.");
             waiting.retain(|&(scenario, _)| scenario != RestoredRegistry);
+        }
+        if Command::new("moto_server").arg("--help").output().is_err() {
+            println!("NOT TESTED: S3. It needs moto_server.");
+            waiting.retain(|&(scenario, _)| scenario != S3);
+        }
+        if self.other_build.is_none() && chosen.contains(&OtherBuild) {
+            println!("NOT TESTED: builds that do not match. It needs --other-build.");
+            waiting.retain(|&(scenario, _)| scenario != OtherBuild);
         }
         let (total, program) = (waiting.len(), env::current_exe()?);
         let (mut running, mut failed) = (Vec::<(Scenario, String, Process)>::new(), Vec::new());
@@ -259,6 +312,7 @@ impl Scenarios {
                 let mut command = cluster::isolated(&program);
                 command.args(words.split(' ')).arg("--isolated").arg("--binary").arg(binary);
                 command.args(self.python.iter().map(|python| format!("--python={}", python.display())));
+                command.args(self.other_build.iter().map(|it| format!("--other-build={}", it.display())));
                 running.push((scenario, words, Process::start(command)?));
             }
             thread::sleep(Duration::from_millis(100));
@@ -296,7 +350,7 @@ impl Scenarios {
         };
         let _context = probe::RUNTIME.enter();
         let mut rig = Rig::new(storm, seed);
-        let played = rig.progress().and_then(|()| scenario.play(&mut rig));
+        let played = rig.progress().and_then(|()| scenario.play(&mut rig, self.other_build.as_deref()));
         let faults = rig.faults;
         match played {
             Ok(()) => load.finish()?,

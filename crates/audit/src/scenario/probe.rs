@@ -40,6 +40,12 @@ pub async fn write(stream: Stream, tag: &str) -> Result<(), Error> {
     writer.flush().await
 }
 
+/// What an answer says of the so many events that have this tag.
+pub fn claim<T>(tag: String, answer: &Result<T, Error>, events: u64) -> (String, Claim) {
+    let words = format!("the write of {tag} gave {:?}", answer.as_ref().map(drop));
+    (tag, Claim { by: Claimant::Probe, stored: implied(answer, events), words })
+}
+
 /// How many events of each tag there are. Without a cut, this is what a follower gets until it has waited a while.
 fn count(stream: &Stream) -> Result<BTreeMap<String, u64>, Error> {
     let until = within(A_WHILE, stream.tail()).ok();
@@ -84,8 +90,7 @@ impl Tags {
     }
 
     fn add(&mut self, tag: &str, answer: &Result<(), Error>) {
-        let words = format!("the write of {tag} gave {answer:?}");
-        self.claims.push((tag.into(), Claim { by: Claimant::Probe, stored: implied(answer, EVENTS), words }));
+        self.claims.push(claim(tag.into(), answer, EVENTS));
     }
 
     /// The store may turn this down too, but must not mislead the reader. Tells whether it could be read.
@@ -115,6 +120,16 @@ impl Rig<'_> {
     /// Ends the scenario if the work fails or hangs.
     pub fn must<T>(&self, what: &str, work: impl Future<Output = Result<T, Error>>) -> Result<T> {
         within(STALLED_AFTER, work).or_else(|error| self.stalled(format!("{what}: {error}")))
+    }
+
+    /// Reads the stream to its end, and holds it to what was said of each tag.
+    pub fn judge(&self, stream: &Stream, claims: impl IntoIterator<Item = (String, Claim)>) -> Result<()> {
+        self.must("a cut", stream.tail())?;
+        let found = count(stream).or_else(|error| self.stalled(format!("a read: {error}")))?;
+        for (tag, claim) in claims {
+            self.recorder().add(Fact::Claimed { claim, found: found.get(&tag).copied().unwrap_or(0) });
+        }
+        Ok(())
     }
 
     /// A client with no deadlines. By default it may come in by any host, and is an administrator.

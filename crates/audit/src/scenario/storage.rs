@@ -94,3 +94,21 @@ fn recover(rig: &mut Rig) -> Result<()> {
     rig.storm.load.excuse_refused_reads(false);
     rig.recover()
 }
+
+/// Hosts die or pause with their calls to S3 under way, while it is frozen or out of reach.
+pub fn s3(rig: &mut Rig) -> Result<()> {
+    let store = rig.all(&[Role::FileStore]);
+    for round in 0..6 {
+        let [one, other, _] = rig.three(Role::Host);
+        rig.pass_ms(3000)?;
+        if round % 2 == 0 { rig.freeze(&store) } else { rig.cut(&store, &[one, other]) }?;
+        rig.pass_ms(2000)?;
+        if round % 3 == 0 { rig.freeze(&[one]) } else { rig.kill(&[one]) }?;
+        rig.pass_ms(3000)?;
+        if round % 2 == 0 { rig.start(&store) } else { rig.mend() }?;
+        rig.pass_ms(1000)?;
+        rig.start(&[one])?;
+        rig.progress()?;
+    }
+    rig.recover()
+}
