@@ -193,9 +193,10 @@ fn due(
             let is_old = now
                 >= *cursor.waiting_since.get_or_insert(now)
                     + settings.tier_after.mul_f64(1.0 - cursor.earliness);
-            // A small object is worth making early only if it is what holds the log back.
-            let blocks_the_log = (index_is_crowded || Some(entries.start) < pinned_before)
-                && Some(entries.start) == state.oldest_body();
+            // A small object is worth making early only if it holds the log back. All that do are made together, or each
+            // stream would wait until the object of the one before it had been put, listed and recorded.
+            let blocks_the_log = Some(entries.start) < pinned_before
+                || (index_is_crowded && Some(entries.start) == state.oldest_body());
             is_old || blocks_the_log
         });
         let (entries, logged_bytes) = logged.unwrap_or((log.acknowledged..log.acknowledged, 0));

@@ -257,7 +257,6 @@ fn open_transactions_do_not_grow_a_snapshot_that_the_log_cannot_hold() {
 
 /// Storage and the registry are healthy. This takes 27 s if no object waits for the manifest.
 #[test]
-#[should_panic(expected = "the writers were held up")] // Known bug 118
 fn waiting_for_the_manifest_does_not_slow_a_small_log_that_many_streams_share() {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
