@@ -149,6 +149,8 @@ pub const LEAST_WAIT_SHARE: f64 = 0.4;
 pub const UPLOADS_AVERAGED: u32 = 4;
 /// No upload counts as longer than this, since an outage says nothing of the uploads that follow it.
 pub const LONGEST_COUNTED_UPLOAD: Duration = Duration::from_secs(2);
+/// An event that had no room in the log takes it after all, if room has come and no object has stored the event in this time.
+pub const LARGE_EVENT_PATIENCE: Duration = Duration::from_secs(5);
 /// Storage that has failed is tried again at least this often, so the log starts to drain soon after it is back.
 pub const LONGEST_STORAGE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Storage is listed once in this many rounds of collection, for what earlier owners have left there. A listing may be charged for.

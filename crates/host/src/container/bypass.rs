@@ -6,13 +6,16 @@
 //!
 //! A pulled event that is too large for the log, since that is throttled or budgets have been lowered, goes the same way. It
 //! has been committed and has no other way, so it waits for its object however long that takes.
+//!
+//! So does any other event for which a busy log has no room. Other containers share that room and take all that tiering
+//! frees, so waiting for more would not help. It takes the log after all if its object is late and room has come.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{KeyHash, Participant, SegmentId, StreamId, TxnId};
-use anabranch_wire::calls::events::{PieceId, Source};
+use anabranch_model::{KeyHash, Lsn, Participant, SegmentId, ShadowId, StreamId, TxnId, WriterId};
+use anabranch_wire::calls::events::PieceId;
 use bytes::Bytes;
 
 use crate::state::ObjectNumber;
@@ -26,6 +29,9 @@ pub(super) type Party = (StreamId, Sender);
 pub(super) enum Sender {
     Participant(TxnId, Participant),
     Piece(PieceId),
+    /// These two have one append here, which is too large for the log.
+    LargeWrite(SegmentId, WriterId),
+    LargeShadow(ShadowId),
 }
 
 pub(super) struct Held {
@@ -36,6 +42,8 @@ pub(super) struct Held {
     pub ripe_at: Instant,
     /// When it must be on its way to the log, if it is not in an object by then.
     pub due: Instant,
+    /// If it cannot take the log: its object is made ahead of those of the backlogs that begin after this entry.
+    pub turn: Option<Lsn>,
     /// The object that is being made of it, and where it is in that.
     pub place: Option<(ObjectNumber, u32)>,
 }
@@ -46,8 +54,8 @@ pub(super) struct Waiting {
     pub bytes: u64,
     /// Some of it can wait no longer for company.
     pub is_ripe: bool,
-    /// Some of it cannot take the log, so it needs an object however small that is.
-    pub is_pressing: bool,
+    /// The first turn of what cannot take the log, and so needs an object however small that is.
+    pub turn: Option<Lsn>,
 }
 
 #[derive(Default)]
@@ -55,11 +63,17 @@ pub(super) struct Bypass {
     parties: BTreeMap<Party, VecDeque<Held>>,
     held_bytes: u64,
     usual_upload_time: Duration,
+    has_large_news: bool,
 }
 
 impl Bypass {
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes
+    }
+
+    /// Whether anything that cannot take the log has come since this was last asked.
+    pub fn take_has_large_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_large_news)
     }
 
     pub fn holds(&self, party: Party) -> bool {
@@ -82,6 +96,7 @@ impl Bypass {
         // It would otherwise keep all of its connection's read buffer, which may be thousands of times its size.
         held.pending.events = Bytes::copy_from_slice(&held.pending.events);
         self.held_bytes += held.pending.held_bytes();
+        self.has_large_news |= held.turn.is_some();
         self.parties.entry(party).or_default().push_back(held);
     }
 
@@ -90,7 +105,7 @@ impl Bypass {
         of_stream.filter(|held| held.place.is_none()).fold(Waiting::default(), |sum, held| Waiting {
             bytes: sum.bytes + held.pending.events.len() as u64,
             is_ripe: sum.is_ripe || held.ripe_at <= now,
-            is_pressing: sum.is_pressing || matches!(held.pending.append.source, Source::Pulled { .. }),
+            turn: sum.turn.into_iter().chain(held.turn).min(),
         })
     }
 
@@ -135,13 +150,16 @@ impl Bypass {
     }
 
     /// The parties that must take the log: an upload is late, or should have begun and has not. A piece is given
-    /// back only if its stream is gone.
-    pub fn overdue(&self, now: Instant, exists: impl Fn(StreamId) -> bool) -> Vec<Party> {
+    /// back only if its stream is gone, and a large event also if it is late and is within `room_bytes`.
+    pub fn overdue(&self, now: Instant, room_bytes: u64, exists: impl Fn(StreamId) -> bool) -> Vec<Party> {
         let is_overdue = |(stream, sender): Party, all: &VecDeque<Held>| match sender {
             Sender::Participant(..) => {
                 all.iter().any(|held| held.due <= now || (all[0].place.is_none() && held.ripe_at <= now))
             }
             Sender::Piece(_) => !exists(stream),
+            Sender::LargeWrite(..) | Sender::LargeShadow(_) => {
+                !exists(stream) || (all[0].due <= now && all[0].pending.events.len() as u64 <= room_bytes)
+            }
         };
         self.parties.iter().filter(|(party, all)| is_overdue(**party, all)).map(|(party, _)| *party).collect()
     }

@@ -234,6 +234,9 @@ impl Container {
             let now = progress.borrow_and_update().clone();
             let wake_at = self.core.lock().step(self.env.now(), &now, &self.cache);
             now.stopped.map_or(Ok(()), Err)?;
+            if self.core.lock().bypass.take_has_large_news() {
+                self.held.notify_one();
+            }
             let write_at = self.core.lock().write_at();
             if write_at.is_some_and(|at| at <= self.env.now()) {
                 self.rounds.let_in().await;

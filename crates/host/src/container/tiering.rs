@@ -136,7 +136,9 @@ fn limit_index(container: &Container, cursors: &mut BTreeMap<StreamId, Cursor>) 
 /// Sends through the log what no object will store in time. Gives whether anything is still held.
 fn divert_overdue(container: &Container, now: Instant) -> bool {
     let mut core = container.core.lock();
-    for party in core.bypass.overdue(now, |stream| core.state().shelves().contains_key(&stream)) {
+    for party in
+        core.bypass.overdue(now, core.room_bytes(), |stream| core.state().shelves().contains_key(&stream))
+    {
         core.divert(party);
         container.work.notify_one();
     }
@@ -144,15 +146,15 @@ fn divert_overdue(container: &Container, now: Instant) -> bool {
 }
 
 /// Plans an object for the stream with the oldest backlog, among those that are due. Pages and pulled events come first,
-/// since they may have no backlog that would grow old.
+/// since they may have no backlog that would grow old. Another large event counts as a backlog from when it came.
 fn plan_next(
     container: &Container,
     log: &Progress,
     cursors: &mut BTreeMap<StreamId, Cursor>,
 ) -> Option<Ingredients> {
     let mut core = container.core.lock();
-    let (entries, stream, _) = due(container, &core, log, cursors)
-        .min_by_key(|(entries, _, comes_first)| (!comes_first, entries.start))?;
+    let (entries, stream, _) =
+        due(container, &core, log, cursors).min_by_key(|(entries, _, turn)| (*turn, entries.start))?;
     let (settings, cursor) = (&container.settings, cursors.get_mut(&stream)?);
     let must_page = cursor.must_page;
     let page_extents =
@@ -171,13 +173,13 @@ fn plan_next(
     Some(Ingredients { plan, held, header })
 }
 
-/// The streams that should have an object made now, each with the entries that it would take, and whether it comes first.
+/// The streams that should have an object made now, each with the entries that it would take, and its turn.
 fn due(
     container: &Container,
     core: &Core,
     log: &Progress,
     cursors: &mut BTreeMap<StreamId, Cursor>,
-) -> impl Iterator<Item = (Range<Lsn>, StreamId, bool)> {
+) -> impl Iterator<Item = (Range<Lsn>, StreamId, Lsn)> {
     let (settings, state, now) = (&container.settings, core.state(), container.env.now());
     // Servers are shared, so a shortage of room may be another log's doing.
     let pinned_before = log.pinned_before.filter(|_| log.room.free_bytes < log.room.total_bytes / 2);
@@ -205,10 +207,12 @@ fn due(
             false => (settings.object_bytes as f64 * (1.0 - cursor.earliness)) as u64,
         };
         let is_due = is_pressing
-            || held.is_pressing
+            || held.turn.is_some()
             || cursor.must_page
             || logged_bytes + held.bytes >= enough_bytes.max(1);
-        is_due.then_some((entries, stream, cursor.must_page || held.is_pressing))
+        let turn =
+            if cursor.must_page { Lsn(0) } else { entries.start.min(held.turn.unwrap_or(entries.start)) };
+        is_due.then_some((entries, stream, turn))
     })
 }
 

@@ -99,15 +99,16 @@ impl State {
     /// The keys of an append's events, unless it has none, or any that could not be stored.
     pub fn keys(&self, append: &Append, events: &[u8]) -> Option<Vec<KeyHash>> {
         let mut keys = Vec::new();
-        check_events(events, self.segment(append.segment).ok()?.range, |key| keys.push(key)).ok()?;
+        check_events(events, self.destination(append).ok()?.1, |key| keys.push(key)).ok()?;
         Some(keys).filter(|keys| !keys.is_empty())
     }
 
-    /// For a shadow's or a piece's append whose [`State::keys`] were sound, and which lies `at` this place in an object
-    /// that has been recorded. `None` means that it must take the log, where its earlier events still are.
+    /// For an append whose [`State::keys`] were sound, and which lies `at` this place in an object that has been
+    /// recorded. `None` means that it must take the log, where its earlier events still are, or be answered from there.
     pub fn judge_bypassing(
         &self,
         append: &Append,
+        event_count: u64,
         (within, at): (ObjectNumber, u32),
         limits: &Limits,
     ) -> Option<Verdict> {
@@ -117,13 +118,23 @@ impl State {
             let record = Record::PulledIntoObject { piece, through: to, extent };
             return Some(Verdict { record: Some(record), outcome: shadow_outcome(to, false) });
         }
+        self.destination(append).ok()?;
+        if let Source::Writer(sequenced) = &append.source {
+            let verdict = self
+                .judge_writer(append.segment, append.caller, sequenced, limits, || Ok(event_count))
+                .ok()?;
+            let Some(Record::Append { segment, mark }) = verdict.record else { return None };
+            let record = Record::AppendInObject { segment, mark, object: within, at, bytes: append.bytes };
+            return Some(Verdict { record: Some(record), outcome: verdict.outcome });
+        }
         let (shadow, offset) = append.shadow()?;
-        self.segment(append.segment).ok()?;
         self.require_room_for_shadow(append, limits).ok()?;
-        let verdict = self.judge_shadow(append);
+        let (verdict, client) = (self.judge_shadow(append), append.caller.client);
         let extent = Extent { start: offset.0, bytes: append.bytes, within, at };
-        let record =
-            verdict.record.map(|_| Record::Bypassed { shadow, client: append.caller.client, extent });
+        let record = verdict.record.map(|record| match record {
+            Record::Detour { keys, .. } => Record::DetourInObject { shadow, client, keys, extent },
+            _ => Record::Bypassed { shadow, client, extent },
+        });
         self.shadow(shadow).is_none_or(|run| run.logged.is_empty()).then_some(Verdict { record, ..verdict })
     }
 
@@ -230,6 +241,17 @@ impl State {
         segment.append(body, &mut self.runs);
         self.marks.update(segment.stream, id, segment.range, mark);
         self.shelves.entry(segment.stream).or_default().note_logged(body, false);
+    }
+
+    pub(super) fn append_in_object(
+        &mut self,
+        id: SegmentId,
+        mark: &MarkUpdate,
+        extent: Extent<ObjectNumber>,
+    ) {
+        let segment = self.segments.get_mut(&id).expect("an append was judged");
+        segment.append_tiered(extent, &mut self.runs);
+        self.marks.update(segment.stream, id, segment.range, mark);
     }
 
     pub(super) fn append_to_shadow(&mut self, shadow: ShadowId, client: ClientId, body: BodyPlace) {

@@ -169,6 +169,23 @@ pub(crate) enum Record {
         stream: StreamId,
         name: WriterName,
     },
+    /// As `Append`, for events that are in an object already.
+    AppendInObject {
+        segment: SegmentId,
+        mark: MarkUpdate,
+        object: ObjectNumber,
+        at: u32,
+        bytes: u32,
+    },
+    /// As `Detour`, for events that are in an object already.
+    DetourInObject {
+        shadow: ShadowId,
+        client: ClientId,
+        keys: KeyRange,
+        extent: Extent<ObjectNumber>,
+    },
+    /// Lets objects be made for detours, though none has been in the log.
+    ExpectDetours,
 }
 
 impl Machine for State {
@@ -188,6 +205,14 @@ impl Machine for State {
             Record::PulledIntoObject { piece, through, extent } => {
                 self.append_pulled_in_object(piece, through, extent)
             }
+            Record::AppendInObject { segment, mark, object, at, bytes } => {
+                self.append_in_object(segment, &mark, Extent { start: 0, bytes, within: object, at })
+            }
+            Record::DetourInObject { shadow, client, keys, extent } => {
+                self.detour_keys.insert(shadow.into(), keys);
+                self.append_bypassed(shadow, client, extent);
+            }
+            Record::ExpectDetours => drop(self.shelves.entry(DETOURS).or_default()),
             Record::Order(order) => self.obey(order),
             Record::Logged(logged) => self.lengths.retain(|(order, ..)| logged.binary_search(order).is_err()),
             Record::GiveUp(pieces) => self.give_up(&pieces),

@@ -8,7 +8,7 @@ use anabranch_model::{CommitNumber, Error, KeyRange, Offset, Result, Segment, Se
 use serde::{Deserialize, Serialize};
 
 use super::archive::{Archived, Holder, locate_in};
-use super::run::{Located, RunId, Runs};
+use super::run::{Extent, Located, ObjectNumber, RunId, Runs};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SegmentState {
@@ -80,6 +80,14 @@ impl SegmentState {
         };
         runs.append(run, body);
         self.length += body.bytes.into();
+    }
+
+    /// These events begin a run, since the last one may still have some in the log.
+    pub(super) fn append_tiered(&mut self, extent: Extent<ObjectNumber>, runs: &mut Runs) {
+        let run = self.add_span(runs.create(self.stream, self.id), None);
+        runs.append_tiered(run, extent);
+        self.length += extent.bytes.into();
+        self.archive_tiered(runs);
     }
 
     pub(super) fn merge(&mut self, run: RunId, commit: CommitNumber, runs: &mut Runs) {

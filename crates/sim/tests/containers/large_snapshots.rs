@@ -80,7 +80,6 @@ fn writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget() {
 
 /// Storage takes any amount, and snapshots are small. The event is within the limit.
 #[test]
-#[should_panic(expected = "the large event is still waiting")] // Known bug 117
 fn a_large_event_is_written_while_others_saturate_a_small_log() {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts: 3, ..Tuning::default() };

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anabranch_ledger::Urgency;
-use anabranch_model::EventHeader;
+use anabranch_model::{EventHeader, Lsn};
 use anabranch_wire::calls::events::Source;
 
-use super::{Core, Waiter, load_of};
+use super::{Core, load_of};
 use crate::container::bypass::{Held, Party, Sender};
-use crate::state::{Record, Tiered, Verdict};
-use crate::tuning::SMALL_BYTES;
+use crate::state::{DETOURS, Record, Tiered, Verdict};
+use crate::tuning::{LARGE_EVENT_PATIENCE, SMALL_BYTES};
 use crate::write::Pending;
 
 impl Core {
@@ -35,10 +35,8 @@ impl Core {
         else {
             return Some(pending);
         };
-        self.bypass.hold(
-            party,
-            Held { pending, keys, ripe_at: now + wait.unwrap_or_default(), due: now + leisure, place: None },
-        );
+        let (ripe_at, due) = (now + wait.unwrap_or_default(), now + leisure);
+        self.bypass.hold(party, Held { pending, keys, ripe_at, due, turn: None, place: None });
         None
     }
 
@@ -53,8 +51,41 @@ impl Core {
             return Some(pending);
         };
         let now = self.env.now();
-        self.bypass.hold(party, Held { pending, keys, ripe_at: now, due: now, place: None });
+        self.bypass
+            .hold(party, Held { pending, keys, ripe_at: now, due: now, turn: Some(Lsn(0)), place: None });
         None
+    }
+
+    /// Keeps an append whose turn has come, if no cutting down would make it fit a busy log. Otherwise gives it back.
+    pub(super) fn hold_large(&mut self, pending: Pending) -> Option<Pending> {
+        let Pending { append, events, .. } = &pending;
+        let sender = match (append.source, append.shadow()) {
+            (Source::Writer(sequenced), _) => Sender::LargeWrite(append.segment, sequenced.writer),
+            (_, Some((shadow, _))) => Sender::LargeShadow(shadow),
+            _ => return Some(pending),
+        };
+        let Ok((stream, _)) = self.state().destination(append) else { return Some(pending) };
+        let first_bytes = EventHeader::peek(events).map_or(0, |header| header.event_bytes() as u64);
+        // Half of the memory is left for pulls.
+        let may_wait = self.room_of_a_busy_log().is_some_and(|room_bytes| first_bytes > room_bytes)
+            && !self.bypass.holds((stream, sender))
+            && self.bypass.held_bytes() < self.settings.bypass_bytes() / 2;
+        let Some(keys) = may_wait.then(|| self.state().keys(append, events)).flatten() else {
+            return Some(pending);
+        };
+        if stream == DETOURS && !self.state().shelves().contains_key(&DETOURS) {
+            self.propose(Record::ExpectDetours, Urgency::Data);
+        }
+        self.env.count("large_event_held");
+        let (now, turn) = (self.env.now(), Some(self.durable()));
+        let held = Held { pending, keys, ripe_at: now, due: now + LARGE_EVENT_PATIENCE, turn, place: None };
+        self.bypass.hold((stream, sender), held);
+        None
+    }
+
+    /// The largest append that the log would take now.
+    pub fn room_bytes(&self) -> u64 {
+        self.machine.allowance().unwrap_or(0)
     }
 
     /// `None` if the append can only take the log.
@@ -69,13 +100,16 @@ impl Core {
         Some((self.state().segment(append.segment).ok()?.stream, sender))
     }
 
+    fn largest_pulled_event_bytes(&self) -> Option<u64> {
+        self.largest_event_bytes.into_iter().chain(self.room_of_a_busy_log()).min()
+    }
+
     /// A log is over half full for as long as others want all that tiering frees, and that may be for ever.
     /// If snapshots take much of it, it need not be throttled meanwhile.
-    fn largest_pulled_event_bytes(&self) -> Option<u64> {
+    fn room_of_a_busy_log(&self) -> Option<u64> {
         let room = self.machine.log().progress().room;
         let is_short = self.throttle.is_limiting() || room.free_bytes < room.total_bytes / 2;
-        let room_bytes = self.machine.allowance().filter(|_| is_short);
-        self.largest_event_bytes.into_iter().chain(room_bytes.map(|it| it.max(SMALL_BYTES))).min()
+        self.machine.allowance().filter(|_| is_short).map(|it| it.max(SMALL_BYTES))
     }
 
     /// Sends what a party has held through the log. Gives whether there was anything.
@@ -94,12 +128,15 @@ impl Core {
         let lsn = self.propose(Record::Tiered(tiered), Urgency::Relief);
         // The room must be freed by this entry alone, since the next may be waiting for it.
         self.expect_oldest_body(lsn.next(), lsn);
-        for Held { pending, keys, place, .. } in stored.into_iter().flatten() {
+        for Held { pending, keys, turn, place, .. } in stored.into_iter().flatten() {
             let place = place.expect("it is in the object");
-            let verdict = self.state().judge_bypassing(&pending.append, place, &self.limits);
-            let is_pulled = matches!(pending.append.source, Source::Pulled { .. });
-            let has_room =
-                if is_pulled { self.machine.allowance().is_some() } else { !self.throttle.is_limiting() };
+            let verdict =
+                self.state().judge_bypassing(&pending.append, keys.len() as u64, place, &self.limits);
+            let has_room = if turn.is_some() {
+                self.machine.allowance().is_some()
+            } else {
+                !self.throttle.is_limiting()
+            };
             let Some(Verdict { record: Some(record), outcome }) = verdict.filter(|_| has_room) else {
                 self.take_in(pending);
                 continue;
@@ -109,12 +146,8 @@ impl Core {
                 keys.into_iter().for_each(|key| load.note_event(key));
                 load.note_bytes(pending.append.bytes);
             }
-            let (lsn, outcome) =
-                (self.propose(record, Urgency::Data), self.vouched(&pending.append, outcome));
-            if is_pulled {
-                self.reveal(pending.append.segment, lsn);
-            }
-            self.waiters.push_back((lsn, Waiter::Append(pending.slot, outcome)));
+            let lsn = self.propose(record, Urgency::Data);
+            self.answer_at(lsn, &pending.append, pending.slot, outcome);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Whether an append whose turn it is may go into the log now.
 
 use anabranch_ledger::Replicated;
+use anabranch_wire::calls::events::Append;
 
 use crate::container::admission::Class;
 use crate::container::throttle::Throttle;
@@ -30,11 +31,14 @@ impl Capacity<'_> {
     /// Nothing is saved up for an append that will not be stored, since its sender needs the answer to go on.
     fn is_paid_for(&self, class: Class, Pending { append, events, .. }: &Pending, limit_bytes: u64) -> bool {
         let bytes = events.len() as u64;
-        let would_be_stored = || {
-            let verdict = self.machine.state().judge(append, &[], self.limits, drop);
-            bytes <= limit_bytes && verdict.is_ok_and(|verdict| verdict.record.is_some())
-        };
+        let would_be_stored = || bytes <= limit_bytes && self.would_store(append);
         self.throttle.allows(class, bytes) || (!self.throttle.is_stopped() && !would_be_stored())
+    }
+
+    /// Provided that its events are sound.
+    pub fn would_store(&self, append: &Append) -> bool {
+        let verdict = self.machine.state().judge(append, &[], self.limits, drop);
+        verdict.is_ok_and(|verdict| verdict.record.is_some())
     }
 }
 

@@ -259,9 +259,9 @@ impl Core {
                     && self.admission.next(class).is_none()
                     && self.capacity().has_room_for(class, &pending) =>
             {
-                let was_due = self.write_at();
+                let (was_due, held_bytes) = (self.write_at(), self.bypass.held_bytes());
                 self.admit(class, pending);
-                (self.write_at() != was_due).then_some(News::Work)
+                (self.write_at() != was_due || self.bypass.held_bytes() > held_bytes).then_some(News::Work)
             }
             Ok(lane) => {
                 let news = if lane.group.kind == Kind::Unopened { News::Closed } else { News::Work };
@@ -280,14 +280,17 @@ impl Core {
     }
 
     /// Gives the bytes stored. An append that is too large for the room goes back to be cut down, since it might
-    /// otherwise wait for ever.
-    fn admit(&mut self, class: Class, Pending { append, events, slot }: Pending) -> u64 {
-        let limit_bytes = self.machine.allowance().unwrap_or(0);
-        if events.len() as u64 > limit_bytes {
-            self.env.count("append_too_large_for_the_room");
-            slot.fail(Error::NoRoom { limit_bytes });
+    /// otherwise wait for ever. If that would not help, it is held for an object.
+    fn admit(&mut self, class: Class, pending: Pending) -> u64 {
+        let limit_bytes = self.room_bytes();
+        if pending.events.len() as u64 > limit_bytes && self.capacity().would_store(&pending.append) {
+            if let Some(Pending { slot, .. }) = self.hold_large(pending) {
+                self.env.count("append_too_large_for_the_room");
+                slot.fail(Error::NoRoom { limit_bytes });
+            }
             return 0;
         }
+        let Pending { append, events, slot } = pending;
         let state = self.machine.state();
         let mut load = load_of(&mut self.loads, state, &append);
         let saw = |key| load.iter_mut().for_each(|load| load.note_event(key));
@@ -320,6 +323,12 @@ impl Core {
             self.machine.barrier_at(Urgency::Data)
         };
         self.gathering.add(false);
+        self.answer_at(lsn, &append, slot, outcome);
+        stored_bytes
+    }
+
+    /// Has an append answered, and shown to readers, once `lsn` is durable.
+    fn answer_at(&mut self, lsn: Lsn, append: &Append, slot: Slot, outcome: Outcome) {
         if append.shadow().is_none() {
             self.reveal(append.segment, lsn);
         }
@@ -331,9 +340,8 @@ impl Core {
                 .fresh_stamp(append.caller)
                 .inspect(|stamp| slot.raise_stamp(*stamp));
         }
-        let outcome = self.vouched(&append, outcome);
+        let outcome = self.vouched(append, outcome);
         self.waiters.push_back((lsn, Waiter::Append(slot, outcome)));
-        stored_bytes
     }
 
     fn evict_writers(&mut self, client: ClientId) {
