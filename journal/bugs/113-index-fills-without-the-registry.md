@@ -1,6 +1,6 @@
 # Bug 113: without the registry, appends stop when the index is full, though the log has room
 
-**Open.** The manifests of [bug 11](11-old-copy-of-storage.md) caused it. It breaks P3 of [the promises](../../docs/promises.md), and loses nothing.
+**Fixed, but for streams with very many busy segments in one container.** The manifests of [bug 11](11-old-copy-of-storage.md) caused it. It breaks P3 of [the promises](../../docs/promises.md), and loses nothing.
 
 ## How it showed
 
@@ -14,20 +14,39 @@ Tiering used to empty it without the registry. Now an object counts only once th
 
 ## Fix
 
-None was kept. The manifests stay, since the case of bug 11 that they close is worse: it divides the only copy of events between two places.
+The manifests stay, since the case of bug 11 that they close is worse: it divides the only copy of events between two places.
+
+Once an object has waited a second for the manifest and the index is over half full, the owner pages the index out to its own log ([state/log_pages](../../crates/host/src/state/log_pages.rs)). That needs neither the registry nor storage.
+One extent takes the place of 4 to 512, which an entry's body lists, and pages can list pages. Reads and tiering open them. The events stay where they are, and no object counts any sooner.
+
+A stream's backlog is joined into items of an object's size, and no page goes beyond one item. So the log is never truncated past anything that a page names, and a new owner makes objects of about the usual size.
+
+## What remains
+
+The index keeps at least one extent for each segment or shadow, and each object's worth of its stream. By arithmetic, with 1 GB of `--memory` or more and a budget of 16 GB, it can still fill first if one stream has
+over about 500 busy segments and shadows in one container. With 256 MB that is about 40. A budget that is ten times smaller allows ten times as many.
+To lift that, tiering would have to divide an item among several objects, by runs. That was designed, and not written for lack of time.
+
+## Cost
+
+- A container's log has two new kinds of record, and its snapshot has one more byte for each extent in the log and each item of a backlog. An extent takes 40 bytes of memory, where it took 24.
+- Pages take about ten bytes of the log for each append. The container serves nothing else while it writes them, which it does at most once a second. That pause was not measured.
+- Without the registry, a container stops putting objects once their records name as many runs as the index holds.
 
 ## What failed on the way
 
 An object was made to count at once while the index is over half full. The test of this bug then passed. But another container put objects into a copy of the storage that lacked those, since no manifest named them.
 `nothing_is_put_into_a_copy_that_lacks_only_what_a_crowded_container_tiered_without_the_registry`, in `containers`, shows that, and has been kept.
 
-Three other ways were only thought through.
+Other ways were only thought through.
 
 - A smaller extent, or a higher limit, only moves the point at which appends stop.
 - The owner could use an unlisted object in memory, and log its record later. Its state would then differ from a replay of its log, and it could take no snapshot meanwhile.
-- The index of what is in the log could be paged out to the log itself, as the index of objects is to objects. That would fix it, and needs neither the registry nor storage.
-  It changes the container's log, and how reads, merges and tiering find an extent. There was no time for that.
+- The manifest could name objects ahead of their puts. But other hosts could then not tell an object that a copy lacks from one that was never put.
+- Small appends could be logged again as one. That would halve the log's room.
 
 ## Tests
 
-In `pipeline`, `many_small_appends_go_on_without_the_registry_while_the_log_has_room` is expected to fail. `many_small_appends_go_on_though_they_are_more_than_the_index_holds` is its control.
+- In `pipeline`, `many_small_appends_go_on_without_the_registry_while_the_log_has_room` was expected to fail, and is otherwise unchanged.
+- Its module `log_pages` reads, merges and tiers what has been paged out, with a small cache and across takeovers. Its test `appends_go_on_without_the_registry_though_each_object_has_little_of_each_of_many_segments` is expected to fail.
+- `cargo test --workspace --lib log_pages` lets pages fall anywhere among plans, records, merges, truncations and takeovers, and empties each entry as soon as the state allows.

@@ -170,6 +170,8 @@ pub const CONTAINERS_CHECKED_AT_ONCE: usize = 4;
 pub const MOST_MANIFEST_RANGES: usize = 10_000;
 /// The objects that are put meanwhile share the next write of the manifest.
 pub const LEAST_MANIFEST_PAUSE: Duration = Duration::from_millis(100);
+/// Once an object has waited this long for the manifest, a crowded index is paged out to the log, and then at most this often.
+pub const MANIFEST_PATIENCE: Duration = Duration::from_secs(1);
 /// A longer manifest is written less often, so no container writes over about 20 KB a second to the registry.
 pub const MANIFEST_PAUSE_PER_RANGE: Duration = Duration::from_micros(500);
 /// All containers together write no more to the registry for their manifests, each an equal share. An etcd that is compacted

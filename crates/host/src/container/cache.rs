@@ -74,7 +74,7 @@ impl Cache {
             Whereabouts::Object { object, at } => blocks_of(at, located.bytes).all(|(index, _)| {
                 self.block(BlockId { stream, object, index }).is_some_and(|it| it.initialized())
             }),
-            Whereabouts::Page(_) => false,
+            Whereabouts::Page(_) | Whereabouts::LogPage(_) => false,
         }
     }
 

@@ -14,6 +14,7 @@ mod fetch;
 mod gathering;
 mod inventory;
 mod load;
+mod log_pages;
 mod manifest;
 mod obey;
 mod object;

@@ -175,7 +175,7 @@ impl Container {
                 Whereabouts::Object { object, at } => {
                     self.read_object(*stream, object, at, bytes, add).await?
                 }
-                Whereabouts::Page(_) => unreachable!("pages have been opened"),
+                Whereabouts::Page(_) | Whereabouts::LogPage(_) => unreachable!("pages have been opened"),
             }
         }
         Ok(())
@@ -243,7 +243,7 @@ impl Container {
                 index += 1;
             }
         }
-        Ok(located)
+        self.open_log_pages(located).await
     }
 
     pub(super) async fn page(&self, stream: StreamId, page: PageRef) -> Result<Page> {

@@ -22,10 +22,11 @@ use super::cache::BlockId;
 use super::core::Core;
 use super::object::{BLOCK_BYTES, Draft, Header, Object, ObjectName, contents};
 use super::uploads::Uploads;
-use crate::state::{ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
+use crate::Settings;
+use crate::state::{Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered, Whereabouts};
 use crate::tuning::{
-    LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MOST_EARLINESS, POLL_INTERVAL, SMALLEST_OBJECT_SHARE,
-    SPOT_CHECK_LASTS,
+    LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MANIFEST_PATIENCE, MOST_EARLINESS, POLL_INTERVAL,
+    SMALLEST_OBJECT_SHARE, SPOT_CHECK_LASTS,
 };
 
 /// How far one stream's uploads have been planned.
@@ -82,14 +83,24 @@ pub(super) async fn tier(container: Arc<Container>) {
     let mut cursors = BTreeMap::new();
     let mut uploads = Uploads::new(env, settings);
     let mut uploaded = VecDeque::<Uploaded>::new();
-    let mut look_at_index = env.now();
+    let (mut look_at_index, mut paged_at, mut uploaded_runs) = (env.now(), env.now(), 0);
     loop {
         let (log, now) = (progress.borrow_and_update().clone(), env.now());
         if now >= look_at_index {
             limit_index(&container, &mut cursors);
             look_at_index = now + settings.collect_interval;
         }
+        if uploaded.front().is_some_and(|it| now >= it.ended.max(paged_at) + MANIFEST_PATIENCE)
+            && container.inspect(|state| is_index_crowded(state, settings))
+        {
+            container.page_out_to_log(log.acknowledged, |stream| {
+                cursors.get(&stream).map_or(Lsn(0), |it| it.next.0)
+            });
+            paged_at = now;
+        }
+        // The records that wait for the manifest are an index too, and cannot be paged out.
         while uploads.has_room()
+            && uploaded_runs < settings.max_logged_extents()
             && let Some(ingredients) = plan_next(&container, &log, &mut cursors)
         {
             let (stream, bytes) = (ingredients.plan.record.stream, ingredients.bytes());
@@ -102,6 +113,7 @@ pub(super) async fn tier(container: Arc<Container>) {
             biased;
             Some(()) = OptionFuture::from(listed) => {
                 let Uploaded { tiered, blocks, took, ended, .. } = uploaded.pop_front().expect("it was waited for");
+                uploaded_runs -= tiered.run_count();
                 cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.is_paging &= !tiered.has_pages());
                 record(&container, tiered, &blocks, took + (env.now() - ended));
             }
@@ -114,6 +126,7 @@ pub(super) async fn tier(container: Arc<Container>) {
                     container.manifest_updates.unrecorded.lock().insert((tiered.stream, number));
                     container.manifest_updates.ask()
                 });
+                uploaded_runs += tiered.run_count();
                 uploaded.push_back(Uploaded { tiered, blocks, request, took, ended: env.now() });
             }
             () = container.held.notified() => {}
@@ -122,6 +135,10 @@ pub(super) async fn tier(container: Arc<Container>) {
             () = env.sleep((settings.tier_after / LOOKS_PER_WAIT).min(POLL_INTERVAL)), if !is_idle => {}
         }
     }
+}
+
+fn is_index_crowded(state: &State, settings: &Settings) -> bool {
+    state.runs().logged_extents() > settings.max_logged_extents() / 2
 }
 
 /// An item of the index takes less of memory and of a snapshot than a shadow does, so it has the same limit.
@@ -183,7 +200,7 @@ fn due(
     let (settings, state, now) = (&container.settings, core.state(), container.env.now());
     // Servers are shared, so a shortage of room may be another log's doing.
     let pinned_before = log.pinned_before.filter(|_| log.room.free_bytes < log.room.total_bytes / 2);
-    let index_is_crowded = state.runs().logged_extents() > settings.max_logged_extents() / 2;
+    let index_is_crowded = is_index_crowded(state, settings);
     cursors.retain(|stream, _| state.shelves().contains_key(stream));
     state.shelves().iter().filter_map(move |(&stream, shelf)| {
         let cursor = cursors
@@ -219,13 +236,11 @@ fn due(
 /// Tries until the object is durable, or its stream is gone. Gives its record and its blocks.
 async fn upload(
     container: Arc<Container>,
-    Ingredients { mut plan, mut held, header }: Ingredients,
+    Ingredients { plan, mut held, header }: Ingredients,
 ) -> (Tiered, Vec<Bytes>) {
     let stream = plan.record.stream;
     let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new()) };
     let name = ObjectName { container: container.id, stream, number, maker };
-    // The log is read once through, however the object is ordered.
-    plan.copies.sort_by_key(|copy| copy.within);
     let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
     let (mut object, mut may_put) = (Object::default(), container.may_put.subscribe());
     while container.inspect(|state| state.shelves().contains_key(&stream)) {
@@ -279,16 +294,23 @@ async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], mut draft:
             container.tiering_turns.wait(std::mem::take(&mut bytes_since_turn)).await;
         }
     };
-    let mut logged = Vec::with_capacity(plan.copies.len());
-    for copies in plan.copies.chunk_by(|a, b| a.within == b.within) {
-        let body = container.entry_body(copies[0].within).await?;
+    let place = |copy: &Located| match copy.whereabouts {
+        Whereabouts::Log { lsn, at } => (lsn, at),
+        _ => unreachable!("what is tiered is in the log, and its pages have been opened"),
+    };
+    let mut copies = container.open_log_pages(plan.copies.clone()).await?;
+    // The log is read once through, however the object is ordered.
+    copies.sort_by_key(|copy| place(copy).0);
+    let mut logged = Vec::with_capacity(copies.len());
+    for copies in copies.chunk_by(|a, b| place(a).0 == place(b).0) {
+        let body = container.entry_body(place(&copies[0]).0).await?;
         let used_bytes: usize = copies.iter().map(|copy| copy.bytes as usize).sum();
         // What is kept here outlives the cache, so an entry that is mostly other streams' is not.
         let is_worth_keeping = used_bytes >= body.len() / 2;
         logged.extend(copies.iter().map(|copy| {
-            let events = &body[copy.at as usize..][..copy.bytes as usize];
+            let events = &body[place(copy).1 as usize..][..copy.bytes as usize];
             (
-                copy.start,
+                copy.offset,
                 if is_worth_keeping { body.slice_ref(events) } else { Bytes::copy_from_slice(events) },
             )
         }));

@@ -6,6 +6,7 @@ mod append;
 mod archive;
 mod forgotten;
 mod holdings;
+mod log_pages;
 mod marks;
 mod merges;
 mod number_pages;
@@ -19,12 +20,13 @@ mod tiering;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_ledger::{BodyPlace, Machine};
 use anabranch_model::formats::CONTAINER_LOG;
 use anabranch_model::{
-    ClientId, Error, KeyRange, Offset, OrderNumber, Participant, Resource, Result, SegmentId, ShadowId,
+    ClientId, Error, KeyRange, Lsn, Offset, OrderNumber, Participant, Resource, Result, SegmentId, ShadowId,
     ShadowPart, StreamId, StreamName, Timestamp, TxnId, Usage, WriterName,
 };
 use anabranch_wire::calls::control::Identified;
@@ -186,6 +188,16 @@ pub(crate) enum Record {
     },
     /// Lets objects be made for detours, though none has been in the log.
     ExpectDetours,
+    /// Makes these entries one item of the stream's backlog, so that pages may cover them.
+    JoinBacklog {
+        stream: StreamId,
+        entries: Range<Lsn>,
+    },
+    /// The body lists the extents that this part of a run has in the log, and takes their place in the index.
+    LogPage {
+        run: RunId,
+        range: Range<u64>,
+    },
 }
 
 impl Machine for State {
@@ -213,6 +225,10 @@ impl Machine for State {
                 self.append_bypassed(shadow, client, extent);
             }
             Record::ExpectDetours => drop(self.shelves.entry(DETOURS).or_default()),
+            Record::JoinBacklog { stream, entries } => {
+                self.shelves.get_mut(&stream).expect("it has a backlog").join(&entries)
+            }
+            Record::LogPage { run, range } => self.runs.page_out(run, &range, body),
             Record::Order(order) => self.obey(order),
             Record::Logged(logged) => self.lengths.retain(|(order, ..)| logged.binary_search(order).is_err()),
             Record::GiveUp(pieces) => self.give_up(&pieces),

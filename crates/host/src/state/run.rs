@@ -3,7 +3,7 @@
 //! A run's extents are in the order in which they were logged. So what has been tiered is always a prefix, and
 //! tiering can name what it moved by run and length, whatever merges happened meanwhile.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::PageRef;
+use super::log_pages::{InLog, LogPage};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct RunId(u64);
@@ -42,6 +43,8 @@ pub(crate) enum Whereabouts {
     },
     /// This page of the index knows.
     Page(PageRef),
+    /// So does this one, which is in the log.
+    LogPage(LogPage),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -58,6 +61,10 @@ impl<In> Extent<In> {
     pub fn end(&self) -> u64 {
         self.start + u64::from(self.bytes)
     }
+
+    fn place_of(&self, start: u64) -> u64 {
+        u64::from(self.at) + start - self.start
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,7 +73,7 @@ pub(crate) struct Run {
     pub segment: SegmentId,
     pub length: u64,
     pub tiered: VecDeque<Extent<ObjectNumber>>,
-    pub logged: VecDeque<Extent<Lsn>>,
+    pub logged: VecDeque<Extent<InLog>>,
 }
 
 impl Run {
@@ -78,23 +85,52 @@ impl Run {
         commit: Option<CommitNumber>,
         found: &mut Vec<Located>,
     ) {
-        let located =
-            |(start, bytes), whereabouts| Located { offset: base + start, bytes, commit, whereabouts };
-        let in_object = |(part, object, at)| located(part, Whereabouts::Object { object, at });
-        let in_log = |(part, lsn, at)| located(part, Whereabouts::Log { lsn, at });
-        found.extend(clip(&self.tiered, range).map(in_object).chain(clip(&self.logged, range).map(in_log)));
+        found.extend(clip(&self.tiered, range).map(|(start, bytes, extent)| {
+            let whereabouts = Whereabouts::Object { object: extent.within, at: extent.place_of(start) };
+            Located { offset: base + start, bytes, commit, whereabouts }
+        }));
+        found.extend(locate_logged(&self.logged, range, |start| base + start, commit));
+    }
+
+    /// Which of `logged` begin in these entries.
+    pub fn logged_in(&self, entries: &Range<Lsn>) -> Range<usize> {
+        let place = |lsn| self.logged.partition_point(|extent| extent.within.first() < lsn);
+        place(entries.start)..place(entries.end)
+    }
+
+    /// Which of `logged` begin in this part of the run.
+    pub fn logged_at(&self, range: &Range<u64>) -> Range<usize> {
+        let place = |start| self.logged.partition_point(|extent| extent.start < start);
+        place(range.start)..place(range.end)
     }
 }
 
-/// The parts of `extents` in `range`: each one's start and length, what it is in, and where.
+pub(super) fn locate_logged(
+    extents: &VecDeque<Extent<InLog>>,
+    range: &Range<u64>,
+    offset_of: impl Fn(u64) -> Offset,
+    commit: Option<CommitNumber>,
+) -> impl Iterator<Item = Located> {
+    clip(extents, range).map(move |(start, bytes, extent)| {
+        let whereabouts = match extent.within {
+            InLog::Events(lsn) => Whereabouts::Log { lsn, at: extent.place_of(start) },
+            InLog::Page { lsn, bytes, .. } => {
+                Whereabouts::LogPage(LogPage { lsn, at: extent.at, bytes, start })
+            }
+        };
+        Located { offset: offset_of(start), bytes, commit, whereabouts }
+    })
+}
+
+/// The parts of `extents` in `range`: each one's start and length, and what it is a part of.
 fn clip<In: Copy>(
     extents: &VecDeque<Extent<In>>,
     range: &Range<u64>,
-) -> impl Iterator<Item = ((u64, u64), In, u64)> {
+) -> impl Iterator<Item = (u64, u64, Extent<In>)> {
     let first = extents.partition_point(|extent| extent.end() <= range.start);
     extents.range(first..).take_while(|extent| extent.start < range.end).map(|extent| {
         let (start, end) = (extent.start.max(range.start), extent.end().min(range.end));
-        ((start, end - start), extent.within, u64::from(extent.at) + start - extent.start)
+        (start, end - start, *extent)
     })
 }
 
@@ -131,6 +167,16 @@ impl Runs {
         self.scan().filter(move |(_, run)| run.stream == stream).map(|(id, run)| (*id, run))
     }
 
+    /// Those that have extents in the log, in order.
+    pub fn logged_by_stream(&self) -> BTreeMap<StreamId, Vec<RunId>> {
+        let mut streams = BTreeMap::<_, Vec<_>>::new();
+        for (id, run) in self.scan().filter(|(_, run)| !run.logged.is_empty()) {
+            streams.entry(run.stream).or_default().push(*id);
+        }
+        streams.values_mut().for_each(|runs| runs.sort_unstable());
+        streams
+    }
+
     pub fn logged_extents(&self) -> u64 {
         self.logged_extents
     }
@@ -159,13 +205,15 @@ impl Runs {
     pub(super) fn append(&mut self, id: RunId, body: BodyPlace) {
         self.change(id, |run| {
             match run.logged.back_mut() {
-                Some(last) if last.within == body.lsn && last.at + last.bytes == body.offset => {
+                Some(last)
+                    if last.within == InLog::Events(body.lsn) && last.at + last.bytes == body.offset =>
+                {
                     last.bytes += body.bytes
                 }
                 _ => run.logged.push_back(Extent {
                     start: run.length,
                     bytes: body.bytes,
-                    within: body.lsn,
+                    within: InLog::Events(body.lsn),
                     at: body.offset,
                 }),
             }
@@ -186,12 +234,27 @@ impl Runs {
         });
     }
 
+    /// Replaces the extents in `range` by the page that lists them.
+    pub(super) fn page_out(&mut self, id: RunId, range: &Range<u64>, body: BodyPlace) {
+        self.change(id, |run| {
+            let listed = run.logged_at(range);
+            let (first, last) = (run.logged[listed.start], run.logged[listed.end - 1]);
+            assert!((first.start..last.end()) == *range, "a page lists whole extents");
+            let (bytes, within) = ((range.end - range.start) as u32, first.within.page_of(body));
+            run.logged[listed.start] = Extent { start: range.start, bytes, within, at: body.offset };
+            run.logged.drain(listed.start + 1..listed.end);
+        });
+    }
+
     /// Notes that the bytes in `range` now lie at `at` in `object`. Some may have been dropped meanwhile.
     pub(super) fn note_tiered(&mut self, id: RunId, range: &Range<u64>, object: ObjectNumber, at: u32) {
         self.change(id, |run| {
             let moved = run.logged.partition_point(|extent| extent.start < range.end);
             if moved > 0 {
-                let (start, end) = (run.logged[0].start, run.logged[moved - 1].end());
+                // A page may have been made since the plan, and may go on into the next object.
+                let last = run.logged[moved - 1];
+                let goes_on = last.end() > range.end && matches!(last.within, InLog::Page { .. });
+                let (start, end) = (run.logged[0].start, if goes_on { range.end } else { last.end() });
                 assert!(
                     range.start <= start && end <= range.end,
                     "a run is tiered in order, by whole extents"
@@ -199,6 +262,9 @@ impl Runs {
                 let at = at + (start - range.start) as u32;
                 run.tiered.push_back(Extent { start, bytes: (end - start) as u32, within: object, at });
                 run.logged.drain(..moved);
+                if goes_on {
+                    run.logged.push_front(Extent { start: end, bytes: (last.end() - end) as u32, ..last });
+                }
             }
         });
     }

@@ -26,9 +26,17 @@ pub(crate) struct Shelf {
 #[derive(Serialize, Deserialize)]
 struct Logged {
     lsn: Lsn,
+    /// How many later entries have been joined to it (`log_pages`), counting those that have nothing of this stream.
+    joined: u64,
     bytes: u64,
     /// How many begin in it.
     shadows: u32,
+}
+
+impl Logged {
+    fn end(&self) -> Lsn {
+        self.lsn.next() + self.joined
+    }
 }
 
 impl Shelf {
@@ -47,7 +55,7 @@ impl Shelf {
         let (mut batch, mut shadows): (Option<(Range<Lsn>, u64)>, _) = (None, 0);
         for logged in self.backlog.range(first..).take_while(|logged| logged.lsn < entries.end) {
             let (taken, taken_bytes) = batch.get_or_insert((logged.lsn..logged.lsn, 0));
-            (taken.end, *taken_bytes) = (logged.lsn.next(), *taken_bytes + logged.bytes);
+            (taken.end, *taken_bytes) = (logged.end(), *taken_bytes + logged.bytes);
             shadows += logged.shadows;
             if *taken_bytes >= limit_bytes || shadows >= MOST_SHADOWS_PER_OBJECT {
                 *taken_bytes = limit_bytes.max(*taken_bytes);
@@ -73,13 +81,33 @@ impl Shelf {
             Some(last) if last.lsn == body.lsn => {
                 (last.bytes, last.shadows) = (last.bytes + bytes, last.shadows + shadows)
             }
-            _ => self.backlog.push_back(Logged { lsn: body.lsn, bytes, shadows }),
+            _ => self.backlog.push_back(Logged { lsn: body.lsn, joined: 0, bytes, shadows }),
         }
         self.backlog_bytes += bytes;
     }
 
+    /// Whether the backlog has several items in these entries.
+    pub fn can_join(&self, entries: &Range<Lsn>) -> bool {
+        self.items_in(entries).len() > 1
+    }
+
+    fn items_in(&self, entries: &Range<Lsn>) -> Range<usize> {
+        let place = |lsn| self.backlog.partition_point(|logged| logged.lsn < lsn);
+        place(entries.start)..place(entries.end)
+    }
+
+    pub(super) fn join(&mut self, entries: &Range<Lsn>) {
+        let items = self.items_in(entries);
+        let later = Vec::from_iter(self.backlog.drain(items.start + 1..items.end));
+        let first = &mut self.backlog[items.start];
+        for logged in later {
+            first.joined = logged.end() - first.lsn.next();
+            (first.bytes, first.shadows) = (first.bytes + logged.bytes, first.shadows + logged.shadows);
+        }
+    }
+
     pub(super) fn note_tiered(&mut self, before: Lsn) {
-        let tiered = self.backlog.partition_point(|logged| logged.lsn < before);
+        let tiered = self.backlog.partition_point(|logged| logged.end() <= before);
         self.backlog_bytes -= self.backlog.drain(..tiered).map(|logged| logged.bytes).sum::<u64>();
     }
 

@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use anabranch_model::{Lsn, OwnerEpoch, SegmentId, StreamId, codec};
+use anabranch_model::{Lsn, Offset, OwnerEpoch, SegmentId, StreamId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::archive::{Archived, Holder, PageRef, SMALLEST_PAGE, due_for_paging, replace_with};
-use super::run::{Extent, RunId};
+use super::run::{Located, RunId, locate_logged};
 use super::{ObjectNumber, State};
 
 #[derive(Serialize, Deserialize)]
@@ -27,12 +27,16 @@ impl Tiered {
     pub fn has_pages(&self) -> bool {
         !self.pages.is_empty()
     }
+
+    pub fn run_count(&self) -> u64 {
+        self.runs.len() as u64
+    }
 }
 
 pub(crate) struct Plan {
     pub record: Tiered,
-    /// Bytes of the log, each with its place in the object as its `start`.
-    pub copies: Vec<Extent<Lsn>>,
+    /// Bytes of the log, each with its place in the object as its `offset`.
+    pub copies: Vec<Located>,
     pub event_bytes: u64,
     /// What follows the events.
     pub pages: Vec<u8>,
@@ -58,16 +62,15 @@ impl State {
             self.runs.of_stream(stream).filter(|(_, run)| !run.logged.is_empty()).collect();
         runs.sort_unstable_by_key(|(id, run)| (run.segment, *id));
         for (id, run) in runs {
-            let place = |lsn| run.logged.partition_point(|extent| extent.within < lsn);
-            let taken = place(entries.start)..place(entries.end);
+            let taken = run.logged_in(entries);
             if taken.is_empty() {
                 continue;
             }
-            plan.record.runs.push((id, run.logged[taken.start].start..run.logged[taken.end - 1].end()));
-            for extent in run.logged.range(taken) {
-                plan.copies.push(Extent { start: plan.event_bytes, ..*extent });
-                plan.event_bytes += u64::from(extent.bytes);
-            }
+            let range = run.logged[taken.start].start..run.logged[taken.end - 1].end();
+            let place = |start| Offset(plan.event_bytes + (start - range.start));
+            plan.copies.extend(locate_logged(&run.logged, &range, place, None));
+            plan.event_bytes += range.end - range.start;
+            plan.record.runs.push((id, range));
         }
         if plan.event_bytes > 0 || has_more {
             plan.record.object = Some(object);

@@ -366,7 +366,6 @@ fn many_small_appends_go_on_though_they_are_more_than_the_index_holds() {
 }
 
 #[test]
-#[should_panic(expected = "appends stopped")] // Known bug 113
 fn many_small_appends_go_on_without_the_registry_while_the_log_has_room() {
     make_many_small_appends(true);
 }

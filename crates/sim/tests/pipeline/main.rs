@@ -13,6 +13,7 @@ mod halting;
 mod health;
 mod late_datagrams;
 mod little_room;
+mod log_pages;
 mod long_pulls;
 mod lost_pieces;
 mod lull;

@@ -183,6 +183,16 @@ impl Core {
         self.machine.propose_or_halt(record, &[], urgency)
     }
 
+    /// For a record that can wait as appends do. Gives whether it has been applied.
+    pub fn propose_if_room(&mut self, record: Record, body: &[u8]) -> bool {
+        let has_room =
+            self.is_serving() && self.machine.allowance().is_some_and(|it| body.len() as u64 <= it);
+        if has_room {
+            self.machine.propose_or_halt(record, body, Urgency::Data);
+        }
+        has_room && !self.machine.is_halted()
+    }
+
     /// See [`Replicated::note_scan`].
     pub fn note_scan(&mut self) {
         self.machine.note_scan();

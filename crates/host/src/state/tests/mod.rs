@@ -1,6 +1,7 @@
 //! A container's state, with a log and long-term storage that are only maps.
 
 mod layout;
+mod log_pages;
 mod marks;
 mod merges;
 mod named;
@@ -102,11 +103,9 @@ impl Bench {
             Some(page_extents),
             false,
         );
-        let copies = plan
-            .copies
-            .iter()
-            .flat_map(|copy| &self.bodies[copy.within.0 as usize][copy.at as usize..][..copy.bytes as usize]);
-        self.objects.insert(shelf.next_object(), copies.chain(&plan.pages).copied().collect());
+        let copies = plan.copies.iter().flat_map(|copy| self.fetch(copy));
+        let object = copies.chain(plan.pages.iter().copied()).collect();
+        self.objects.insert(shelf.next_object(), object);
         Some(plan)
     }
 
@@ -123,13 +122,17 @@ impl Bench {
         Ok(located.iter().flat_map(|located| self.fetch(located)).collect())
     }
 
-    fn fetch(&self, &Located { offset, bytes, whereabouts, .. }: &Located) -> Vec<u8> {
+    fn fetch(&self, whole @ &Located { offset, bytes, whereabouts, .. }: &Located) -> Vec<u8> {
         match whereabouts {
             Whereabouts::Log { lsn, at } => {
                 self.bodies[lsn.0 as usize][at as usize..][..bytes as usize].to_vec()
             }
             Whereabouts::Object { object, at } => {
                 self.objects[&object][at as usize..][..bytes as usize].to_vec()
+            }
+            Whereabouts::LogPage(page) => {
+                let inner = page.open(&self.bodies[page.lsn.0 as usize], whole).unwrap();
+                inner.iter().flat_map(|located| self.fetch(located)).collect()
             }
             Whereabouts::Page(page) => {
                 let page: Page =
