@@ -183,3 +183,9 @@ Another review checked that against the diff: the same bytes go in the same reco
 ### Bug 35: a put's limit takes the object's name
 
 `a_put_of_any_length_comes_to_succeed_and_the_limit_falls_when_puts_are_prompt_again` passes a fixed name to `PutTimeouts::limit`. Its times and assertions are the same. Nobody else has checked that yet.
+### Bugs 113, 117 and 118
+- Three tests lost their marks as expected to fail. Bug 118's shares its body with a new test, and has the same load, seed and limit.
+- The unit tests of a container's state make an object through the same helper with which they read.
+- **Replaced, and no one else has checked it yet:** `writers_keep_half_their_rate_though_snapshots_take_a_fifth_of_the_budget` allowed a backlog twice as long with large snapshots as with small ones. So it failed if only the small case got faster.
+  Bug 118's fix takes that from 11.8 s to 2.7 s, and leaves the other about where it was, at 16.5 s for 15.8 s. The test now holds the large case to 23.6 s, which is what it allowed before, and the small one to 11.8 s, which is new.
+  The load and the seed are the same. Without bug 110's allowance for snapshots the large case takes 32.7 s, so it still fails. **The ratio itself is no longer held, and is now about six.** No document promises it.

@@ -1,6 +1,6 @@
 # Bug 118: stages fall behind in a storm with only three containers
 
-**Open. A test shows one suspected cause, but not the storm itself.** It breaks P1 of [the promises](../../docs/promises.md), and loses nothing.
+Two causes are fixed. It broke P1 of [the promises](../../docs/promises.md), and lost nothing.
 
 ## How it showed
 
@@ -11,13 +11,19 @@ The same seed passed once at b54fe3d, which has that fix, with 24 faults and 2,2
 
 ## Cause
 
-Not known. The log was throttled in 98% of the audit's looks. It may be bug 110, though the large writer's wait did not grow as it does there.
+A small log could take little, though storage kept up. In a later run of that seed, a log server had 12 to 16 MB in use while all the containers had 2 to 6 MB left to tier.
+So room came free seconds late, and the log was throttled in 94 to 98% of the audit's looks. Stages write more than their writers do, and get the smaller share of a throttled log, so they fell behind.
+
+1. When a server asked for a truncation, only the stream with the log's very oldest entry was tiered early. The next waited until that object had been put, listed in the manifest and recorded. So the wait for the manifest was paid once for each stream, in series.
+2. An owner heard what its servers wanted truncated only once a second, or just after a truncation. They ask for their older half, so a log could take about half of its room in a second at best.
+
+These were the first guesses.
 
 It may also be that a later fix has made small logs slower. A cluster of the same shape passed a storm of 35 faults at 8387e64 (seed 3310003), where clients made progress 9 s after a healing at the median, and here after 24 s.
 On seed 7051 that took 8 to 27 s in the first minutes at 8387e64, and 22 to 94 s at b54fe3d, with other faults. These are single runs on a shared machine.
 To try first: the write to the registry that each object has needed since the fix of [bug 11](11-old-copy-of-storage.md), and the share that pulls have had since that of [bug 94](94-cuts-behind-pulls.md).
 
-## What was measured
+## What was measured before the fix
 
 In the simulator, with one container and no faults, writers put 102 MB into so many streams, each with one event of 16 KB in flight.
 Each case ran as it is, and with a temporary change that lets an object count without waiting for the manifest. Times are simulated, for seed 0 unless there are three (0, 1, 2).
@@ -36,7 +42,38 @@ The pause between two writes of the manifest is a small part of that: without on
 
 This load has no stages, pulls or faults. So it does not show that the wait is what failed the storm, and it says nothing of bug 94's share for pulls.
 
-## Test
+## Fix
 
-`waiting_for_the_manifest_does_not_slow_a_small_log_that_many_streams_share`, in `cargo test --workspace --test pipeline`, is expected to fail.
-It is the case with 8 MB, and allows 35 s, a limit chosen to lie between the two measurements. Removing the wait is no fix, since bug 11 needs it.
+1. All the streams that hold the log back are tiered together, oldest first ([tiering](../../crates/host/src/container/tiering.rs)). Their objects then share writes of the manifest, and each still waits for one.
+2. An owner whose log is over half full asks its servers again whenever the log has lost a 32nd of its room ([upkeep](../../crates/ledger/src/upkeep.rs)). A log that stays full is asked no more often than before.
+
+| | before | with the first | with both |
+| --- | --- | --- | --- |
+| the case with 8 MB above | 47.2 s | 29.6 s | 9.2 s |
+| what [bug 110](110-large-snapshots.md)'s load writes with small snapshots, on four seeds | | 9 to 13 MB/s | 26 to 32 MB/s |
+| the same, with snapshots of a fifth of the budget | | 5.5 to 5.9 MB/s | 5.9 to 10.3 MB/s |
+| the audit's seed with `--faults 3 --failover-faults 0`: throttled looks | 98 of 102 | | 26 of 66 |
+| its waits until every client had made progress | 10.5 and 14.4 s | | 4.1 and 6.4 s |
+
+The audit's rows are one run each, on real processes, in a development build, without Python and on a busy machine. Both passed. **So they show the cause, and not that the whole storm now always passes.**
+Large snapshots gain little, probably because each truncation writes them again.
+
+## Tests
+
+In `cargo test --workspace --test pipeline little_room`:
+
+- `waiting_for_the_manifest_does_not_slow_a_small_log_that_many_streams_share` was expected to fail. It has the same load and limit.
+- `a_small_log_is_truncated_as_fast_as_it_fills` allows the same load 15 s, which the first fix alone misses.
+
+Bug 110's test compared two rates, of which this fix raises one far more. So it [was replaced](../changed-tests.md#bugs-113-117-and-118).
+
+## Cost
+
+While a log is over half full it makes more and smaller objects, 1,177 in place of 896 in the test, and up to 32 more surveys for each filling of its room.
+
+## What was left alone
+
+- The manifest's write does not overlap the put. A manifest that named an object which was never put would stop every container's tiering once its owner was lost.
+  Without the pause between two writes of the manifest, the test took just as long.
+- [Bug 94](94-cuts-behind-pulls.md)'s share for pulls was only read. It applies while a log is throttled, and a stage's output cannot be read until it has been pulled, so giving pulls less would not help stages.
+  Its 152 s with three hosts is on storage that is itself the limit, which the containers share evenly. That was not run again.

@@ -11,7 +11,7 @@ use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Holdings, Survey};
 
 use crate::Stopped;
-use crate::log::Shared;
+use crate::log::{Progress, Shared};
 use crate::ranges::missing_from;
 use crate::window::{Follower, Health};
 
@@ -19,6 +19,9 @@ use crate::window::{Follower, Health};
 const HEADROOM_SHARE: u64 = 8;
 /// A write to the registry costs as much as hundreds of appends, so truncations wait while the room is sure to last.
 const FASTEST_FILLING_BYTES_PER_S: f64 = 3e9;
+
+/// A log that is over half full is surveyed again whenever it has lost one part in this many of its room.
+const SURVEYS_PER_FILLING: u64 = 32;
 
 /// Servers hear of a truncation only once the registry has it, since a takeover goes by the registry.
 pub(crate) async fn write_truncations(log: &Shared) -> Result<Infallible, Stopped> {
@@ -99,8 +102,21 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
             biased;
             _ = client.env.timeout(client.settings.upkeep_interval, records.changed()) => {}
             () = log.outgrown.notified() => {}
+            () = await_less_room(log) => {}
         }
     }
+}
+
+/// Returns once a log that is over half full has filled further, so that its servers want more of it truncated. A small
+/// log that heard of that only once a second could not take more than half of its room in a second.
+async fn await_less_room(log: &Shared) {
+    let mut most_free_bytes = 0;
+    let has_less = |&Progress { room, .. }: &Progress| {
+        most_free_bytes = room.free_bytes.max(most_free_bytes);
+        room.free_bytes < room.total_bytes / 2
+            && most_free_bytes - room.free_bytes > room.total_bytes / SURVEYS_PER_FILLING
+    };
+    log.progress.subscribe().wait_for(has_less).await.expect("the log has the sender");
 }
 
 /// What a survey's answer says of a member, as it was when the survey was sent.

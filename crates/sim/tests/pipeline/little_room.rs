@@ -255,9 +255,8 @@ fn open_transactions_do_not_grow_a_snapshot_that_the_log_cannot_hold() {
     });
 }
 
-/// Storage and the registry are healthy. This takes 27 s if no object waits for the manifest.
-#[test]
-fn waiting_for_the_manifest_does_not_slow_a_small_log_that_many_streams_share() {
+/// Storage and the registry are healthy.
+fn time_many_streams_on_a_small_log() -> Duration {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
         (tuning.shape.budget_bytes, tuning.shape.file_bytes) = (8 << 20, 256 << 10);
@@ -278,6 +277,20 @@ fn waiting_for_the_manifest_does_not_slow_a_small_log_that_many_streams_share() 
         rig.deployment.finish("writing", try_join_all(writes)).await;
         let took = world.elapsed() - began;
         assert!(world.count("throttle_engaged") > 0);
-        assert!(took < 35 * SECOND, "the writers were held up, and took {took:.1?}");
-    });
+        took
+    })
+}
+
+/// It took 47 s while streams were tiered one after another.
+#[test]
+fn waiting_for_the_manifest_does_not_slow_a_small_log_that_many_streams_share() {
+    let took = time_many_streams_on_a_small_log();
+    assert!(took < 35 * SECOND, "the writers were held up, and took {took:.1?}");
+}
+
+/// It took 30 s while owners asked only once a second.
+#[test]
+fn a_small_log_is_truncated_as_fast_as_it_fills() {
+    let took = time_many_streams_on_a_small_log();
+    assert!(took < 15 * SECOND, "the writers were held up, and took {took:.1?}");
 }
