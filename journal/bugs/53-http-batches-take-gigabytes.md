@@ -28,4 +28,4 @@ Nothing.
 
 ## Attempt to break it
 
-Not yet made.
+An independent review found that the same batches, under many names, still made a host keep gigabytes after they had been answered. That is [bug 121](121-idle-http-writers.md).

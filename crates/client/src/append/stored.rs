@@ -72,6 +72,12 @@ impl Stored {
         }
     }
 
+    /// The memory that its numbers take.
+    pub fn bytes(&self) -> usize {
+        self.ranges.capacity() * size_of::<(Sequence, Sequence)>()
+            + self.long_series.capacity() * size_of::<Series>()
+    }
+
     pub fn judge(&self, sequence: Sequence) -> Number {
         if Some(sequence) > self.highest {
             return Number::Unused;

@@ -90,6 +90,11 @@ impl NamedWriter {
         generation
     }
 
+    /// For a gateway, which keeps many open: the memory that it takes to know which of the name's numbers are used.
+    pub fn used_numbers_bytes(&self) -> usize {
+        self.writer.outlet.pump.look(Writers::used_numbers_bytes)
+    }
+
     /// As [`Writer::write`]. It also waits while 16,384 events have followed the oldest that is unacknowledged.
     pub async fn write(
         &mut self,

@@ -43,6 +43,9 @@ impl Numbers {
             _ = self.used.acknowledge(number, before);
             _ = self.used.acknowledge(number, Some(Series::one(number)));
         }
+        if self.window.is_empty() {
+            self.window.shrink_to(CROWDED_EVENTS);
+        }
         self.used.latest().filter(|series| series.steps > 1)
     }
 

@@ -102,6 +102,10 @@ impl Writers {
         self.terrain.skip_through = self.terrain.skip_through.max(Some(sequence));
     }
 
+    pub fn used_numbers_bytes(&self) -> usize {
+        self.terrain.layout.named.bytes()
+    }
+
     /// Whether a named writer may be given another event.
     pub fn has_room_in_window(&self) -> bool {
         let Some(needed) = self.terrain.numbers.must_be_acknowledged() else { return true };
@@ -241,10 +245,8 @@ impl Appender for Writers {
     }
 
     fn take_errand(&mut self) -> Option<Box<dyn FnOnce()>> {
-        if self.saved.is_empty() {
-            return None;
-        }
-        let saved = std::mem::take(&mut self.saved);
+        // It is taken even if it has been emptied, or an idle writer would keep room for its largest answer.
+        let saved = Some(std::mem::take(&mut self.saved)).filter(|saved| !saved.is_empty())?;
         Some(Box::new(|| Pending::acknowledge_all(saved)))
     }
 

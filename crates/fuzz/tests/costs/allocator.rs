@@ -40,3 +40,8 @@ pub async fn growth_mib(work: impl Future<Output = ()>) -> isize {
     println!("it grew by {growth_mib} MiB");
     growth_mib
 }
+
+/// What the whole world holds now.
+pub fn held_bytes() -> isize {
+    HELD_BYTES.get()
+}

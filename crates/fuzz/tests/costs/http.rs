@@ -8,7 +8,7 @@ use anabranch_model::{ContainerId, KeyHash, KeyRange, Offset, Place, Position, S
 use anabranch_world::{Conditions, World};
 use futures::future::join_all;
 
-use crate::allocator::growth_mib;
+use crate::allocator::{growth_mib, held_bytes};
 
 pub const MIB: usize = 1 << 20;
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -160,4 +160,40 @@ fn answers_that_are_not_read_are_charged_until_they_are() {
         world.sleep(SECOND).await;
         assert_eq!(gateway.call("GET /v1/streams/s", b"").await.0, 200);
     });
+}
+
+/// What the gateway still holds once so many names have each been sent these batches, and been answered.
+fn held_for_idle_writers_mib(names: usize, batches: &[&[u64]]) -> isize {
+    let line = |number: &u64| format!("{{\"data\":0,\"sequence\":{number}}}\n");
+    let batches = Vec::from_iter(batches.iter().map(|numbers| String::from_iter(numbers.iter().map(line))));
+    World::run(0, async |world| {
+        let gateway = Gateway::start(&world).await;
+        fill(&gateway, 1, 0, b"").await;
+        for name in 0..names {
+            let opened = gateway.call(&format!("POST /v1/streams/s/writer?writer={name}"), b"").await.1;
+            let generation = opened["generation"].as_str().unwrap();
+            let target = format!("POST /v1/streams/s/batch?writer={name}&generation={generation}");
+            for batch in &batches {
+                assert_eq!(gateway.call(&target, batch.as_bytes()).await.0, 200);
+            }
+        }
+        let before_bytes = held_bytes();
+        world.node("gateway").crash();
+        world.sleep(Duration::from_micros(1)).await;
+        let held_mib = (before_bytes - held_bytes()) >> 20;
+        println!("it held {held_mib} MiB");
+        held_mib
+    })
+}
+
+#[test]
+fn idle_named_writers_keep_no_room_for_their_largest_batches() {
+    assert!(held_for_idle_writers_mib(32, &[&Vec::from_iter(1..=10_000)]) < 2);
+}
+
+/// The repeat opens the name again, and is told of all its short series of numbers.
+#[test]
+fn idle_named_writers_are_counted_by_the_used_numbers_that_they_keep() {
+    let short_series = Vec::from_iter((0..24 * 60).map(|index| 1 + 2 * index + index / 60));
+    assert!(held_for_idle_writers_mib(512, &[&short_series, &[1]]) < 12);
 }

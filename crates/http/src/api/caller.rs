@@ -28,6 +28,8 @@ const STREAMS_PER_CALLER: usize = 64;
 const WRITERS_PER_CALLER: usize = 1024;
 /// An idle writer keeps its stream's map, and a mark for each segment. So it counts once for each so many.
 const SEGMENTS_PER_WRITER: usize = 128;
+/// It counts once more for each so much that it keeps of its name's used numbers.
+const USED_NUMBERS_BYTES_PER_WRITER: usize = 8 << 10;
 /// A listing or a description can take megabytes, which are counted only once they have been made into an answer.
 const LISTINGS_PER_CALLER: usize = 2;
 const WRITE_BUFFER_BYTES: u32 = 8 << 20;
@@ -159,7 +161,8 @@ impl Target {
 
     pub fn keep_writer(&self, stream: &Stream, name: &str, writer: NamedWriter, last: Sequence) {
         let id = WriterId::Named(WriterName::of(name), writer.generation());
-        let weight = stream.known_map().segments.len().div_ceil(SEGMENTS_PER_WRITER);
+        let weight = stream.known_map().segments.len().div_ceil(SEGMENTS_PER_WRITER)
+            + writer.used_numbers_bytes() / USED_NUMBERS_BYTES_PER_WRITER;
         self.caller.writers.lock().put((stream.id(), id), (writer, last), weight);
     }
 }
