@@ -28,3 +28,4 @@ Nothing.
 
 An independent review had a handler read from the reader that it had interrupted, and then write. The read was refused, and the interrupted call got the event.
 That is now `test_a_signal_handler_that_uses_the_reader_which_it_interrupted_is_refused_and_loses_nothing`.
+A later one made a handler hang on another object than the one that it had interrupted, which is [bug 122](122-signal-handler-and-another-writer.md).

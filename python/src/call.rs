@@ -4,8 +4,8 @@
 //! thread switch, no other thread ever needs the GIL, and cancelling is just dropping the future: whatever is safe to
 //! cancel in Rust is safe to interrupt in Python.
 //!
-//! A signal handler runs inside the wait of the call that it interrupts, and that call may have the turn at an object
-//! which the handler wants too. So the handler's own wait polls the interrupted call for it.
+//! A signal handler runs inside the wait of the call that it interrupts, and that call may hold something which the
+//! handler wants too: the turn at an object, or room in the client's buffer. So the handler's own wait polls it as well.
 
 use std::cell::RefCell;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -86,17 +86,22 @@ impl Call {
         outcome.map(Some)
     }
 
-    /// Polls the interrupted calls that are ahead of this one at its object. Each keeps its outcome for its own caller.
+    /// Polls the interrupted calls, which this one may be waiting for. Each keeps its outcome for its own caller.
     fn help_interrupted(&self, py: Python<'_>, waker: &Waker) -> PyResult<()> {
-        let Some(own) = self.turn else { return Ok(()) };
         let interrupted =
             INTERRUPTED.with_borrow(|calls| Vec::from_iter(calls.iter().map(|it| it.clone_ref(py))));
         for call in interrupted.iter().map(Py::get) {
-            let Some(turn) = call.turn.filter(|turn| turn.address == own.address) else { continue };
-            if turn.takes_events {
-                return Err(PyRuntimeError::new_err(
-                    "a signal handler cannot use what it interrupted in a read",
-                ));
+            if let Some(turn) = call.turn.filter(|turn| turn.takes_events) {
+                if self.turn.is_some_and(|own| own.address == turn.address) {
+                    return Err(PyRuntimeError::new_err(
+                        "a signal handler cannot use what it interrupted in a read",
+                    ));
+                }
+                continue;
+            }
+            // It was made before a fork, or is being polled further up this thread's stack.
+            if call.work().is_err() {
+                continue;
             }
             if let Some(outcome) = call.step(py, waker).transpose() {
                 let mut outcome = Some(outcome);
