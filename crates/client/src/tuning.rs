@@ -176,3 +176,6 @@ pub const LONGEST_TERM_PAUSE: Duration = Duration::from_secs(2);
 /// A container that was sent an event while more than this were unacknowledged is told of the next flush. With fewer, the
 /// numbers that it keeps do not count against the quota.
 pub const CROWDED_EVENTS: usize = 16;
+
+/// A setting that is longer than this stands for "never". It is cut to this, so that no sum or product of times overflows.
+pub const NEVER: Duration = Duration::from_secs(10 * 365 * 86_400);

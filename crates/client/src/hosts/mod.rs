@@ -37,7 +37,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::Settings;
 use crate::append::StoreClock;
-use crate::tuning::STALE_AFTER;
+use crate::tuning::{NEVER, STALE_AFTER};
 pub use attend::Wait;
 use enquiry::EnquiryBudget;
 use health::{Circuit, Health};
@@ -151,9 +151,12 @@ pub struct Route {
 }
 
 impl Hosts {
-    pub async fn connect(env: &Env, seeds: &[Address], settings: Settings) -> Result<Arc<Self>> {
+    pub async fn connect(env: &Env, seeds: &[Address], mut settings: Settings) -> Result<Arc<Self>> {
         if seeds.is_empty() || settings.patience.is_zero() {
             return Err(Error::Invalid("a client needs a host's address, and some patience".into()));
+        }
+        for span in [&mut settings.patience, &mut settings.linger, &mut settings.transaction_linger] {
+            *span = NEVER.min(*span);
         }
         let now = env.now();
         let state = State {
@@ -214,7 +217,7 @@ impl Hosts {
 
     pub fn disconnect_for(&self, span: Duration) {
         let mut state = self.state.lock();
-        state.offline_until = state.offline_until.max(self.env.now() + span);
+        state.offline_until = state.offline_until.max(self.env.now() + span.min(NEVER));
         state.watches = Watches::default();
         state.health.end_pings();
         self.disconnected.send_replace(());

@@ -34,7 +34,7 @@ use read_budget::ReadBudget;
 use renewal::Renewal;
 use trial::Trial;
 
-use crate::tuning::PAUSE_FOR_HEARTBEATS;
+use crate::tuning::{NEVER, PAUSE_FOR_HEARTBEATS};
 
 pub enum Step {
     Events(Batch),
@@ -127,6 +127,9 @@ impl Worker {
         }
         if options.max_batch_events == 0 {
             return Err(Error::Invalid("a worker's largest batch must have at least one event".into()));
+        }
+        for span in [&mut options.commit_every, &mut options.idle_commit_every] {
+            *span = NEVER.min(*span);
         }
         if options.mode == CommitMode::Worker {
             options.origin.get_or_insert_with(|| Timestamp(hosts.env.random()));
