@@ -142,5 +142,6 @@ The later fixes raised four of them again: the protocol to 17, the controller's 
 - Where snapshots take much of a log server's budget, throttling begins later and more abruptly, and a busy log has less room for large events. That changed the protocol ([110](bugs/110-large-snapshots.md)).
 - The containers share 70 KB a second of writes to the registry for their manifests. With 80 busy containers, an object can wait about 1 s to count if each has 200 streams, and a minute if 10,000 ([115](bugs/115-manifests-fill-the-registry.md)).
 - One bit of the badge's nonce says whether its host had passed the challenge ([114](bugs/114-no-deletions-from-full-storage.md)).
+- The other hosts relay what a full secure host turns away ([125](bugs/125-full-host-never-avoided.md)).
 
 Each bug's file has its smaller costs, under "Cost".

@@ -5,11 +5,13 @@ use std::process::Command;
 use anabranch_client::{AbortReason, Error, Resource, Right, Sequence, TxnStatus};
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::control::FreeClient;
+use anabranch_wire::calls::events::GetRoutes;
+use anabranch_wire::rpc::{Peer, PeerSettings};
 use anyhow::{Result, ensure};
 use serde_json::Value;
 
 use crate::raw::Request;
-use crate::rig::{AN_HOUR, BINARY, Rig, connect, contents};
+use crate::rig::{AN_HOUR, BINARY, HUNG_AFTER, Rig, connect, contents};
 
 const RIGHTS: &[(Right, &str)] = &[(Right::Admin, "s")];
 
@@ -104,6 +106,39 @@ fn a_late_call_to_free_a_client_leaves_what_it_has_done_with_a_later_token() -> 
         let answer = late.ask(&rig.env.with_shield(rig.certs.clone()), &rig.hosts()[0]).await?;
         assert!(matches!(answer, Some(Error::Invalid(_))), "{answer:?}");
         assert_eq!(shown(rig, "ann", Resource::NamedWriters, "held")?, 1);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_client_that_most_hosts_turn_away_as_full_works_through_the_other() -> Result<()> {
+    Rig::secure(async |rig| {
+        let env = rig.bearing(&rig.token("ann", RIGHTS).await?);
+        rig.root.set_quotas(Some("ann"), &[(Resource::Connections, Some(8))]).await?;
+        let mut held = Vec::new();
+        for host in &rig.hosts()[1..] {
+            loop {
+                let peer =
+                    Peer::new(&env, host.clone(), PeerSettings { cluster: None, patience: HUNG_AFTER });
+                match peer.call(&GetRoutes).await {
+                    Ok(_) => held.push(peer),
+                    Err(error) if error.to_string().contains("the host is full") => break,
+                    Err(_) => Backoff::default().wait(&env).await,
+                }
+            }
+        }
+        for name in ["s0", "s1", "s2"] {
+            let client = connect(&env, &rig.hosts()).await?;
+            let stream = client.create_stream(name, 6, Default::default()).await?;
+            let (mut writer, mut transaction) = (stream.writer(), client.begin(AN_HOUR).await?);
+            for key in 0..50 {
+                writer.write([key], [b'x'; 2000]).await?;
+                transaction.write(&stream, [key], "y").await?;
+            }
+            writer.flush().await?;
+            transaction.commit().await?;
+            assert_eq!(contents(&client, name).await?.len(), 100);
+        }
         Ok(())
     })
 }

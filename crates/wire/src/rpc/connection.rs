@@ -135,7 +135,7 @@ impl Connection {
             biased;
             Err(broken) = self.converse(&env, &address, settings) => match broken {
                 Broken::Io(error) => error.to_string(),
-                Broken::Protocol(error) if Hello::is_from_a_stranger(&error) => {
+                Broken::Protocol(error) if Hello::counts_as_unreachable(&error) => {
                     return self.close(&Error::Unreachable { address, reason: error.to_string() });
                 }
                 Broken::Protocol(error) => {

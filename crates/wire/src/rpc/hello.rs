@@ -98,10 +98,12 @@ impl Hello {
         *error == Self::other_boot() || *error == Self::other_registry()
     }
 
-    /// Whether [`Hello::accept`] failed because the other side is not the node that was wanted.
-    pub fn is_from_a_stranger(error: &Error) -> bool {
+    /// Whether [`Hello::accept`] failed because the other side is not the node that was wanted, or has no room. The caller
+    /// should then go elsewhere, as it would if no one answered.
+    pub fn counts_as_unreachable(error: &Error) -> bool {
         matches!(error, Error::Malformed(_) | Error::WrongCluster { .. })
             || *error == Denial::NodesOnly.error()
+            || *error == Denial::TooManyConnections.error()
             || Self::is_turned_away(error)
     }
 
