@@ -22,8 +22,8 @@ const INPUT_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Args)]
 #[command(
-    after_help = r#"With --json, each line is an object: {"key": "k", "data": "text"}. `data` may be any JSON value. For
-bytes that are not text there are `key_base64` and `data_base64`. `time_us` and `sequence` are optional.
+    after_help = r#"With --json, each line is an object: {"key": "k", "data": "text"}. `data` may be any JSON value but
+null. For bytes that are not text there are `key_base64` and `data_base64`. `time_us` and `sequence` are optional.
 
 Examples:
   echo hello | anabranch write greetings
