@@ -1,6 +1,8 @@
 //! A directory or S3, through `object_store`.
 //!
 //! An object goes to S3 in one request, so no unfinished multipart upload is ever left there.
+//!
+//! S3 has no folders. There a *marker* beside the witness, which is put once, tells the volume by when that was.
 
 use std::fmt::Display;
 use std::fs::{self, File};
@@ -14,18 +16,22 @@ use anabranch_wire::calls::file_store::Witness;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::try_join;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::long_term::{check_name, missing};
 use crate::open_folder::OpenFolder;
 use crate::partial_files::Partial;
 use crate::put_timeouts::{self, PutTimeouts};
 use crate::{Listing, LongTerm, VolumeId, partial_files};
+
+const UNMARKED: VolumeId = VolumeId(0);
 
 pub(crate) struct Bucket {
     store: Box<dyn ObjectStore>,
@@ -90,6 +96,37 @@ impl Bucket {
         Witness { name: name.into(), volume: *self.volume.lock() }
     }
 
+    async fn marked_volume(&self, witness: &str) -> Result<Option<VolumeId>> {
+        match self.store.head(&marker_beside(witness).into()).await {
+            Ok(marker) => Ok(Some(VolumeId(xxh3_64(marker.last_modified.to_rfc3339().as_bytes())))),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+
+    /// Storage that has no marker and takes no put must still be read.
+    async fn volume_in_s3(&self, witness: &str) -> Result<VolumeId> {
+        if let (_, Some(volume)) = try_join(self.get(witness, 0..1), self.marked_volume(witness)).await? {
+            return Ok(volume);
+        }
+        self.put(&marker_beside(witness), vec![Bytes::from_static(b"anabranch volume\n")]).await.ok();
+        Ok(self.marked_volume(witness).await?.unwrap_or(UNMARKED))
+    }
+
+    /// No request to S3 can depend on another object. So one that reached another bucket is only found out afterwards.
+    async fn in_s3_beside<T>(&self, witness: &str, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let kept = *self.volume.lock();
+        let require_kept = async || match kept {
+            Some(kept) if self.marked_volume(witness).await?.unwrap_or(UNMARKED) != kept => {
+                Err(missing(witness))
+            }
+            _ => Ok(()),
+        };
+        try_join(self.get(witness, 0..1), require_kept()).await?;
+        let answer = request.await?;
+        require_kept().await.map(|()| answer)
+    }
+
     async fn read(&self, path: &object_store::path::Path, range: Range<u64>) -> object_store::Result<Bytes> {
         match self.store.get_range(path, range.clone()).await {
             // An empty range is refused, in words that differ from store to store.
@@ -116,8 +153,7 @@ impl LongTerm for Bucket {
 
     async fn put_beside(&self, witness: &str, name: &str, parts: Vec<Bytes>, _: &[Checksum]) -> Result<()> {
         let Some(root) = self.root.clone() else {
-            self.get(witness, 0..1).await?;
-            return self.put(name, parts).await;
+            return self.in_s3_beside(witness, self.put(name, parts)).await;
         };
         check_name(witness).and(check_name(name))?;
         let names = (self.witness(witness), name.to_owned());
@@ -157,8 +193,7 @@ impl LongTerm for Bucket {
 
     async fn list_beside(&self, witness: &str, prefix: &str) -> Result<Listing> {
         let Some(root) = self.root.clone() else {
-            self.get(witness, 0..1).await?;
-            return self.list(prefix).await;
+            return self.in_s3_beside(witness, self.list(prefix)).await;
         };
         check_name(witness).and(folder_of(prefix).map_or(Ok(()), check_name))?;
         let names = (self.witness(witness), prefix.to_owned());
@@ -167,7 +202,7 @@ impl LongTerm for Bucket {
     }
 
     async fn volume_of(&self, name: &str) -> Result<Option<VolumeId>> {
-        let Some(root) = self.root.clone() else { return Ok(None) };
+        let Some(root) = self.root.clone() else { return self.volume_in_s3(name).await.map(Some) };
         check_name(name)?;
         let file = name.to_owned();
         let look = move || {
@@ -229,6 +264,10 @@ fn list_files_beside(root: &Path, witness: &Witness, prefix: &str) -> io::Result
     Ok(Some(sizes(files.into_iter().map(|(name, bytes)| (format!("{above}{name}"), bytes)), prefix)))
 }
 
+fn marker_beside(witness: &str) -> String {
+    folder_of(witness).map_or("volume".into(), |folder| format!("{folder}/volume"))
+}
+
 /// Only whole folders can be listed.
 fn folder_of(prefix: &str) -> Option<&str> {
     prefix.rsplit_once('/').map(|(folder, _)| folder)
@@ -256,4 +295,47 @@ fn unavailable(error: impl Display) -> Error {
 
 fn interrupted(error: impl Display) -> Error {
     Error::Interrupted(format!("long-term storage failed ({error})"))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    const WITNESS: &str = "c/witnesses/1";
+
+    /// As a tool does that copies a bucket, under the name that the host uses.
+    async fn swap_for_a_copy(bucket: &Bucket) {
+        for name in bucket.list("").await.unwrap().into_keys() {
+            let contents = bucket.get(&name, 0..100).await.unwrap();
+            bucket.put(&name, vec![contents]).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_witness_in_a_copy_of_a_bucket_does_not_count_once_a_volume_is_kept_to() {
+        let bucket =
+            Bucket { store: Box::new(InMemory::new()), root: None, volume: Mutex::default(), puts: None };
+        let put = |name| bucket.put_beside(WITNESS, name, vec!["events".into()], &[]);
+        let follow = async || bucket.volume_of(WITNESS).await.unwrap().inspect(|it| bucket.keep_to(0, *it));
+        assert_eq!(bucket.volume_of(WITNESS).await, Err(missing(WITNESS)));
+        bucket.put(WITNESS, vec!["badge".into()]).await.unwrap();
+        let first = follow().await;
+        put("c/first").await.unwrap();
+        assert_eq!(follow().await, first);
+
+        swap_for_a_copy(&bucket).await;
+        assert_eq!(put("c/second").await, Err(missing(WITNESS)));
+        assert_eq!(bucket.list_beside(WITNESS, "c/").await, Err(missing(WITNESS)));
+        assert!(bucket.list("c/second").await.unwrap().is_empty());
+        assert_ne!(follow().await, first);
+        put("c/second").await.unwrap();
+
+        let swapped_meanwhile = async {
+            swap_for_a_copy(&bucket).await;
+            Ok(())
+        };
+        assert_eq!(bucket.in_s3_beside(WITNESS, swapped_meanwhile).await, Err(missing(WITNESS)));
+    }
 }
